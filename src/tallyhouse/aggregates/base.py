@@ -1,0 +1,147 @@
+"""What every aggregate has in common: its input columns, its checks and the bound on its result."""
+
+import math
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse.wire.values import decode
+
+MAX_VALUE_BYTES = 1 << 20
+MAX_RESULT_BYTES = 4 << 20
+LARGEST = sys.float_info.max
+FINITE = (-LARGEST, LARGEST)
+ENTRY_BYTES = 40  # The most that surrounds one value in a result: its worker, origin, seat and a number.
+
+Size = TypeVar("Size", int, NDArray[np.int64])
+
+
+@dataclass(frozen=True, slots=True)
+class Values:
+    """A round's checked values, at least one, sorted by (origin, seat).
+
+    `word` holds the bits of each FLOAT or INT row, and `blobs` the bytes of each BLOB row in row order.
+    """
+
+    kind: NDArray[np.uint8]
+    word: NDArray[np.uint64]
+    worker: NDArray[np.uint64]
+    origin: NDArray[np.integer[Any]]
+    seat: NDArray[np.integer[Any]]
+    blobs: list[bytes]
+
+
+class Footprint(NamedTuple):
+    """The worst case for a result's size."""
+
+    fixed_bytes: int
+    kept: int = 0  # whole values that it holds, however many arrive
+    entries: int = 0  # entries that each arriving value may add
+
+
+class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
+    """The leader calls `check` and `combine`; readers call `read`. All are pure."""
+
+    @property
+    def bounds(self) -> tuple[float, float] | None:
+        """The inclusive range of FLOAT and INT rows accepted. An infinite range lets NaN in too."""
+        return None
+
+    @property
+    def votes(self) -> bool:
+        """Whether `decided` can ever be true."""
+        return False
+
+    @property
+    def footprint(self) -> Footprint:
+        raise NotImplementedError
+
+    @cached_property
+    def max_value_bytes(self) -> int:
+        """The largest blob accepted: small enough that all the values kept whole fit in a result."""
+        fixed_bytes, kept, entries = self.footprint
+        if not kept:
+            return MAX_VALUE_BYTES
+        share_bytes = (MAX_RESULT_BYTES - fixed_bytes) // (2 if entries else 1)
+        return min(MAX_VALUE_BYTES, share_bytes // kept - ENTRY_BYTES)
+
+    @cached_property
+    def room_bytes(self) -> int:
+        """The most that `growth` may add up to in one round."""
+        fixed_bytes, kept, _ = self.footprint
+        return MAX_RESULT_BYTES - fixed_bytes - kept * (self.max_value_bytes + ENTRY_BYTES)
+
+    @cached_property
+    def grows(self) -> bool:
+        """Whether `growth` is ever above zero."""
+        return self.footprint.entries > 0
+
+    def growth(self, blob_size: Size) -> Size:
+        """The most bytes that a value adds to the result. A number's size is 0; a column of sizes works."""
+        return blob_size + self.footprint.entries * ENTRY_BYTES if self.grows else blob_size * 0
+
+    def check(self, blob: bytes) -> str | None:
+        """Why a BLOB row must be refused, or None. Never raises."""
+        if len(blob) > self.max_value_bytes:
+            return "out_of_range"
+        try:
+            value = decode(blob)
+        except ValueError:
+            return "malformed"
+        return self._judge(value)
+
+    def _judge(self, value: Any) -> str | None:
+        return judge_number(value, self.bounds or FINITE)
+
+    def combine(self, values: Values, missing: int) -> bytes:
+        """The encoded result. `missing` counts the seats that have no fresh result."""
+        raise NotImplementedError
+
+    def decided(self, values: Values, missing: int) -> bool:
+        """Whether this is a vote whose winner `missing` more votes could not change."""
+        return False
+
+    def workers(self, result: bytes) -> list[int]:
+        """The ids of the workers whose names `read` needs."""
+        return []
+
+    def read(self, result: bytes, names: Mapping[int, str]) -> Any:
+        """What `seal.value` gives."""
+        return decode(result)
+
+
+def judge_number(value: Any, bounds: tuple[float, float] = FINITE) -> str | None:
+    """Why a decoded value is not a number within bounds. It rounds as the leader's bulk check does."""
+    if type(value) not in (int, float):
+        return "wrong_type"
+    if type(value) is float and not math.isfinite(value):
+        return "not_finite"
+    return None if abs(value) <= LARGEST and bounds[0] <= float(value) <= bounds[1] else "out_of_range"
+
+
+def finite(what: str, value: Any) -> float:
+    """A parameter as a float."""
+    value = value.item() if isinstance(value, np.generic) else value
+    if judge_number(value):
+        raise ValueError(f"{what} must be a finite number, not {value!r:.40}")
+    return float(value)
+
+
+def whole(what: str, value: Any, most: int) -> int:
+    """A parameter as a positive int."""
+    if isinstance(value, bool) or not isinstance(value, int | np.integer) or not 1 <= value <= most:
+        raise ValueError(f"{what} must be a whole number from 1 to {most}, not {value!r:.40}")
+    return int(value)
+
+
+def several(what: str, value: Any, least: int, most: int) -> list[Any]:
+    """A parameter as a list."""
+    if not isinstance(value, list | tuple | range | np.ndarray) or not least <= len(value) <= most:
+        raise ValueError(f"{what} must be a list of {least} to {most} items, not {value!r:.40}")
+    return list(value)

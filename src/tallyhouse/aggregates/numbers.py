@@ -1,0 +1,156 @@
+"""Aggregates of numbers: Sum, Stats and Histogram."""
+
+import itertools
+import math
+from collections.abc import Mapping, Sequence
+from fractions import Fraction
+
+import msgspec
+import numpy as np
+from msgspec.structs import force_setattr
+from numpy.typing import NDArray
+
+from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, finite, several
+from tallyhouse.aggregates.exact import rounded, sum_floats
+from tallyhouse.wire.values import FLOAT, INT, decode, encode
+
+MAX_QUANTILES = 101
+MAX_EDGES = 4097
+
+
+class StatsResult(msgspec.Struct, frozen=True):
+    """`std` divides by `count`. `quantiles` maps each requested level to its value."""
+
+    count: int
+    mean: float
+    std: float
+    min: float
+    max: float
+    quantiles: dict[float, float]
+
+
+class HistogramResult(msgspec.Struct, frozen=True):
+    """`counts[i]` values lie from `edges[i]` up to `edges[i + 1]`."""
+
+    counts: list[int]
+    edges: list[float]
+
+
+class Sum(Base, frozen=True, tag="sum"):
+    """The sum: exact if every value is an integer, and otherwise rounded once."""
+
+    @property
+    def bounds(self) -> tuple[float, float]:
+        return FINITE
+
+    @property
+    def footprint(self) -> Footprint:
+        return Footprint(256)
+
+    def combine(self, values: Values, missing: int) -> bytes:
+        floats, ints = _by_type(values)
+        return encode(rounded(sum_floats(floats) + sum(ints)) if len(floats) else sum(ints))
+
+
+class Stats(Base, frozen=True, tag="stats"):
+    """Count, mean, standard deviation, extremes and quantiles of numbers from `lo` to `hi`."""
+
+    lo: float | None = None
+    hi: float | None = None
+    quantiles: Sequence[float] = (0.5, 0.9, 0.99)
+
+    def __post_init__(self) -> None:
+        for name in ("lo", "hi"):
+            if getattr(self, name) is not None:
+                force_setattr(self, name, finite(f"Stats: {name}", getattr(self, name)))
+        if self.bounds[0] > self.bounds[1]:
+            raise ValueError(f"Stats: lo ({self.lo}) is above hi ({self.hi})")
+        given = several("Stats: quantiles", self.quantiles, 0, MAX_QUANTILES)
+        force_setattr(self, "quantiles", tuple(finite("Stats: a quantile", level) for level in given))
+        if not all(0 <= level <= 1 for level in self.quantiles):
+            raise ValueError("Stats: quantiles must be from 0 to 1, such as 0.5 for the median")
+
+    @property
+    def bounds(self) -> tuple[float, float]:
+        return (-LARGEST if self.lo is None else self.lo, LARGEST if self.hi is None else self.hi)
+
+    @property
+    def footprint(self) -> Footprint:
+        return Footprint(64 + 9 * len(self.quantiles))
+
+    def combine(self, values: Values, missing: int) -> bytes:
+        ordered = _ordered(values)
+        mean = sum_floats(ordered) / len(ordered)
+        summary = [len(ordered), float(mean), _deviation(ordered, mean), ordered.item(0), ordered.item(-1)]
+        return encode(summary + [_quantile(ordered, level) for level in self.quantiles])
+
+    def read(self, result: bytes, names: Mapping[int, str]) -> StatsResult:
+        count, mean, std, least, most, *quantiles = decode(result)
+        return StatsResult(count, mean, std, least, most, dict(zip(self.quantiles, quantiles, strict=True)))
+
+
+class Histogram(Base, frozen=True, tag="histogram"):
+    """Counts between rising edges. A bin holds its left edge, and the last its right edge too."""
+
+    edges: Sequence[float]
+
+    def __post_init__(self) -> None:
+        given = several("Histogram: edges", self.edges, 2, MAX_EDGES)
+        force_setattr(self, "edges", tuple(finite("Histogram: an edge", edge) for edge in given))
+        if any(left >= right for left, right in itertools.pairwise(self.edges)):
+            raise ValueError("Histogram: each edge must be above the one before")
+
+    @property
+    def bounds(self) -> tuple[float, float]:
+        return self.edges[0], self.edges[-1]
+
+    @property
+    def footprint(self) -> Footprint:
+        return Footprint(5 * len(self.edges))
+
+    def combine(self, values: Values, missing: int) -> bytes:
+        ordered = _ordered(values)
+        return encode(np.diff(np.searchsorted(ordered, self.edges[:-1]), append=len(ordered)).tolist())
+
+    def read(self, result: bytes, names: Mapping[int, str]) -> HistogramResult:
+        return HistogramResult(decode(result), list(self.edges))
+
+
+def _by_type(values: Values) -> tuple[NDArray[np.float64], list[int]]:
+    floats = values.word[values.kind == FLOAT].view(np.float64)
+    ints = values.word[values.kind == INT].view(np.int64).tolist()
+    if values.blobs:
+        boxed = [decode(blob) for blob in values.blobs]
+        floats = np.append(floats, [number for number in boxed if type(number) is float])
+        ints += [number for number in boxed if type(number) is int]
+    return floats, ints
+
+
+def _ordered(values: Values) -> NDArray[np.float64]:
+    """Every value as a float, rising. Adding zero removes -0.0, whose place a sort leaves open."""
+    floats, ints = _by_type(values)
+    ordered = (np.append(floats, np.array(ints, np.float64)) if ints else floats) + 0.0
+    ordered.sort()
+    return ordered
+
+
+def _deviation(ordered: NDArray[np.float64], mean: Fraction) -> float:
+    """The population standard deviation, worked out at a scale where no square can overflow."""
+    peak = max(-ordered.item(0), ordered.item(-1))
+    scale = math.ldexp(1.0, math.frexp(peak)[1] - 1)
+    centre = float(mean / Fraction(scale))
+    offsets = ordered / scale - centre
+    slip = mean / Fraction(scale) - Fraction(centre)
+    variance = float(sum_floats(offsets * offsets) / len(ordered) - slip * slip)
+    return min(math.sqrt(max(variance, 0.0)) * scale, peak + 0.0)
+
+
+def _quantile(ordered: NDArray[np.float64], level: float) -> float:
+    index, share = divmod((len(ordered) - 1) * level, 1.0)
+    below: float = ordered.item(int(index))
+    if not share:
+        return below
+    above: float = ordered.item(int(index) + 1)
+    if math.isinf(above - below):
+        return below * (1 - share) + above * share
+    return min(below + (above - below) * share, above)

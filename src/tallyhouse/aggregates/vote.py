@@ -1,0 +1,89 @@
+"""Plurality voting over strings."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+
+import msgspec
+from msgspec.structs import force_setattr
+
+from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, Values, several
+from tallyhouse.wire.values import decode, encode
+
+MAX_CHOICES = 1024
+MAX_CHOICE_BYTES = 256
+
+_unpack_string = msgspec.msgpack.Decoder(str).decode
+
+
+class VoteResult(msgspec.Struct, frozen=True):
+    """`winner` is None on a tie. `decided` says that the missing seats could not have changed it."""
+
+    winner: str | None
+    counts: dict[str, int]
+    decided: bool
+
+
+class Vote(Base, frozen=True, tag="vote"):
+    """The most common string, among `choices` if they are given."""
+
+    choices: Sequence[str] | None = None
+
+    def __post_init__(self) -> None:
+        if self.choices is None:
+            return
+        given = several("Vote: choices", self.choices, 1, MAX_CHOICES)
+        if not all(isinstance(text, str) and len(text.encode()) <= MAX_CHOICE_BYTES for text in given):
+            raise ValueError(f"Vote: each choice must be a string of at most {MAX_CHOICE_BYTES} bytes")
+        if len(set(given)) < len(given):
+            raise ValueError("Vote: a choice is listed twice")
+        force_setattr(self, "choices", tuple(map(str.__str__, given)))
+
+    @property
+    def votes(self) -> bool:
+        return True
+
+    @property
+    def footprint(self) -> Footprint:
+        if self.choices is None:
+            return Footprint(16, entries=1)
+        return Footprint(sum(len(ballot) + ENTRY_BYTES for ballot in self._ballots))
+
+    @cached_property
+    def _ballots(self) -> frozenset[bytes]:
+        return frozenset(map(encode, self.choices or ()))
+
+    def check(self, blob: bytes) -> str | None:
+        return None if blob in self._ballots else super().check(blob)
+
+    def _judge(self, value: object) -> str | None:
+        if type(value) is not str:
+            return "wrong_type"
+        return None if self.choices is None or value in self.choices else "not_a_choice"
+
+    def combine(self, values: Values, missing: int) -> bytes:
+        counts = self._count(values)
+        return encode([counts, _decided(counts, missing)])
+
+    def decided(self, values: Values, missing: int) -> bool:
+        return _decided(self._count(values), missing)
+
+    def read(self, result: bytes, names: Mapping[int, str]) -> VoteResult:
+        counts, decided = decode(result)
+        ranked = dict(Counter(counts).most_common())
+        return VoteResult(next(iter(ranked)) if _lead(counts) else None, ranked, decided)
+
+    def _count(self, values: Values) -> Counter[str]:
+        counts = Counter(dict.fromkeys(self.choices or (), 0))
+        for ballot, count in Counter(values.blobs).items():
+            counts[_unpack_string(ballot)] += count
+        return counts
+
+
+def _lead(counts: Mapping[str, int]) -> int:
+    first, second, *_ = sorted([*counts.values(), 0, 0], reverse=True)
+    return first - second
+
+
+def _decided(counts: Mapping[str, int], missing: int) -> bool:
+    return missing == 0 or _lead(counts) > missing

@@ -1,0 +1,242 @@
+"""Users' inputs and results as bytes, and as JSON. Nothing is pickled.
+
+The encoding is MessagePack with sorted string keys and four extension types, so that equal inputs
+are equal bytes and a worker in any language can take part. docs/aggregates.md has the layout.
+"""
+
+import base64
+import math
+import struct
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.msgpack import Ext
+from numpy.typing import NDArray
+
+FLOAT, INT, BLOB = 1, 2, 3
+MAX_DEPTH = 64
+MAX_INT_BYTES = 512
+
+_ARRAY, _BIG_INT, _SCORED, _WEIGHTED = 1, 2, 3, 4
+_DTYPES = {
+    np.dtype(code).name: np.dtype("<" + code)
+    for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")
+}
+_LEAVES = frozenset({type(None), bool, float, str, bytes})
+_DECODED_LEAVES = _LEAVES | {int}
+_NO_WORD = bytes(8)
+_pack_float = struct.Struct("<d").pack
+_pack_int = struct.Struct("<q").pack
+_pack = msgspec.msgpack.Encoder().encode
+_unpack = msgspec.msgpack.Decoder().decode
+_unpack_array = msgspec.msgpack.Decoder(tuple[str, list[int], memoryview]).decode
+_unpack_pair = msgspec.msgpack.Decoder(tuple[Any, Any]).decode
+
+
+class Scored(msgspec.Struct, frozen=True):
+    """An item and the score that `TopK` ranks it by."""
+
+    score: float
+    item: Any
+
+
+class Weighted(msgspec.Struct, frozen=True):
+    """A vector and its weight in a `VectorMean`."""
+
+    array: Any
+    weight: float
+
+
+def encode(value: object) -> bytes:
+    """The value's one encoding, or TypeError."""
+    try:
+        return _pack(_lower(value, MAX_DEPTH))
+    except UnicodeEncodeError:
+        raise TypeError("cannot encode a string that holds a lone surrogate") from None
+
+
+def decode(data: bytes) -> Any:
+    """The value that `data` holds, or ValueError. Whatever decodes can be encoded and shown as JSON."""
+    try:
+        return _lift(_unpack(data), MAX_DEPTH)
+    except (msgspec.DecodeError, ValueError, TypeError, OverflowError, RecursionError) as error:
+        raise ValueError(f"malformed value: {error}") from None
+
+
+def split(value: object) -> tuple[int, bytes, bytes | None]:
+    """A result as (kind, little-endian word, blob). Numbers need no blob, so they can travel in columns."""
+    if isinstance(value, float):
+        return FLOAT, _pack_float(value), None
+    if type(value) is int and -(2**63) <= value < 2**63:
+        return INT, _pack_int(value), None
+    if isinstance(value, np.generic) and value.dtype.kind in "fiu":
+        return split(float(value) if value.dtype.kind == "f" else int(value))
+    return BLOB, _NO_WORD, encode(value)
+
+
+def _lower(value: Any, depth: int) -> Any:
+    """Rebuild a value from only the types that MessagePack has."""
+    if type(value) in _LEAVES:
+        return value
+    if type(value) is int:
+        return value if -(2**63) <= value < 2**64 else _lower_big_int(value)
+    if depth == 0:
+        raise TypeError(f"cannot encode a value that is circular or nested more than {MAX_DEPTH} deep")
+    depth -= 1
+    if isinstance(value, dict):
+        if not all(isinstance(key, str) for key in value):
+            raise TypeError("cannot encode a dict whose keys are not all strings")
+        return {str.__str__(key): _lower(value[key], depth) for key in sorted(value)}
+    if isinstance(value, list | tuple):
+        return [_lower(item, depth) for item in value]
+    if isinstance(value, np.ndarray):
+        return _lower_array(value)
+    if isinstance(value, Scored):
+        return Ext(_SCORED, _pack([_lower(value.score, depth), _lower(value.item, depth)]))
+    if isinstance(value, Weighted):
+        return Ext(_WEIGHTED, _pack([_lower(value.array, depth), _lower(value.weight, depth)]))
+    return _lower(_builtin(value), depth)
+
+
+def _builtin(value: object) -> object:
+    """The plain scalar behind a NumPy scalar, a buffer, or a subclass such as an enum."""
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value)
+    if isinstance(value, float | np.floating):
+        return float(value)
+    if isinstance(value, np.bool_):
+        return bool(value)
+    if isinstance(value, int | np.integer) and not isinstance(value, np.timedelta64):
+        return int(value)
+    raise TypeError(f"cannot encode a {type(value).__name__}: use JSON-like data, bytes or NumPy arrays")
+
+
+def _lower_big_int(value: int) -> Ext:
+    size = value.bit_length() // 8 + 1
+    if size > MAX_INT_BYTES:
+        raise TypeError(f"cannot encode an integer of {size} bytes: the limit is {MAX_INT_BYTES}")
+    return Ext(_BIG_INT, value.to_bytes(size, "big", signed=True))
+
+
+def _lower_array(array: NDArray[Any]) -> Ext:
+    name = _DTYPE_NAMES.get((array.dtype.kind, array.itemsize))
+    if name is None:
+        raise TypeError(f"cannot encode an array of {array.dtype}: only bools, integers and floats")
+    if type(array) is not np.ndarray and np.ma.is_masked(array):
+        raise TypeError("cannot encode a masked array: fill it first")
+    return Ext(_ARRAY, _pack([name, array.shape, array.astype(_DTYPES[name], copy=False).tobytes()]))
+
+
+def _lift(value: Any, depth: int) -> Any:
+    """Undo `_lower`, refusing what MessagePack allows and a value does not."""
+    kind = type(value)
+    if kind in _DECODED_LEAVES:
+        return value
+    if kind is Ext and value.code == _BIG_INT and len(value.data) <= MAX_INT_BYTES:
+        return int.from_bytes(value.data, "big", signed=True)
+    if depth == 0:
+        raise ValueError(f"nested more than {MAX_DEPTH} deep")
+    depth -= 1
+    if kind is Ext:
+        return _lift_extension(value, depth)
+    if kind is list:
+        flat = _DECODED_LEAVES.issuperset(map(type, value))
+        return value if flat else [_lift(item, depth) for item in value]
+    if kind is dict and {str}.issuperset(map(type, value)):
+        return {key: _lift(item, depth) for key, item in value.items()}
+    raise ValueError("a timestamp, or a key that is not a string")
+
+
+def _lift_extension(extension: Ext, depth: int) -> Any:
+    if extension.code == _ARRAY:
+        name, shape, data = _unpack_array(extension.data)
+        return _shaped(np.frombuffer(data, _dtype(name)).copy(), shape)
+    if extension.code not in (_SCORED, _WEIGHTED):
+        raise ValueError(f"unknown or oversize extension {extension.code}")
+    first, second = _unpack_pair(extension.data)
+    return (Scored if extension.code == _SCORED else Weighted)(_lift(first, depth), _lift(second, depth))
+
+
+def _dtype(name: str) -> np.dtype[Any]:
+    if name not in _DTYPES:
+        raise ValueError(f"an array's dtype must be one of {', '.join(_DTYPES)}")
+    return _DTYPES[name]
+
+
+def _shaped(flat: NDArray[Any], shape: list[int]) -> NDArray[Any]:
+    if shape and min(shape) < 0:
+        raise ValueError("an array's shape cannot be negative")
+    return flat.reshape(shape)
+
+
+def to_json(value: Any) -> Any:
+    """A decoded value or an aggregate's result as builtins that strict JSON can hold."""
+    if isinstance(value, float) and not math.isfinite(value):
+        return {"$float": str(value)}
+    if isinstance(value, bytes):
+        return {"$bytes": base64.b64encode(value).decode()}
+    if isinstance(value, list | tuple):
+        return [to_json(item) for item in value]
+    if isinstance(value, dict):
+        plain = {str(key): to_json(item) for key, item in value.items()}
+        return {"$dict": plain} if _is_tagged(plain) else plain
+    if isinstance(value, np.ndarray):
+        data = to_json(value.ravel().tolist())
+        return {"$array": {"dtype": value.dtype.name, "shape": list(value.shape), "data": data}}
+    if isinstance(value, msgspec.Struct):
+        fields = to_json(msgspec.structs.asdict(value))
+        tag = _TAGS.get(type(value))
+        return {tag: fields} if tag else fields
+    return value
+
+
+def from_json(data: Any) -> Any:
+    """Undo `to_json`, or raise ValueError."""
+    try:
+        return _from_json(data)
+    except (ValueError, TypeError, AttributeError, ArithmeticError, RecursionError) as error:
+        raise ValueError(f"malformed JSON value: {error}") from None
+
+
+def _from_json(data: Any) -> Any:
+    if isinstance(data, list):
+        return [_from_json(item) for item in data]
+    if not isinstance(data, dict):
+        return data
+    if not _is_tagged(data):
+        return _members(data)
+    ((tag, body),) = data.items()
+    return _READERS[tag](body)
+
+
+def _is_tagged(data: dict[str, Any]) -> bool:
+    return len(data) == 1 and next(iter(data)) in _READERS
+
+
+def _members(data: dict[str, Any]) -> dict[str, Any]:
+    return {key: _from_json(item) for key, item in data.items()}
+
+
+def _array_from_json(dtype: str, shape: list[int], data: list[float]) -> NDArray[Any]:
+    target = _dtype(dtype)
+    allowed = (bool,) if target.kind == "b" else (int, float) if target.kind == "f" else (int,)
+    if not all(type(item) in allowed for item in data):
+        raise ValueError(f"an array's data must be a flat list of {dtype}")
+    with np.errstate(over="raise"):
+        return _shaped(np.array(data, target), shape)
+
+
+_DTYPE_NAMES = {(dtype.kind, dtype.itemsize): name for name, dtype in _DTYPES.items()}
+_TAGS: dict[type, str] = {Scored: "$scored", Weighted: "$weighted"}
+_READERS: dict[str, Callable[[Any], Any]] = {
+    "$float": float,
+    "$bytes": lambda text: base64.b64decode(text, validate=True),
+    "$dict": _members,
+    "$array": lambda body: _array_from_json(**_members(body)),
+    "$scored": lambda body: Scored(**_members(body)),
+    "$weighted": lambda body: Weighted(**_members(body)),
+}
