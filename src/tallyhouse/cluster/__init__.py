@@ -1,0 +1,1 @@
+"""How one process of a node reaches the others."""

@@ -1,0 +1,153 @@
+"""Keeps links to replicas, follows the catalog's view, and knows who leads each group."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from time import monotonic
+from typing import Any
+
+from msgspec import Raw
+
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
+from tallyhouse.wire.link import Greeting, Handler, Link, dial
+from tallyhouse.wire.mesh import LEAD_SILENT_S, Crowd, Lead, NewView, Update
+
+REDIAL_S = 0.1
+PROBE_S = 1.0  # each end of a link between nodes beats this often
+DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
+
+log = logging.getLogger(__name__)
+
+
+class Mesh(Handler):
+    """The role picks the groups: a watcher attaches to the catalog, a replica to its own group too."""
+
+    notices = Lead | NewView | Update | Crowd
+
+    def __init__(self, config: NodeConfig, role: str, index: int = 0) -> None:
+        self.config = config
+        self.view = config.view()
+        self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
+        self.on_view: Callable[[View], None] = lambda view: None
+        self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
+        self.on_closed: Callable[[int, Link], None] = lambda group, link: None
+        self._role, self._index = role, index
+        self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
+        self._leaders: dict[int, tuple[int, Link]] = {}
+        self._calls: dict[Link, set[asyncio.Timeout]] = {}
+        self._elected = asyncio.Event()
+
+    async def run(self) -> None:
+        self._redial()
+        probed = ticked = awake = monotonic()
+        try:
+            while True:
+                await asyncio.sleep(LEAD_SILENT_S / 4 if self._role == "front" else PROBE_S / 2)
+                now = monotonic()
+                if now - ticked > (LEAD_SILENT_S / 2 if self._role == "front" else PROBE_S):
+                    awake = now  # after a stall of our own, silence proves nothing
+                ticked = now
+                for link in [link for link in self._calls if now - max(link.heard, awake) > LEAD_SILENT_S]:
+                    self._abandon(link)
+                if now - probed >= PROBE_S:
+                    probed = now
+                    for link in list(self.links.values()):
+                        link.beat()
+                        if now - max(link.heard, awake) > DEAD_S:
+                            link.close()
+        finally:
+            for task in self._dialers.values():
+                task.cancel()
+
+    def leader(self, group: int) -> Link | None:
+        """The link to the group's leader, if it has been heard lately."""
+        _, link = self._leaders.get(group, (0, None))
+        return link if link and monotonic() - link.heard < LEAD_SILENT_S else None
+
+    async def call(self, group: int, call: Any, reply: Any = Raw, patience: float = 0.15) -> Any:
+        """Ask the group's leader, once. Unavailable if none appears in time, or it is lost meanwhile."""
+        try:
+            if (link := self.leader(group)) is None:
+                async with asyncio.timeout(patience):
+                    while (link := self.leader(group)) is None:
+                        self._elected.clear()
+                        await self._elected.wait()
+            calls = self._calls.setdefault(link, set())
+            async with asyncio.timeout(None) as timeout:
+                calls.add(timeout)
+                try:
+                    return await link.call(call, reply)
+                finally:
+                    calls.discard(timeout)
+        except TimeoutError:
+            what = "the catalog" if group == CATALOG else f"shard {group}"
+            raise Unavailable(f"node {self.config.name} reaches no leader of {what}") from None
+
+    def opened(self, link: Link) -> None:
+        self.links[link.greeting.group, link.greeting.to] = link
+
+    def closed(self, link: Link) -> None:
+        group = link.greeting.group
+        del self.links[group, link.greeting.to]
+        self._depose(group, link)
+        self.on_closed(group, link)
+
+    def notice(self, link: Link, message: Lead | NewView | Update | Crowd) -> None:
+        group = link.greeting.group
+        if isinstance(message, NewView):
+            if message.view.version > self.view.version:
+                self.view = message.view
+                self._redial()
+                self.on_view(self.view)
+        elif not isinstance(message, Lead):
+            self.on_notice(group, link, message)
+        elif not message.leading:
+            self._depose(group, link)
+        else:
+            term, old = self._leaders.get(group, (-1, link))
+            if message.term >= term or self.leader(group) is None:
+                if old is not link:
+                    self._abandon(old)
+                self._leaders[group] = message.term, link
+                self._elected.set()
+
+    def _depose(self, group: int, link: Link) -> None:
+        self._abandon(link)
+        if self._leaders.get(group, (0, None))[1] is link:
+            del self._leaders[group]
+
+    def _abandon(self, link: Link) -> None:
+        for timeout in self._calls.pop(link, ()):
+            timeout.reschedule(0)
+
+    def _redial(self) -> None:
+        every = range(len(self.view.groups))
+        groups = {"watcher": [CATALOG], "replica": {CATALOG, self._index}}.get(self._role, every)
+        wanted = {(group, node) for group in groups if group in every for node in self.view.holders(group)}
+        if self._role == "replica":
+            wanted.discard((self._index, self.config.name))
+        for key in self._dialers.keys() - wanted:
+            self._dialers.pop(key).cancel()
+        for key in wanted - self._dialers.keys():
+            self._dialers[key] = asyncio.create_task(self._keep(*key))
+
+    async def _keep(self, group: int, node: str) -> None:
+        role = "watcher" if self._role == "replica" and group != self._index else self._role
+        config, refusal = self.config, ""
+        greeting = Greeting(
+            token=config.node_token, role=role, node=config.name, index=self._index, to=node, group=group
+        )
+        while True:
+            try:
+                where = endpoint(config.address_of(node, self.view), REPLICA_PORT + group)
+                link = await dial(where, config.client_tls(), greeting, self)
+                with contextlib.closing(link):
+                    await asyncio.shield(link.ended)
+            except TallyhouseError as error:
+                if str(error) != refusal and not isinstance(error, Unavailable):
+                    log.warning("node %s refused group %d's link: %s", node, group, error)
+                refusal = str(error)
+            await asyncio.sleep(REDIAL_S)

@@ -1,0 +1,59 @@
+"""Every error that Tallyhouse raises. They cross the wire by class name."""
+
+
+class TallyhouseError(Exception):
+    """Base of all errors. The message says what happened and what to do."""
+
+
+class Invalid(TallyhouseError, ValueError):
+    """A bad argument, setting or file. Retrying cannot help."""
+
+
+class TooLarge(Invalid):
+    """Input past a stated limit."""
+
+
+class ProtocolError(TallyhouseError):
+    """The peer broke the wire protocol, or speaks another version of it."""
+
+
+class Unauthorized(TallyhouseError):
+    """The token is wrong, revoked, or lacks the role."""
+
+
+class Unavailable(TallyhouseError):
+    """No answer can be had just now. The same call is safe to repeat."""
+
+
+class NotLeader(Unavailable):
+    """This replica does not lead its group."""
+
+
+class Overloaded(TallyhouseError):
+    """New work was refused for lack of capacity or disk. Nothing was changed."""
+
+
+class NotFound(TallyhouseError, LookupError):
+    """No such job, round or node."""
+
+
+class Conflict(TallyhouseError):
+    """The call disagrees with what is already there."""
+
+
+class JobClosed(Conflict):
+    """The job opens no more rounds."""
+
+
+class Expired(TallyhouseError):
+    """The round, or its contributor list, is past the job's retention."""
+
+
+class ShortRound(TallyhouseError):
+    """The round sealed under its floor, so its value is not to be trusted."""
+
+
+def by_name(name: str) -> type[TallyhouseError]:
+    """The class for an error that came over the wire."""
+    found = globals().get(name)
+    return found if isinstance(found, type) and issubclass(found, TallyhouseError) else TallyhouseError

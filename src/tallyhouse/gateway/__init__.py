@@ -1,0 +1,1 @@
+"""Holds worker connections, judges their liveness and fills seats. Stores nothing."""

@@ -1,0 +1,29 @@
+"""The stated limits. Input past one gets a quick refusal that names it."""
+
+from tallyhouse.errors import TooLarge
+
+MIB = 1 << 20
+
+INPUT_BYTES = MIB  # one round's encoded input
+VALUE_BYTES = MIB  # one worker's encoded result
+RESULT_BYTES = 4 * MIB  # a seal's combined result
+ROUND_BYTES = 64 * MIB  # all values that one round holds
+FANNED_INPUT_BYTES = 256 * MIB  # an input times its fan-out
+ERROR_BYTES = 2000  # the text of a handler's error
+NAME_CHARS = 200  # a job, key, handler, version, worker, tag or zone
+TAGS = 64  # tags, and handlers, of one worker or job
+FANOUT = 65_000
+SLOTS = 30_000  # tasks that one worker runs at once
+OPEN_ROUNDS = 256  # of one job; further inputs queue
+QUEUED_INPUTS = 10_000  # of one job
+QUEUED_BYTES = 64 * MIB  # standing and queued inputs of one shard
+JOBS = 20_000  # of one shard
+HELLO_BYTES = 64 << 10  # the first frame, read before the token is checked
+WORKER_FRAME_BYTES = 4 * MIB
+LINK_FRAME_BYTES = 80 * MIB  # between nodes, and from a node to a client
+CALL_BYTES = 2 * MIB  # from a client to a node
+
+
+def check_size(what: str, size: int, limit: int, unit: str = "bytes") -> None:
+    if size > limit:
+        raise TooLarge(f"{what} is {size:,} {unit}; the limit is {limit:,}")

@@ -1,0 +1,1 @@
+"""Who is alive: the failure detector and the live count. No I/O."""

@@ -1,0 +1,111 @@
+"""A job's definition, and the arithmetic of its floor and quorum."""
+
+import math
+from fractions import Fraction
+from functools import lru_cache
+from typing import Literal
+
+from msgspec import Struct
+
+from tallyhouse import limits
+from tallyhouse.aggregates import Aggregate
+from tallyhouse.errors import Invalid
+
+DAY = 86_400.0
+
+
+class Need(Struct, frozen=True, array_like=True):
+    """What a worker must have to take a seat. A version of None matches any."""
+
+    handler: str
+    version: str | None
+    tags: tuple[str, ...]
+
+
+class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Times are in seconds."""
+
+    handler: str
+    aggregate: Aggregate
+    fanout: int
+    deadline: float
+    version: str | None = None
+    needs: tuple[str, ...] = ()
+    quorum: float = 0.9
+    floor: float = 0.5
+    every: float | None = None
+    late: Literal["auto", "carry", "refuse"] = "auto"
+    late_window: float = 30.0  # past the origin's deadline
+    late_share: float = 1.0  # of the fan-out, for each round
+    close: Literal["quorum", "deadline", "decided"] = "quorum"
+    grace: float = 0.0  # how long a round stays open once it has its quorum
+    keep: float | None = None  # seals; None keeps them until the job is deleted
+    keep_contributors: float = DAY
+    keep_values: bool = False  # for as long as the contributors
+
+    def __post_init__(self) -> None:
+        check_name("handler", self.handler)
+        limits.check_size("needs", len(self.needs), limits.TAGS, "tags")
+        for tag in self.needs:
+            check_name("a tag", tag)
+        if self.version is not None:
+            check_name("version", self.version)
+        for name, low, high in _RANGES:
+            value = getattr(self, name)
+            if value is not None and not low <= value <= high:
+                raise Invalid(f"{name} must be from {low:,.10g} to {high:,.10g}, not {value!r}")
+        if self.every is not None and self.deadline > self.every * limits.OPEN_ROUNDS:
+            raise Invalid(f"deadline may be at most {limits.OPEN_ROUNDS} times every")
+
+    @property
+    def need(self) -> Need:
+        return Need(self.handler, self.version, tuple(sorted(set(self.needs))))
+
+    @property
+    def floor_count(self) -> int:
+        return share_of(self.floor, self.fanout)
+
+    def quorum_count(self, base: int) -> int:
+        return max(self.floor_count, share_of(self.quorum, base))
+
+
+_RANGES = (
+    ("fanout", 1, limits.FANOUT),
+    ("deadline", 0.01, DAY),
+    ("quorum", 1e-6, 1),
+    ("floor", 1e-6, 1),
+    ("every", 0.01, 30 * DAY),
+    ("late_window", 0, 3600),
+    ("late_share", 0, 16),
+    ("grace", 0, DAY),
+    ("keep", 0.1, 36_500 * DAY),
+    ("keep_contributors", 0.1, 36_500 * DAY),
+)
+
+
+@lru_cache(maxsize=1 << 14)
+def share_of(share: float, count: int) -> int:
+    """ceil(share x count), reading the share as written: 0.07 of 100 is 7, where floats give 8."""
+    return math.ceil(Fraction(str(share)) * count)
+
+
+def check_name(what: str, name: str) -> None:
+    if not isinstance(name, str) or not name or not name.isprintable():
+        raise Invalid(f"{what} must be printable text and not empty, not {name!r:.80}")
+    limits.check_size(what, len(name), limits.NAME_CHARS, "characters")
+
+
+class JobInfo(Struct, kw_only=True):
+    name: str
+    id: int
+    shard: int
+    spec: JobSpec
+    state: Literal["running", "paused", "closed"]
+    submitted: int  # the highest round number given out
+    opened: int
+    sealed: int
+    skipped: int  # starts missed for lack of a majority or of room
+    short: int  # rounds sealed under their floor
+    partial: int
+    recent: list[tuple[str, float]]  # status and seconds from start to seal, of the last few rounds
+    blocked: str  # why no round can open, or ""

@@ -1,0 +1,83 @@
+"""The unchangeable record of a round, and its contributor list."""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+import numpy as np
+import zstandard
+from msgspec import Struct
+from numpy.typing import NDArray
+
+Status = Literal["complete", "partial", "short"]
+SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
+CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
+
+
+class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
+    job: str
+    job_id: int
+    round: int
+    key: str | None
+    question: bytes  # a hash of the input, key and handler version
+    status: Status
+    closed_by: Literal["quorum", "deadline", "decided"]
+    fanout: int
+    floor: int
+    quorum: int
+    fresh: int  # fresh + owed + silent + failed + unoffered == fanout
+    owed: int
+    silent: int
+    failed: int
+    unoffered: int
+    late: int
+    started: float  # the scheduled start, on the shard's clock
+    elapsed: float  # seconds from then until the leader sealed it
+    deadline: float
+    skipped: int  # starts missed just before this round
+    eligible: int  # live workers that had the handler and tags, free or not
+    arrivals: list[int]  # fresh results in each twentieth of the deadline
+    zones: dict[str, list[int]]  # seats in the order of SEAT_STATES; zone "" is unknown or none
+    failures: dict[str, int]  # failed seats by reason
+    errors: list[str]  # a few of the handlers' error texts
+    result: bytes | None  # as the aggregate encodes it; None for an empty round
+    names: dict[int, str]  # of the workers that the result names
+    contributors: bytes  # SHA-256 of the CONTRIBUTOR rows, sorted by origin and seat
+    digest: bytes = b""  # see digest_of
+
+
+def digest_of(cluster: str, seal: SealRecord) -> bytes:
+    """SHA-256 over the cluster's id and every other field of the seal."""
+    fields = msgspec.structs.astuple(seal)[:-1]
+    return hashlib.sha256(msgspec.msgpack.encode((cluster, *fields))).digest()
+
+
+def pack_rows(rows: NDArray[np.void]) -> bytes:
+    """Compress rows made of 32-bit words, the first two of which mostly rise slowly."""
+    words = rows.view("<u4").reshape(len(rows), rows.itemsize // 4).copy()
+    words[1:, :2] -= words[:-1, :2]
+    return zstandard.compress(words.view(np.uint8).T.tobytes(), 1)
+
+
+def unpack_rows(data: bytes, dtype: np.dtype[np.void]) -> NDArray[np.void]:
+    planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(dtype.itemsize, -1)
+    words = np.ascontiguousarray(planes.T).view("<u4")
+    words[:, :2] = np.cumsum(words[:, :2], axis=0, dtype=np.uint32)
+    return words.view(dtype).reshape(-1)
+
+
+class KeptValues(Struct, array_like=True):
+    """Each contributor's value, in the contributors' order."""
+
+    kinds: bytes  # one byte each
+    words: bytes  # eight bytes each
+    blobs: list[bytes]  # one for each BLOB kind
+
+
+class Detail(Struct, array_like=True):
+    packed: bytes
+    values: KeptValues | None = None
+    names: dict[int, str] = {}  # filled in when read
+
+    def rows(self) -> NDArray[np.void]:
+        return unpack_rows(self.packed, CONTRIBUTOR)

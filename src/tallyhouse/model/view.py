@@ -1,0 +1,35 @@
+"""The cluster's shape as the catalog knows it, and where each service listens."""
+
+from msgspec import Struct
+
+CATALOG = 0  # the catalog's group number; shards count from 1
+
+# Offsets from a node's port.
+FRONT_PORT = 0
+HTTP_PORT = 1
+WORKER_PORT = 2
+REPLICA_PORT = 10  # plus the group's number
+PORTS = 100
+
+
+class NodeInfo(Struct, frozen=True):
+    address: str  # HOST:PORT
+    replicas: bool = True  # False for a node that holds gateways only
+    leaving: bool = False  # being removed: its workers and replicas move away
+
+
+class View(Struct, frozen=True):
+    version: int
+    nodes: dict[str, NodeInfo]
+    groups: list[list[str]]  # by group number: the nodes that should hold its replicas
+    revoked: list[str] = []  # token ids
+    retiring: dict[int, list[str]] = {}  # by group: nodes whose replica runs until the group has let it go
+
+    def holders(self, group: int) -> list[str]:
+        """The nodes that run a replica of this group."""
+        return [*self.groups[group], *self.retiring.get(group, ())]
+
+
+def endpoint(address: str, offset: int) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port) + offset

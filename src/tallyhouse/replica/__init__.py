@@ -1,0 +1,1 @@
+"""The process that hosts one replica of the catalog or of a shard."""

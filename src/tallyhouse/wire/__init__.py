@@ -1,0 +1,1 @@
+"""What goes over sockets: frames, values and the messages of each protocol."""

@@ -1,0 +1,72 @@
+"""Every connection carries frames: an eight-byte header, then a payload."""
+
+import struct
+from typing import TypeVar
+
+import msgspec
+
+from tallyhouse.errors import ProtocolError
+
+PROTOCOL = 1
+HEADER = struct.Struct("<IHH")  # payload bytes, frame type, a count that the type defines
+
+T = TypeVar("T")
+
+
+def frame(kind: int, payload: bytes = b"", count: int = 0) -> bytes:
+    return HEADER.pack(len(payload), kind, count) + payload
+
+
+def decode(decoder: "msgspec.msgpack.Decoder[T]", payload: bytes | msgspec.Raw) -> T:
+    try:
+        return decoder.decode(payload)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise ProtocolError(f"bad message: {error}") from None
+
+
+class _Versioned(msgspec.Struct):
+    protocol: int
+
+
+_versioned = msgspec.msgpack.Decoder(_Versioned)
+
+
+def check_protocol(hello: bytes) -> None:
+    """Read only a greeting's version, since the rest of it may differ between versions."""
+    theirs = decode(_versioned, hello).protocol
+    if theirs != PROTOCOL:
+        raise ProtocolError(
+            f"incompatible versions: this node speaks protocol {PROTOCOL} and the caller speaks {theirs}; "
+            "upgrade the older one"
+        )
+
+
+class Splitter:
+    """Cuts a byte stream into (type, count, payload). An oversize frame is refused at its header."""
+
+    __slots__ = ("limit", "rest")
+
+    def __init__(self, limit: int) -> None:
+        self.limit = limit
+        self.rest = bytearray()
+
+    def feed(self, data: bytes) -> list[tuple[int, int, bytes]]:
+        stream: bytes | bytearray = data
+        if self.rest:
+            self.rest += data
+            stream = self.rest
+        frames = []
+        at, end = 0, len(stream)
+        while end - at >= 8:
+            size, kind, count = HEADER.unpack_from(stream, at)
+            if size > self.limit:
+                raise ProtocolError(f"a frame of {size:,} bytes is over the limit of {self.limit:,}")
+            if at + 8 + size > end:
+                break
+            at += 8 + size
+            frames.append((kind, count, bytes(stream[at - size : at])))
+        if stream is self.rest:
+            del self.rest[:at]
+        elif at < end:
+            self.rest += data[at:]
+        return frames

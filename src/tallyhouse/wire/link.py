@@ -1,0 +1,246 @@
+"""An authenticated asyncio connection that carries one-way notices and calls with replies."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Awaitable
+from functools import cache
+from time import monotonic
+from typing import Any, cast
+
+import msgspec
+from msgspec import Raw, Struct
+from msgspec.msgpack import Decoder, encode
+
+from tallyhouse import errors, limits
+from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.wire.frames import PROTOCOL, Splitter, check_protocol, decode, frame
+
+GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
+GREET_S = 3.0
+BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
+CALLS = 20_000  # being answered for one peer
+
+log = logging.getLogger(__name__)
+
+
+class Greeting(Struct, kw_only=True):
+    protocol: int = PROTOCOL
+    token: str
+    role: str = "client"  # between nodes: replica, gateway, front or watcher
+    node: str = ""  # the caller's node
+    index: int = 0  # which of that node's gateways
+    to: str = ""  # the node that it means to reach, if it cares
+    group: int = 0  # and which of its replicas
+
+
+@cache
+def decoder(kind: Any) -> Decoder[Any]:
+    return Decoder(kind)
+
+
+class Handler:
+    """What one end does with its links. Override what applies."""
+
+    notices: Any = None  # the union of one-way messages that it takes
+    calls: Any = None  # and of calls
+    frame_bytes = limits.LINK_FRAME_BYTES
+    backlog_bytes = BACKLOG_BYTES
+
+    def admit(self, link: "Link") -> None:
+        """Check `link.greeting` on a server, raising a TallyhouseError to refuse."""
+
+    def opened(self, link: "Link") -> None: ...
+
+    def closed(self, link: "Link") -> None: ...
+
+    def notice(self, link: "Link", message: Any) -> None: ...
+
+    def answer(self, link: "Link", call: Any) -> Awaitable[Any]:
+        raise ProtocolError("this end takes no calls")
+
+
+class Link(asyncio.Protocol):
+    greeting: Greeting
+
+    def __init__(self, handler: Handler, greeting: Greeting | None = None) -> None:
+        """The end that dials gives a greeting; the end that listens gets one."""
+        loop = asyncio.get_running_loop()
+        self.handler = handler
+        self.open = False
+        self.heard = monotonic()
+        self.settled = asyncio.Event()  # it has opened, or ended
+        self.ended: asyncio.Future[TallyhouseError] = loop.create_future()
+        self._dials = greeting is not None
+        if greeting is not None:
+            self.greeting = greeting
+        self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
+        self._serial = 0
+        self._asked: dict[int, asyncio.Future[Raw]] = {}
+        self._answering: dict[int, asyncio.Task[None]] = {}
+
+    @property
+    def backlog(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    @property
+    def answering(self) -> int:
+        return len(self._answering)
+
+    def send(self, message: Any) -> None:
+        self._write(NOTICE, message)
+
+    def beat(self) -> None:
+        self._write(BEAT, None)
+
+    async def call(self, call: Any, reply: Any = Raw) -> Any:
+        """The reply, decoded as that type. Raises the peer's error, or Unavailable if the link ends."""
+        if not self.open:
+            raise Unavailable("the connection is closed")
+        serial = self._serial = self._serial + 1
+        future = self._asked[serial] = asyncio.get_running_loop().create_future()
+        try:
+            self._write(CALL, (serial, call))
+            raw = await future
+        finally:
+            if self._asked.pop(serial, None):
+                self._write(CANCEL, serial)
+        return raw if reply is Raw else decode(decoder(reply), raw)
+
+    def close(self, error: TallyhouseError | None = None) -> None:
+        """End the link, telling the peer the error if one is given."""
+        if self.ended.done():
+            return
+        if error is not None:
+            self._transport.write(frame(CLOSE, encode((type(error).__name__, str(error)))))
+        self._transport.close()
+        asyncio.get_running_loop().call_later(GREET_S, self._transport.abort)
+        self._end(error or Unavailable("the connection was closed"))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        late = Unavailable("the greeting took too long")
+        self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
+        if self._dials:
+            self._transport.write(frame(GREET, encode(self.greeting)))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end(Unavailable(f"the connection was lost: {exc}" if exc else "the peer closed the connection"))
+
+    def data_received(self, data: bytes) -> None:
+        self.heard = monotonic()
+        try:
+            for kind, _, payload in self._splitter.feed(data):
+                if not self.ended.done():
+                    self._receive(kind, payload)
+        except TallyhouseError as error:
+            self.close(error)
+
+    def _receive(self, kind: int, payload: bytes) -> None:
+        if kind == CLOSE:
+            name, text = decode(decoder(tuple[str, str]), payload)
+            self._end(errors.by_name(name)(text))
+            self._transport.close()
+        elif not self.open:
+            self._greeted(kind, payload)
+        elif kind == NOTICE and self.handler.notices:
+            self.handler.notice(self, decode(decoder(self.handler.notices), payload))
+        elif kind == CALL and self.handler.calls:
+            serial, raw = decode(decoder(tuple[int, Raw]), payload)
+            if serial in self._answering:
+                raise ProtocolError("a call's number is already in use")
+            self._answering[serial] = asyncio.create_task(self._answer(serial, raw))
+        elif kind == REPLY:
+            serial, raw = decode(decoder(tuple[int, Raw]), payload)
+            if (future := self._asked.pop(serial, None)) and not future.done():
+                future.set_result(raw)
+        elif kind == FAIL:
+            serial, name, text = decode(decoder(tuple[int, str, str]), payload)
+            if (future := self._asked.pop(serial, None)) and not future.done():
+                future.set_exception(errors.by_name(name)(text))
+        elif kind == CANCEL:
+            if task := self._answering.pop(decode(decoder(int), payload), None):
+                task.cancel()
+        elif kind != BEAT:
+            raise ProtocolError(f"unexpected frame type {kind}")
+
+    def _greeted(self, kind: int, payload: bytes) -> None:
+        if kind != (READY if self._dials else GREET):
+            raise ProtocolError(f"expected a greeting, not frame type {kind}; is this the right port?")
+        if not self._dials:
+            check_protocol(payload)
+            self.greeting = decode(decoder(Greeting), payload)
+            self.handler.admit(self)
+            self._splitter.limit = self.handler.frame_bytes
+            self._transport.write(frame(READY))
+        self._timer.cancel()
+        self.open = True
+        self.settled.set()
+        self.handler.opened(self)
+
+    async def _answer(self, serial: int, raw: Raw) -> None:
+        try:
+            if len(self._answering) > CALLS:
+                raise Overloaded(f"over {CALLS:,} calls at once on one connection")
+            try:
+                call = decoder(self.handler.calls).decode(raw)
+            except (msgspec.DecodeError, ValueError, RecursionError) as error:
+                raise Invalid(str(error)) from None
+            self._write(REPLY, (serial, await self.handler.answer(self, call)))
+        except TallyhouseError as error:
+            self._write(FAIL, (serial, type(error).__name__, str(error)))
+        except Exception:
+            log.exception("a call failed")
+            self._write(FAIL, (serial, "TallyhouseError", "internal error; see the node's log"))
+        finally:
+            self._answering.pop(serial, None)
+
+    def _write(self, kind: int, message: Any) -> None:
+        if not self.open or self._transport.is_closing():
+            return
+        if self.backlog > self.handler.backlog_bytes:
+            asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
+        else:
+            self._transport.write(frame(kind, encode(message)))
+
+    def _end(self, error: TallyhouseError) -> None:
+        if self.ended.done():
+            return
+        was_open, self.open = self.open, False
+        self.ended.set_result(error)
+        self.settled.set()
+        self._timer.cancel()
+        for task in self._answering.values():
+            task.cancel()
+        for future in self._asked.values():
+            if not future.done():
+                future.set_exception(type(error)(*error.args))
+        self._asked.clear()
+        if was_open:
+            self.handler.closed(self)
+
+
+async def dial(
+    where: tuple[str, int], tls: ssl.SSLContext | None, greeting: Greeting, handler: Handler
+) -> Link:
+    """An open link, or the peer's refusal, or Unavailable."""
+    connect = asyncio.get_running_loop().create_connection
+    try:
+        async with asyncio.timeout(GREET_S):
+            _, link = await connect(lambda: Link(handler, greeting), *where, ssl=tls)
+    except OSError as error:
+        raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {error or 'timed out'}") from None
+    try:
+        await link.settled.wait()
+    except asyncio.CancelledError:
+        link.close()
+        raise
+    if not link.open:
+        raise link.ended.result()
+    return link
+
+
+async def listen(where: tuple[str, int], tls: ssl.SSLContext | None, handler: Handler) -> asyncio.Server:
+    return await asyncio.get_running_loop().create_server(
+        lambda: Link(handler), *where, ssl=tls, ssl_handshake_timeout=GREET_S if tls else None, backlog=1024
+    )

@@ -1,0 +1,112 @@
+"""One-way messages between replicas and the gateways and fronts that attach to them."""
+
+import numpy as np
+from msgspec import Struct
+
+from tallyhouse.model.job import Need
+from tallyhouse.model.view import View
+
+# A round's key is its job's id above its number. A blob row's word indexes the message's blobs.
+RESULT = np.dtype([("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u4"), ("kind", "<u4")])
+CLAIM = np.dtype([("key", "<u8"), ("seat", "<u4"), ("zone", "<u2"), ("state", "<u2")])
+OWED, SILENT, VACANT = range(3)  # a claim's states
+
+LEAD_BEAT_S = 0.04  # how often a leader and a gateway hear from each other, at least
+LEAD_SILENT_S = 0.2  # after which either gives the other up
+
+
+def round_key(job: int, number: int) -> int:
+    return job << 32 | number
+
+
+class Notice(Struct, tag=True, array_like=True):
+    pass
+
+
+class Lead(Notice):
+    """From a replica: sent when that changes, and as a leader's heartbeat."""
+
+    term: int
+    leading: bool
+
+
+class NewView(Notice):
+    """From a catalog replica."""
+
+    view: View
+
+
+class Clock(Notice):
+    """From a shard's leader to its followers."""
+
+    term: int
+    now: float
+
+
+class Ask(Struct, array_like=True):
+    """Fill these seats of a round. Times are in seconds from now."""
+
+    key: int
+    seats: bytes  # 32 bits each
+    need: Need
+    job: str
+    input: bytes
+    remaining: float
+    hold: float
+    expires: float
+    # Offer only to workers that cannot hold a seat in this round from an earlier connection: those new to
+    # the cluster, or connected before the Report with this stamp. None lifts the rule.
+    stamp: float | None
+
+
+class Sealed(Struct, array_like=True):
+    key: int
+    cancel: bytes  # seats still owed whose results would be refused
+    blame: bytes  # seats that failed, or went unanswered to the deadline, while others were answered
+    cause: str  # the commonest reason among those
+
+
+class Update(Notice):
+    """From a shard's leader to a gateway. A session lasts while neither gives the other up."""
+
+    session: int
+    start: list[int] | None = None  # starts the session: the open rounds. Resend results, claim seats afresh.
+    needs: list[Need] | None = None  # what to report supply for, when that changes
+    outcomes: list[bytes] = []  # 32 bits for each result, for each Report that had any, in order
+    asks: list[Ask] = []
+    sealed: list[Sealed] = []
+    wake: list[int] = []  # jobs whose waiting results should be sent again
+
+
+class Report(Notice):
+    """From a gateway to a shard's leader."""
+
+    session: int
+    stamp: float  # the gateway's own clock
+    results: bytes = b""
+    blobs: list[bytes] = []
+    names: dict[int, str] = {}  # of workers that the shard may not know
+    claims: bytes = b""
+    zones: list[str] = []  # what the claims' zone numbers mean
+    supply: list[tuple[Need, int, int]] | None = None  # live workers that match, and how many have room
+    open: bool = True  # False asks that no more seats be sent, as the gateway is shutting down
+
+
+class Census(Notice):
+    """From a gateway to each catalog replica, five times a second."""
+
+    workers: bytes  # sorted 64-bit ids of its live workers
+    age: float  # seconds since the detector judged them
+    zones: dict[str, tuple[int, int]]  # live and suspect workers
+    pools: list[tuple[list[tuple[str, str | None]], list[str], int]]  # handlers, tags, live workers
+    benched: list[tuple[str, str]]  # name and cause, of the first hundred
+    counters: dict[str, float]  # totals since the process started, such as drained and lost workers
+
+
+class Crowd(Notice):
+    """From the catalog's leader to gateways: live workers on each node that is taking them."""
+
+    nodes: dict[str, int]
+
+
+CENSUS_S = 0.2

@@ -1,0 +1,79 @@
+"""The protocol between a worker and a gateway. docs/protocol.md describes it in full.
+
+In each frame from a worker, the header's count is the number of tasks that it has finished or dropped on
+this connection, modulo 65,536. The gateway takes the worker's free slots from that.
+"""
+
+import struct
+
+import numpy as np
+from msgspec import Struct
+
+# From a worker.
+HELLO = 1  # Hello. Nothing else may be sent before WELCOME, and some frame must follow WELCOME at once.
+BEAT = 2  # empty; also sent by the gateway
+NUMBERS = 3  # rows of kind FLOAT, INT, HELD or RELEASED
+VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR or ABSTAINED, with one blob each
+DRAIN = 5  # empty: offer me nothing more. Tasks already on their way are RELEASED.
+# From a gateway.
+WELCOME = 16  # Welcome; sent again when the nodes change
+REJECT = 17  # Reject, then the connection closes
+TASKS = 18  # `count` tickets, then a msgpack list of as many Offers
+OUTCOMES = 19  # OUTCOME rows
+MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
+
+BEAT_S = 0.25  # a worker sends some frame at least this often
+GATEWAY_BEAT_S = 0.6  # and a gateway this often
+GATEWAY_SILENT_S = 1.5  # after which a worker tries another node
+FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
+UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
+
+# Row kinds beyond wire.values' FLOAT, INT and BLOB.
+ERROR = 4  # the blob is UTF-8 text
+ABSTAINED = 5  # the blob is UTF-8 text
+HELD = 6  # after a reconnect: I still work on this seat. The word is the milliseconds to its deadline.
+RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
+
+# A row is the task's ticket, unchanged, with a kind and a value after it.
+TICKET_BYTES = 22
+TICKET = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("shard", "<u2"), ("mac", "<u8")])
+ROW = np.dtype([*TICKET.descr, ("kind", "<u2"), ("word", "<u8")])
+# An outcome starts with the same twelve bytes as its ticket. The last field is a model.outcome number.
+OUTCOME = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("outcome", "<u4")])
+SEAT_ID = struct.Struct("<III")
+
+
+class Hello(Struct, kw_only=True):
+    protocol: int
+    token: str
+    name: str
+    handlers: list[tuple[str, str | None]]  # name and version
+    tags: list[str] = []
+    zone: str = ""
+    slots: int = 32
+    busy: int = 0  # tasks still running from an earlier connection
+    identity: bytes = b""  # from the first Welcome, so that a worker that reconnects stays the same worker
+
+
+class Welcome(Struct, kw_only=True):
+    identity: bytes  # secret
+    worker: int  # the id in contributor lists
+    node: str
+    nodes: dict[str, str]  # name to HOST:PORT; workers connect at PORT + WORKER_PORT
+
+
+class Reject(Struct, kw_only=True):
+    error: str  # a class in tallyhouse.errors. Only Overloaded and Unavailable are worth a retry.
+    message: str
+
+
+class Offer(Struct, array_like=True, gc=False):
+    """What all tasks of a round share. Times count from when the frame arrives."""
+
+    job: str
+    handler: str
+    version: str | None
+    input: bytes  # as wire.values encodes it
+    remaining_ms: int  # to the round's deadline
+    hold_ms: int  # until then a result cannot decide the answer time, and may wait for the next frame
+    expires_ms: int  # after this a result would be refused
