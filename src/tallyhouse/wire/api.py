@@ -1,0 +1,171 @@
+"""Calls that a client sends to a node's front. Each docstring names the reply. All are safe to repeat.
+
+On Unavailable, try another node. A front beats every BUSY_BEAT_S while it is answering a link's calls,
+so a client may leave one that has been silent for SILENT_S with a call in flight.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from tallyhouse.model.job import JobSpec
+from tallyhouse.model.view import NodeInfo
+from tallyhouse.wire.calls import (
+    Call,
+    ChangeJob,
+    DescribeJob,
+    ReadDetail,
+    ReadSeals,
+    ReplicaStatus,
+    Submit,
+)
+
+BUSY_BEAT_S = 0.04
+IDLE_BEAT_S = 1.0
+SILENT_S = 0.15
+
+Role = Literal["worker", "reader", "submitter", "admin"]
+
+
+class OpenJob(Call, kw_only=True):
+    """JobInfo. With a spec, creates the job or attaches to it; Conflict if it has another definition.
+
+    Without one it only attaches, or raises NotFound. The other fields count only when it creates.
+    """
+
+    name: str
+    spec: JobSpec | None = None
+    input: bytes | None = None  # the standing input
+    start_in: float = 0.0  # seconds to a periodic job's first start
+    paused: bool = False
+
+
+class Forward(Call, kw_only=True):
+    """The reply of the job's shard, as wire.calls describes it. To delete a job, send DeleteJob."""
+
+    shard: int
+    call: Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail
+    local: bool = False  # ReadSeals and ReadDetail: try this node's own replica before the leader
+
+
+class DeleteJob(Call, kw_only=True):
+    """None. Drops the job and its history, and frees its name. A job that is already gone is no error."""
+
+    name: str
+    job: int  # its id, so that a delayed retry spares a later job of the same name
+
+
+class AllJobs(Call, kw_only=True):
+    """list[JobInfo] of every shard, sorted by name."""
+
+
+class CountLive(Call, kw_only=True):
+    """Live. Given a handler, version or tags, it counts only the workers that have them."""
+
+    handler: str | None = None
+    version: str | None = None
+    tags: tuple[str, ...] = ()
+    detail: bool = False  # also fill in zones, nodes, benched and counters
+
+
+class Live(Struct, kw_only=True, omit_defaults=True):
+    count: int | None  # None when this node cannot know
+    age: float  # seconds since the oldest judgement in the count was made
+    zones: dict[str, tuple[int, int]] = {}  # live and suspect workers
+    nodes: dict[str, int] = {}  # live workers connected to each node
+    benched: list[tuple[str, str]] = []  # name and cause
+    counters: dict[str, float] = {}  # totals of the running gateways, such as drained and lost workers
+
+
+class DescribeCluster(Call, kw_only=True):
+    """ClusterInfo, from what this node already knows."""
+
+
+class ClusterInfo(Struct, kw_only=True):
+    id: str
+    node: str  # the one that answered
+    nodes: dict[str, NodeInfo]
+
+
+class ReadStatus(Call, kw_only=True):
+    """Status, as this node sees it. It is answered quickly, with or without a majority."""
+
+
+class NodeStatus(Struct, kw_only=True):
+    name: str
+    address: str
+    state: Literal["serving", "recovering", "unreachable"]
+    jobs_led: int
+    workers: int | None
+    leaving: bool
+    waiting: list[str]  # what keeps it from `serving`
+    alarms: list[str]
+    replicas: list[ReplicaStatus]  # those that answered
+
+
+class Status(Struct, kw_only=True):
+    cluster: str
+    node: str  # the one that answered
+    nodes: list[NodeStatus]
+    leaders: list[str | None]  # by group; group 0 is the catalog
+    live: Live
+
+
+class IssueToken(Call, kw_only=True):
+    """str: the token, which is not stored."""
+
+    id: str  # random, and the same in each retry
+    role: Role
+    note: str = ""
+
+
+class TokenInfo(Struct, frozen=True, kw_only=True):
+    id: str
+    role: str  # "" for a revoked token that this catalog did not issue
+    note: str = ""
+    revoked: bool = False
+
+
+class ListTokens(Call, kw_only=True):
+    """list[TokenInfo]."""
+
+
+class RevokeToken(Call, kw_only=True):
+    """None. Every node then refuses the token, and cuts its open connections."""
+
+    id: str
+
+
+class AddNode(Call, kw_only=True):
+    """model.view.View, with the node in it. Replicas move to it once it runs."""
+
+    name: str
+    address: str
+    replicas: bool = True
+
+
+class RemoveNode(Call, kw_only=True):
+    """None. The node is `leaving` until its workers and replicas have moved, and then leaves the view."""
+
+    name: str
+
+
+class Recover(Call, kw_only=True):
+    """list[int]: the groups that had no leader, and were told to go on from the replicas they can reach."""
+
+
+ApiCall = (
+    OpenJob
+    | Forward
+    | DeleteJob
+    | AllJobs
+    | CountLive
+    | DescribeCluster
+    | ReadStatus
+    | IssueToken
+    | ListTokens
+    | RevokeToken
+    | AddNode
+    | RemoveNode
+    | Recover
+)
