@@ -1,0 +1,274 @@
+"""One worker's side of the protocol, with no I/O: bytes and time in; bytes, tasks and outcomes out.
+
+The host's loop, for each connection that `Dialer` chooses:
+
+    write(core.connect(give_up_at))
+    on bytes:                   started, ended = core.receive(data, now)
+    when a task is done:        core.finish(task, results.of_value(value), now)
+    once now >= core.wake_at:   write(core.flush(now))       # any call above may bring wake_at forward
+    if core.hangup, or the socket fails:   close it; dialer.failed(core.disconnect(), now)
+"""
+
+import struct
+from collections import deque
+from collections.abc import Callable
+from math import inf
+
+import msgspec
+
+from tallyhouse import errors, limits
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import HEADER, Splitter, decode, frame
+from tallyhouse.worker import results
+from tallyhouse.worker.dialer import Moved, NoWelcome
+from tallyhouse.worker.results import NO_WORD, Result, pack_row
+from tallyhouse.worker.task import Task
+
+STALL_S = 0.2  # woken this late, the worker doubts itself before it doubts the gateway
+LATE_GAP_S = 0.02  # between two loads of late results
+LATE_LOAD_BYTES = 32 << 10
+
+_CANCELLED = int(Code.CANCELLED)
+_PLAIN_BEAT = frame(wire.BEAT)[:6]
+_offers = msgspec.msgpack.Decoder(list[wire.Offer])
+_welcome = msgspec.msgpack.Decoder(wire.Welcome)
+_reject = msgspec.msgpack.Decoder(wire.Reject)
+_names = msgspec.msgpack.Decoder(list[str])
+_outcomes = struct.Struct("<8s4sI").iter_unpack  # job and origin, seat, outcome
+
+
+def is_plain_beat(data: bytes) -> bool:
+    """Whether what `flush` returned is a heartbeat and nothing more."""
+    return data[:6] == _PLAIN_BEAT
+
+
+class WorkerCore:
+    """Keeps each task from its offer to its outcome, across any number of connections."""
+
+    __slots__ = (
+        "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_on_welcome", "_splitter",
+        "_told", "draining", "first_sent", "hangup", "hello", "running", "tasks", "wake_at", "welcome",
+    )  # fmt: skip
+
+    def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
+        self.hello = hello
+        self.tasks: dict[bytes, Task] = {}  # running or unanswered, by job and origin: one seat a round
+        self.running = 0
+        self.draining = False
+        self.first_sent: list[Task] = []  # the results that the last flush sent for the first time
+        self._on_welcome = on_welcome
+        self._crowded = hello.slots * 3 // 4
+        self._reset()
+
+    def _reset(self) -> None:
+        self.welcome: wire.Welcome | None = None  # of this connection
+        self.hangup: errors.TallyhouseError | None = None  # why the host must close this connection
+        self.wake_at = self._give_up_at = inf
+        self._splitter = Splitter(limits.LINK_FRAME_BYTES)
+        self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
+        self._controls: list[bytes] = []  # HELD and RELEASED rows
+        self._fresh: list[Task] = []
+        self._late: deque[Task] = deque()
+
+    def connect(self, give_up_at: float) -> bytes:
+        """The first bytes of a new connection, which must be welcomed by `give_up_at`."""
+        self._reset()
+        self.wake_at = self._give_up_at = give_up_at
+        self.hello.busy = self.running
+        return frame(wire.HELLO, msgspec.msgpack.encode(self.hello))
+
+    def disconnect(self) -> errors.TallyhouseError:
+        """Forget the connection, and say why it ended. Tasks run on, and results wait for the next."""
+        why = self.hangup or errors.Unavailable("the connection was lost")
+        self._reset()
+        return why
+
+    def receive(self, data: bytes, now: float) -> tuple[list[Task], list[Task]]:
+        """Tasks to start, and tasks that now have their `outcome`. Stop one of those that has no `row`."""
+        started: list[Task] = []
+        ended: list[Task] = []
+        try:
+            for kind, count, payload in self._splitter.feed(data):
+                if kind == wire.TASKS:
+                    self._take(count, payload, now, started)
+                elif kind == wire.OUTCOMES:
+                    self._settle(payload, now, ended)
+                elif kind != wire.BEAT:
+                    self._obey(kind, payload, now)
+        except errors.TallyhouseError as error:
+            self.hangup = error
+        if self.welcome is not None:
+            self._give_up_at = now + wire.GATEWAY_SILENT_S
+        return started, ended
+
+    def finish(self, task: Task, result: Result, now: float) -> None:
+        """Record a task's one result. It is ignored if the task was stopped."""
+        if task.row or task.outcome:
+            return
+        kind, word, task.blob = result
+        task.row = pack_row(task.ticket, kind, word)
+        self.running -= 1
+        self._done += 1
+        if self.welcome is None:
+            return
+        offer = task.offer
+        if (now - task.arrived) * 1000 < offer.remaining_ms:
+            self._fresh.append(task)
+            due = task.arrived + offer.hold_ms / 1000
+        else:
+            self._late.append(task)
+            due = inf
+        if not self.running or self.draining or self.running + self._done - self._told >= self._crowded:
+            due = now
+        if due < self.wake_at:
+            self.wake_at = due if due > now else now
+
+    def flush(self, now: float) -> bytes:
+        """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome."""
+        if now > self.wake_at + STALL_S:
+            self._give_up_at = max(self._give_up_at, now + STALL_S)
+        elif now >= self._give_up_at:
+            self.hangup = errors.Unavailable("the node went silent") if self.welcome else NoWelcome()
+        self.first_sent = []
+        if self.welcome is None or self.hangup:
+            self.wake_at = self._give_up_at
+            return b""
+        self._told = self._done
+        done = self._done & 0xFFFF
+        if self._fresh or self._late or self._controls:
+            data = self._result_frames(done)
+        else:
+            data = HEADER.pack(0, wire.BEAT, done)
+        wake_at = now + (LATE_GAP_S if self._late else wire.BEAT_S)
+        self.wake_at = wake_at if wake_at < self._give_up_at else self._give_up_at
+        return frame(wire.DRAIN, b"", done) + data if self.draining else data
+
+    def drain(self, now: float) -> None:
+        """Take no more tasks. The drain is over when `tasks` is empty and the last flush is written."""
+        self.draining = True
+        self._hurry(now)
+
+    def release(self, task: Task, code: Code, now: float) -> None:
+        """Give up the seat of a task that still runs. `code` becomes its outcome."""
+        self._drop(task, code)
+        self._controls.append(pack_row(task.ticket, wire.RELEASED, NO_WORD))
+        self._hurry(now)
+
+    def expire(self, now: float) -> list[Task]:
+        """Release the running tasks whose results would be too old. The host calls this when it likes."""
+        old = [
+            task
+            for task in self.tasks.values()
+            if not task.row and (now - task.arrived) * 1000 > task.offer.expires_ms
+        ]
+        for task in old:
+            self.release(task, Code.TOO_OLD, now)
+        return old
+
+    def _take(self, count: int, payload: bytes, now: float, started: list[Task]) -> None:
+        offers = decode(_offers, payload[count * wire.TICKET_BYTES :])
+        if len(offers) != count or self.welcome is None:
+            raise errors.ProtocolError("tasks came before the Welcome, or do not match their tickets")
+        tasks = self.tasks
+        room = 0 if self.draining else wire.UNANSWERED_ROWS
+        at = 0
+        for offer in offers:
+            ticket = payload[at : at + 22]
+            at += 22
+            key = ticket[:8]
+            if key in tasks or len(tasks) >= room:
+                self._decline(ticket, now)
+            else:
+                tasks[key] = task = Task(ticket, offer, now)
+                started.append(task)
+                self.running += 1
+        if self._done != self._told and self.running + self._done - self._told >= self._crowded:
+            self._hurry(now)
+
+    def _decline(self, ticket: bytes, now: float) -> None:
+        """Free the slot. The seat is given up too, unless it is the very one that this worker has."""
+        self._done += 1
+        held = self.tasks.get(ticket[:8])
+        if held is None or held.ticket[8:12] != ticket[8:12]:
+            self._controls.append(pack_row(ticket, wire.RELEASED, NO_WORD))
+        self._hurry(now)
+
+    def _settle(self, payload: bytes, now: float, ended: list[Task]) -> None:
+        if len(payload) % 16:
+            raise errors.ProtocolError("an OUTCOMES frame holds part of a row")
+        tasks = self.tasks
+        for key, seat, outcome in _outcomes(payload):
+            task = tasks.get(key)
+            if task is None or task.ticket[8:12] != seat:
+                continue
+            if task.row:
+                if outcome != _CANCELLED:
+                    del tasks[key]
+                    task.outcome = outcome
+                    ended.append(task)
+            elif outcome == _CANCELLED:
+                self._drop(task, outcome)
+                ended.append(task)
+                if not self.running or self.running + self._done - self._told >= self._crowded:
+                    self._hurry(now)
+
+    def _drop(self, task: Task, outcome: int) -> None:
+        del self.tasks[task.ticket[:8]]
+        task.outcome = outcome
+        self.running -= 1
+        self._done += 1
+
+    def _obey(self, kind: int, payload: bytes, now: float) -> None:
+        if kind == wire.WELCOME:
+            self._greet(decode(_welcome, payload), now)
+        elif kind == wire.MOVE:
+            raise Moved(decode(_names, payload))
+        elif kind == wire.REJECT:
+            reject = decode(_reject, payload)
+            raise errors.by_name(reject.error)(reject.message)
+        else:
+            raise errors.ProtocolError(f"unknown frame type {kind}")
+
+    def _greet(self, welcome: wire.Welcome, now: float) -> None:
+        if self.welcome is None:
+            self.wake_at = now
+            self._resume(now)
+        self.welcome = welcome
+        self.hello.identity = welcome.identity
+        self._on_welcome(welcome)
+
+    def _resume(self, now: float) -> None:
+        """Tell a new gateway of every seat held and every result unanswered."""
+        for task in self.tasks.values():
+            left_ms = max(0, int((task.deadline - now) * 1000))
+            if not task.row:
+                self._controls.append(pack_row(task.ticket, wire.HELD, left_ms.to_bytes(8, "little")))
+            elif left_ms:
+                self._fresh.append(task)
+            else:
+                self._late.append(task)
+
+    def _hurry(self, now: float) -> None:
+        if self.welcome is not None and now < self.wake_at:
+            self.wake_at = now
+
+    def _result_frames(self, done: int) -> bytes:
+        """Fresh results, then one load of late ones, so that a backlog never stands in the way."""
+        going, self._fresh = self._fresh, []
+        rows, self._controls = self._controls, []
+        room = LATE_LOAD_BYTES
+        while self._late and room > 0:
+            going.append(self._late.popleft())
+            room -= results.size_bytes(going[-1])
+        blobs = []
+        for task in going:
+            if task.blob is None:
+                rows.append(task.row)
+            else:
+                blobs.append(task)
+            if not task.sent:
+                task.sent = True
+                self.first_sent.append(task)
+        data = results.numbers_frames(rows, done) if rows else b""
+        return data + results.values_frames(blobs, done) if blobs else data

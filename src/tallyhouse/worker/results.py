@@ -1,0 +1,68 @@
+"""A handler's answer as the rows and frames that carry it."""
+
+import struct
+from collections.abc import Iterator
+
+import msgspec
+
+from tallyhouse import limits
+from tallyhouse.wire import values
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import frame
+from tallyhouse.worker.task import Task
+
+Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
+
+NO_WORD = bytes(8)
+pack_row = struct.Struct("<22sH8s").pack
+ROW_BYTES = wire.ROW.itemsize
+
+_BLOB_HEADER_BYTES = 5
+_VALUES_ROOM_BYTES = limits.WORKER_FRAME_BYTES - 64
+_pack = msgspec.msgpack.Encoder().encode
+
+
+def of_value(value: object) -> Result:
+    """What a handler returned. A value that cannot be sent becomes an error that says why."""
+    try:
+        result = values.split(value)
+        if result[2] is not None:
+            limits.check_size("the result", len(result[2]), limits.VALUE_BYTES)
+    except Exception as error:  # encoding runs the methods of a user's subclasses
+        return of_text(wire.ERROR, f"{type(error).__name__}: {error}")
+    return result
+
+
+def of_text(kind: int, text: str) -> Result:
+    """An ERROR or ABSTAINED row. Long text keeps its end, where a traceback has the cause."""
+    tail = text[-limits.ERROR_BYTES :].encode(errors="replace")[-limits.ERROR_BYTES :]
+    return kind, NO_WORD, tail.decode(errors="ignore").encode()
+
+
+def numbers_frames(rows: list[bytes], done: int) -> bytes:
+    if len(rows) <= wire.FRAME_ROWS:
+        return frame(wire.NUMBERS, b"".join(rows), done)
+    starts = range(0, len(rows), wire.FRAME_ROWS)
+    return b"".join(numbers_frames(rows[at : at + wire.FRAME_ROWS], done) for at in starts)
+
+
+def values_frames(tasks: list[Task], done: int) -> bytes:
+    return b"".join(
+        frame(wire.VALUES, _pack([b"".join([task.row for task in part]), [task.blob for task in part]]), done)
+        for part in _frame_loads(tasks)
+    )
+
+
+def size_bytes(task: Task) -> int:
+    return ROW_BYTES if task.blob is None else ROW_BYTES + _BLOB_HEADER_BYTES + len(task.blob)
+
+
+def _frame_loads(tasks: list[Task]) -> Iterator[list[Task]]:
+    start = used = 0
+    for at, task in enumerate(tasks):
+        size = size_bytes(task)
+        if used + size > _VALUES_ROOM_BYTES or at - start == wire.FRAME_ROWS:
+            yield tasks[start:at]
+            start, used = at, 0
+        used += size
+    yield tasks[start:]

@@ -1,0 +1,99 @@
+"""What a handler is given, and what a worker is told."""
+
+import struct
+import time
+from typing import Any, Literal
+
+import xxhash
+from msgspec import Struct
+
+from tallyhouse.model.outcome import FIRST_CODE, Code
+from tallyhouse.wire import values
+from tallyhouse.wire.worker import Offer
+
+_field = struct.Struct("<I").unpack_from
+
+
+class Abstain(Exception):
+    """Raise it in a handler to decline a task. The seat fails with this reason and adds no score."""
+
+
+class Task:
+    """One seat of one round. Handlers use the properties; the attributes are the library's.
+
+    Nothing is decoded until it is asked for, because a busy process makes 50,000 of these a second.
+    """
+
+    __slots__ = ("_input", "arrived", "blob", "note", "offer", "outcome", "row", "sent", "ticket")
+
+    _input: Any
+    blob: bytes | None  # set with `row`
+    note: Any  # free for the core's host
+
+    def __init__(self, ticket: bytes, offer: Offer, arrived: float) -> None:
+        self.ticket = ticket
+        self.offer = offer
+        self.arrived = arrived
+        self.row = b""  # the result as it is sent; empty while the task runs
+        self.sent = False
+        self.outcome = 0  # a model.outcome number, once there is one
+
+    @property
+    def input(self) -> Any:
+        """The round's input."""
+        try:
+            return self._input
+        except AttributeError:
+            pass
+        self._input = values.decode(self.offer.input)
+        return self._input
+
+    @property
+    def job(self) -> str:
+        return self.offer.job
+
+    @property
+    def round(self) -> int:
+        number: int = _field(self.ticket, 4)[0]
+        return number
+
+    @property
+    def seat(self) -> int:
+        number: int = _field(self.ticket, 8)[0]
+        return number
+
+    @property
+    def seed(self) -> int:
+        """32 bits, which every random generator accepts, fixed by the job's name, the round and the seat."""
+        return xxhash.xxh32_intdigest(self.offer.job.encode() + self.ticket[4:12])
+
+    @property
+    def deadline(self) -> float:
+        """The round's deadline on this process's monotonic clock."""
+        return self.arrived + self.offer.remaining_ms / 1000
+
+    @property
+    def remaining(self) -> float:
+        """Seconds to the round's deadline, or 0 past it."""
+        return max(0.0, self.deadline - time.monotonic())
+
+    def __repr__(self) -> str:
+        return f"Task(job={self.job!r}, round={self.round}, seat={self.seat})"
+
+
+class Outcome(Struct, frozen=True):
+    """What became of one task: the `round` that counts it, or else a `reason`."""
+
+    job: str
+    origin: int
+    seat: int
+    state: Literal["counted", "refused", "unknown"]
+    round: int | None = None
+    reason: str | None = None
+
+    @classmethod
+    def of(cls, task: Task) -> "Outcome":
+        if task.outcome < FIRST_CODE:
+            return cls(task.job, task.round, task.seat, "counted", task.outcome)
+        state: Literal["refused", "unknown"] = "unknown" if task.outcome == Code.UNKNOWN else "refused"
+        return cls(task.job, task.round, task.seat, state, None, Code(task.outcome).reason)
