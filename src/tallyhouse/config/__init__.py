@@ -1,0 +1,1 @@
+"""Settings, profiles, tokens and certificates: what is read from files before anything runs."""

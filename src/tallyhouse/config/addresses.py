@@ -1,0 +1,44 @@
+"""Checks nodes' names and addresses."""
+
+import ipaddress
+import re
+from collections.abc import Iterable, Mapping
+from itertools import combinations
+
+from tallyhouse.errors import Invalid
+from tallyhouse.model.view import PORTS, endpoint
+
+LAST_PORT = 65536 - PORTS
+
+
+def check_node(name: str, address: str) -> None:
+    if not re.fullmatch("[A-Za-z0-9][A-Za-z0-9_-]{0,62}", name):
+        raise Invalid(f"the node name {name!r} must be 1 to 63 letters, digits, '-' or '_'")
+    check_address(f"node {name}'s address", address)
+
+
+def check_address(what: str, address: str) -> None:
+    match = re.fullmatch(r"(?:(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?|\[[\w:.%]+\]):(\d{1,5})", address, re.ASCII)
+    if not match or not 0 < int(match[1]) <= LAST_PORT:
+        raise Invalid(f"{what} is {address!r}; it must be HOST:PORT, with a port from 1 to {LAST_PORT}")
+
+
+def check_apart(nodes: Mapping[str, str]) -> None:
+    """Refuse nodes on one host whose blocks of ports overlap."""
+    places = {name: endpoint(address, 0) for name, address in nodes.items()}
+    for (a, (host_a, port_a)), (b, (host_b, port_b)) in combinations(places.items(), 2):
+        if host_a == host_b and abs(port_a - port_b) < PORTS:
+            raise Invalid(f"nodes {a} and {b} share a host, so their ports must be at least {PORTS} apart")
+
+
+def uses_tls(forced: bool | None, addresses: Iterable[str]) -> bool:
+    """TLS is on unless it is forced off, or nothing leaves this machine."""
+    return not all(map(_is_loopback, addresses)) if forced is None else forced
+
+
+def _is_loopback(address: str) -> bool:
+    host, _ = endpoint(address, 0)
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"

@@ -1,0 +1,83 @@
+"""Makes a cluster's private CA and its nodes' certificates. EC keys keep handshakes cheap."""
+
+import ipaddress
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from tallyhouse.config.tls import PRIVATE_CA
+from tallyhouse.errors import Invalid
+
+LIFE = timedelta(days=3650)
+CLOCK_SKEW = timedelta(days=7)
+
+
+class Pair(NamedTuple):
+    """A certificate and its key, in PEM."""
+
+    cert: str
+    key: str
+
+
+def make_ca(cluster: str) -> Pair:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _name(PRIVATE_CA, cluster)
+    usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # sign certs and CRLs
+    draft = (
+        _draft(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+    )
+    return _pair(draft.sign(key, SHA256()), key)
+
+
+def make_node_cert(ca: Pair, node: str, host: str) -> Pair:
+    """Tallyhouse ignores the host names in it. They are there for browsers and curl."""
+    issuer = x509.load_pem_x509_certificate(ca.cert.encode())
+    signer = load_pem_private_key(ca.key.encode(), None)
+    if not isinstance(signer, ec.EllipticCurvePrivateKey) or signer.public_key() != issuer.public_key():
+        raise Invalid("the CA's key does not belong to its certificate")
+    key = ec.generate_private_key(ec.SECP256R1())
+    hosts = [_host(each) for each in dict.fromkeys([host, "localhost", "127.0.0.1"])]
+    draft = (
+        _draft(_name("Tallyhouse node", node), issuer.subject, key)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), False)
+        .add_extension(x509.SubjectAlternativeName(hosts), critical=False)
+    )
+    return _pair(draft.sign(signer, SHA256()), key)
+
+
+def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    now, public = datetime.now(UTC), key.public_key()
+    draft = x509.CertificateBuilder(issuer, subject, public, x509.random_serial_number())
+    draft = draft.not_valid_before(now - CLOCK_SKEW).not_valid_after(now + LIFE)
+    return draft.add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
+
+
+def _name(organisation: str, common: str) -> x509.Name:
+    parts = {NameOID.ORGANIZATION_NAME: organisation, NameOID.COMMON_NAME: common}
+    return x509.Name([x509.NameAttribute(oid, text) for oid, text in parts.items()])
+
+
+def _host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _pair(cert: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> Pair:
+    private = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    return Pair(cert.public_bytes(Encoding.PEM).decode(), private.decode())

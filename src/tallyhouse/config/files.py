@@ -1,0 +1,53 @@
+"""Reads files as people save them, and writes files that a crash cannot leave half done."""
+
+import codecs
+import os
+import tomllib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import tomli_w
+
+from tallyhouse.errors import Invalid
+
+T = TypeVar("T")
+
+
+def read_text(path: Path) -> str:
+    """UTF-8 or UTF-16 text, less any byte-order mark, with plain line ends."""
+    try:
+        raw = path.read_bytes()
+        wide = raw.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        text = raw.decode("utf-16" if wide else "utf-8-sig")
+    except OSError as error:
+        raise Invalid(f"cannot read {path}: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        raise Invalid(f"{path} is not UTF-8 text, at byte {error.start}") from None
+    return text.replace("\r\n", "\n").replace("\r", "\n")
+
+
+def read_toml(path: Path, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(tomllib.loads(read_text(path)), kind)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise Invalid(f"{path}: {str(error).replace('`$.', '`')}") from None
+
+
+def write_toml(path: Path, value: msgspec.Struct) -> None:
+    write_file(path, tomli_w.dumps(msgspec.to_builtins(value), multiline_strings=True))
+
+
+def write_file(path: Path, content: str | bytes) -> None:
+    """Replace a file durably and all at once. Only its owner may read it."""
+    draft = path.with_name(f".{path.name}.new")
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(content.encode() if isinstance(content, str) else content)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)

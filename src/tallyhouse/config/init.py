@@ -1,0 +1,148 @@
+"""Writes the folders and profiles of a new cluster, and the folder of a node added later."""
+
+import os
+import secrets
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tallyhouse.config import tokens
+from tallyhouse.config.addresses import check_apart, check_node, uses_tls
+from tallyhouse.config.certs import Pair, make_ca, make_node_cert
+from tallyhouse.config.files import read_text, write_file, write_toml
+from tallyhouse.config.node import (
+    GATEWAYS,
+    MAX_GATEWAYS,
+    MAX_SHARDS,
+    SECRET_BYTES,
+    SECRET_FILE,
+    SETTINGS_FILE,
+    NodeConfig,
+    NodeSettings,
+    read_secret,
+)
+from tallyhouse.config.profile import Profile, load_profile, write_profile
+from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.model.view import View, endpoint
+
+PROFILES = {"admin": "admin", "client": "submitter", "worker": "worker"}  # file and token id: role
+CA_CERT, CA_KEY = "ca.pem", "ca.key"
+
+
+def init_cluster(
+    dir: str | os.PathLike[str],
+    nodes: Mapping[str, str],
+    *,
+    tls: bool | None = None,
+    shards: int | None = None,
+    gateways: int | None = None,
+    gateway_only: Collection[str] = (),
+) -> None:
+    """`nodes` maps names to HOST:PORT. Everything is checked before anything is written."""
+    root = Path(dir)
+    groups = found_groups([name for name in nodes if name not in gateway_only], shards)
+    settings = NodeSettings(
+        name=groups[0][0],
+        cluster=secrets.token_hex(8),
+        gateways=_gateways(gateways),
+        tls=uses_tls(tls, nodes.values()) or tls,
+        gateway_only=list(gateway_only),
+        groups=groups,
+        nodes=dict(nodes),
+    )
+    check_apart(nodes)
+    secret, ca = secrets.token_bytes(SECRET_BYTES), make_ca(settings.cluster)
+    with _creating(root, [SECRET_FILE, CA_CERT, CA_KEY, *nodes, *(f"{name}.toml" for name in PROFILES)]):
+        write_file(root / SECRET_FILE, f"{secret.hex()}\n")
+        write_file(root / CA_CERT, ca.cert)
+        write_file(root / CA_KEY, ca.key)
+        for name in nodes:
+            config = _write_node(root, replace(settings, name=name), secret, ca)
+            for group, members in enumerate(groups):
+                if name in members:
+                    config.allow_founding(group, members)
+        shared = Profile(
+            cluster=settings.cluster, token="", force_tls=settings.tls, ca=ca.cert, nodes=dict(nodes)
+        )
+        for name, role in PROFILES.items():
+            token = tokens.issue(secret, settings.cluster, role, name)
+            write_profile(root / f"{name}.toml", replace(shared, token=token))
+
+
+def init_node(
+    dir: str | os.PathLike[str],
+    view: View,
+    name: str,
+    address: str,
+    *,
+    gateways: int | None = None,
+    gateway_only: bool = False,
+) -> Path:
+    """The folder of a node that joins the cluster made in `dir`. It founds nothing."""
+    root = Path(dir)
+    admin = load_profile(root / "admin.toml")
+    check_node(name, address)
+    nodes = {other: admin.nodes.get(other, info.address) for other, info in view.nodes.items()}
+    nodes[name] = address
+    check_apart(nodes)
+    if uses_tls(admin.force_tls, nodes.values()) and admin.tls() is None:
+        raise Invalid(f"{address} is not loopback, and this cluster has no TLS; set `tls` on every node")
+    bare = [other for other, info in view.nodes.items() if not info.replicas and other != name]
+    settings = NodeSettings(
+        name=name,
+        cluster=admin.cluster,
+        gateways=_gateways(gateways),
+        tls=admin.force_tls,
+        gateway_only=[*bare, name] if gateway_only else bare,
+        groups=view.groups,
+        nodes=nodes,
+    )
+    secret, ca = read_secret(root), Pair(read_text(root / CA_CERT), read_text(root / CA_KEY))
+    with _creating(root, [name]):
+        return _write_node(root, settings, secret, ca).folder
+
+
+def found_groups(names: list[str], shards: int | None) -> list[list[str]]:
+    """The catalog, then the shards, each starting one node further on so that the load is even."""
+    if len(names) in (0, 2):
+        raise Invalid(f"a cluster needs 3 or more nodes that hold replicas, or 1 for tests; got {len(names)}")
+    if shards is None:
+        shards = min(len(names), MAX_SHARDS)
+    if not 1 <= shards <= MAX_SHARDS:
+        raise Invalid(f"shards is {shards}; it must be from 1 to {MAX_SHARDS}")
+    size = 5 if len(names) >= 5 else min(3, len(names))
+    return [[names[(first + i) % len(names)] for i in range(size)] for first in [0, *range(shards)]]
+
+
+def _gateways(count: int | None) -> int:
+    if count is not None and not 1 <= count <= MAX_GATEWAYS:
+        raise Invalid(f"gateways is {count}; it must be from 1 to {MAX_GATEWAYS}")
+    return count or GATEWAYS
+
+
+@contextmanager
+def _creating(root: Path, names: list[str]) -> Iterator[None]:
+    for name in names:
+        if os.path.lexists(root / name):
+            raise Conflict(f"{root / name} already exists, and is never overwritten; choose another folder")
+    try:
+        root.mkdir(parents=True, exist_ok=True)
+        yield
+    except OSError as error:
+        raise Invalid(f"cannot write under {root}: {error.strerror}") from None
+
+
+def _write_node(root: Path, settings: NodeSettings, secret: bytes, ca: Pair) -> NodeConfig:
+    pair = make_node_cert(ca, settings.name, endpoint(settings.nodes[settings.name], 0)[0])
+    folder = root / settings.name
+    folder.mkdir(mode=0o700)
+    write_file(folder / SECRET_FILE, f"{secret.hex()}\n")
+    write_file(folder / settings.tls_ca, ca.cert)
+    write_file(folder / settings.tls_cert, pair.cert)
+    write_file(folder / settings.tls_key, pair.key)
+    config = NodeConfig(folder, settings, secret)
+    config.data.mkdir(mode=0o700)
+    write_toml(folder / SETTINGS_FILE, settings)
+    return config

@@ -1,0 +1,120 @@
+"""One node's folder: node.toml, its secret and certificates, and the last view it saved."""
+
+import logging
+import os
+import ssl
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tallyhouse.config import tls, tokens
+from tallyhouse.config.addresses import check_address, check_node, uses_tls
+from tallyhouse.config.files import read_text, read_toml, write_file
+from tallyhouse.config.tokens import Token
+from tallyhouse.errors import Invalid
+from tallyhouse.model.view import PORTS, REPLICA_PORT, NodeInfo, View, endpoint
+
+SETTINGS_FILE = "node.toml"
+SECRET_FILE = "cluster.secret"
+SECRET_BYTES = 32
+GATEWAYS = 2
+MAX_GATEWAYS = 64
+MAX_SHARDS = PORTS - REPLICA_PORT - 1
+
+log = logging.getLogger(__name__)
+
+
+class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    """node.toml. Paths in it are relative to its folder."""
+
+    name: str
+    cluster: Annotated[str, Meta(pattern="^[A-Za-z0-9_-]{1,64}$")]
+    gateways: Annotated[int, Meta(ge=1, le=MAX_GATEWAYS)] = GATEWAYS
+    listen: str | None = None
+    marks: str | None = None
+    tls: bool | None = None
+    tls_ca: str = "ca.pem"
+    tls_cert: str = "node.pem"
+    tls_key: str = "node.key"
+    gateway_only: list[str] = []
+    groups: Annotated[list[list[str]], Meta(min_length=2, max_length=MAX_SHARDS + 1)]
+    nodes: dict[str, str]
+
+    def __post_init__(self) -> None:
+        for name, address in self.nodes.items():
+            check_node(name, address)
+        if self.listen is not None:
+            check_address("listen", self.listen)
+        members = [name for group in self.groups for name in group]
+        for key, names in ("name", [self.name]), ("gateway_only", self.gateway_only), ("groups", members):
+            if unknown := set(names) - self.nodes.keys():
+                raise Invalid(f"{key} has {min(unknown)!r}, which is not under [nodes]")
+
+
+class NodeConfig:
+    def __init__(self, folder: Path, settings: NodeSettings, secret: bytes) -> None:
+        self.folder, self.settings, self.secret = folder, settings, secret
+        self.name, self.cluster, self.gateways = settings.name, settings.cluster, settings.gateways
+        self.data = folder / "data"
+        self.marks = folder / (settings.marks or f"/dev/shm/tallyhouse-{self.cluster}-{self.name}")
+        self.node_token = tokens.issue(secret, self.cluster, "node", f"node-{self.name}")
+        self._listen = settings.listen or settings.nodes[self.name]
+        self._server = self._client = None
+        if uses_tls(settings.tls, [self._listen, *settings.nodes.values()]):
+            self._server = tls.renewable_server(folder / settings.tls_cert, folder / settings.tls_key)
+            self._client = tls.renewable_client(folder / settings.tls_ca)
+
+    def listen(self, offset: int) -> tuple[str, int]:
+        return endpoint(self._listen, offset)
+
+    def address_of(self, node: str, view: View) -> str:
+        """node.toml wins, because a cluster whose nodes have all moved cannot agree on a new view."""
+        return self.settings.nodes.get(node) or view.nodes[node].address
+
+    def view(self) -> View:
+        """The last view saved, or else the one that this folder was made with."""
+        try:
+            return msgspec.json.decode((self.data / "view.json").read_bytes(), type=View)
+        except FileNotFoundError:
+            pass
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+            log.warning("the saved view is damaged, and will be fetched from the catalog: %s", error)
+        settings = self.settings
+        nodes = {name: NodeInfo(at, name not in settings.gateway_only) for name, at in settings.nodes.items()}
+        return View(0, nodes, settings.groups)
+
+    def save_view(self, view: View) -> None:
+        write_file(self.data / "view.json", msgspec.json.encode(view))
+
+    def allow_founding(self, group: int, members: Sequence[str]) -> None:
+        """Write the one-use file that lets this node's replica start that group from nothing."""
+        write_file(self.data / f"found-{group}", "".join(f"{name}\n" for name in members))
+
+    def authorize(self, token: str, view: View, *roles: str) -> Token:
+        """The token's claims, if it may act as one of the roles. With none named, any role will do."""
+        claims = tokens.verify(self.secret, self.cluster, token)
+        tokens.permit(claims, view.revoked, *roles)
+        return claims
+
+    def server_tls(self) -> ssl.SSLContext | None:
+        return self._server.current() if self._server else None
+
+    def client_tls(self) -> ssl.SSLContext | None:
+        return self._client.current() if self._client else None
+
+
+def load_node(folder: str | os.PathLike[str]) -> NodeConfig:
+    path = Path(folder).absolute()
+    if not os.path.exists(path / SETTINGS_FILE):
+        raise Invalid(f"{folder} has no {SETTINGS_FILE}; give a node's folder that `tallyhouse init` wrote")
+    return NodeConfig(path, read_toml(path / SETTINGS_FILE, NodeSettings), read_secret(path))
+
+
+def read_secret(folder: Path) -> bytes:
+    text = read_text(folder / SECRET_FILE).strip()
+    if len(text) != 2 * SECRET_BYTES or text.strip("0123456789abcdefABCDEF"):
+        raise Invalid(f"{folder / SECRET_FILE} must hold {2 * SECRET_BYTES} hexadecimal digits")
+    return bytes.fromhex(text)

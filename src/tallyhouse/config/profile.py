@@ -1,0 +1,62 @@
+"""A profile: one file with all that a client or a worker needs to reach a cluster."""
+
+import os
+import ssl
+from pathlib import Path
+
+from msgspec import Struct, field
+
+from tallyhouse.config.addresses import check_node, uses_tls
+from tallyhouse.config.files import read_toml, write_toml
+from tallyhouse.config.tls import client_context
+from tallyhouse.errors import Invalid
+
+VARIABLE = "TALLYHOUSE_PROFILE"
+
+
+class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    cluster: str
+    token: str
+    force_tls: bool | None = field(name="tls", default=None)
+    ca: str | None = None  # PEM
+    nodes: dict[str, str]  # name to HOST:PORT
+
+    def __post_init__(self) -> None:
+        if not self.nodes:
+            raise Invalid("[nodes] must list at least one node")
+        for name, address in self.nodes.items():
+            check_node(name, address)
+        if self.ca is not None:
+            client_context(self.ca)
+
+    def __repr__(self) -> str:
+        """Leaves out the token, which would otherwise end up in tracebacks and logs."""
+        return f"Profile(cluster={self.cluster!r}, nodes={self.nodes!r})"
+
+    def tls(self) -> ssl.SSLContext | None:
+        return client_context(self.ca) if uses_tls(self.force_tls, self.nodes.values()) else None
+
+
+ProfileSource = Profile | str | os.PathLike[str] | None
+
+
+def load_profile(source: ProfileSource = None) -> Profile:
+    """The profile given, else the one that TALLYHOUSE_PROFILE names, else that of `tallyhouse up`."""
+    if isinstance(source, Profile):
+        return source
+    if source is None:
+        source = os.environ.get(VARIABLE) or None
+    if source is None:
+        source = up_link()
+        if not source.exists():
+            raise Invalid(f"no profile: name one, set {VARIABLE}, or start a cluster with `tallyhouse up`")
+    return read_toml(Path(source).expanduser(), Profile)
+
+
+def write_profile(path: str | os.PathLike[str], profile: Profile) -> None:
+    write_toml(Path(path), profile)
+
+
+def up_link() -> Path:
+    """While `tallyhouse up` runs, this links to its admin profile."""
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "tallyhouse/up.toml"

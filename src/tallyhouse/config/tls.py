@@ -1,0 +1,94 @@
+"""TLS contexts, kept current as their files are renewed."""
+
+import logging
+import ssl
+from collections.abc import Callable
+from functools import lru_cache
+from pathlib import Path
+from time import monotonic
+
+from tallyhouse.config.files import read_text
+from tallyhouse.errors import Invalid
+
+PRIVATE_CA = "Tallyhouse private CA"  # the organisation in the subject of a CA that `init` made
+RECHECK_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+@lru_cache(maxsize=16)  # thousands of workers may share a process
+def client_context(ca: str | None) -> ssl.SSLContext:
+    """Trusts that PEM text, or else the system's authorities.
+
+    A cluster's private CA signs nothing but its nodes, so the chain proves enough and nodes can move.
+    Any other CA signs for strangers too, so the host name must match.
+    """
+    try:
+        context = ssl.create_default_context(cadata=ca)
+    except (ssl.SSLError, TypeError):
+        raise Invalid("the CA is not a PEM certificate") from None
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    subjects = [str(cert["subject"]) for cert in context.get_ca_certs()]
+    context.check_hostname = not subjects or not all(PRIVATE_CA in subject for subject in subjects)
+    return context
+
+
+class Renewable:
+    """A context that is rebuilt when its files change. A renewal that does not load leaves it as it was."""
+
+    def __init__(self, build: Callable[[], ssl.SSLContext], *paths: Path) -> None:
+        self._build, self._paths = build, paths
+        self._checked = monotonic()
+        self._stamps = self._stat()
+        self._context = build()
+
+    def current(self) -> ssl.SSLContext:
+        if monotonic() - self._checked >= RECHECK_S:
+            self._checked = monotonic()
+            if (stamps := self._stat()) != self._stamps:
+                self._stamps = stamps
+                try:
+                    self._context = self._build()
+                    log.info("loaded the renewed %s", self._paths[0].name)
+                except Invalid as error:
+                    log.warning("still using the old certificate: %s", error)
+        return self._context
+
+    def _stat(self) -> list[tuple[int, int, int]]:
+        try:
+            return [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in map(Path.stat, self._paths)]
+        except OSError:
+            return []
+
+
+def renewable_client(ca: Path) -> Renewable:
+    def build() -> ssl.SSLContext:
+        text = read_text(ca)
+        try:
+            return client_context(text)
+        except Invalid as error:
+            raise Invalid(f"{ca}: {error}") from None
+
+    return Renewable(build, ca)
+
+
+def renewable_server(cert: Path, key: Path) -> Renewable:
+    """Each handshake switches to the newest context, so listeners made earlier are renewed too."""
+
+    def switch(connection: ssl.SSLObject | ssl.SSLSocket, name: str | None, old: object) -> None:
+        connection.context = renewable.current()
+
+    def build() -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.minimum_version = ssl.TLSVersion.TLSv1_2
+        context.options |= ssl.OP_NO_TICKET
+        context.num_tickets = 0
+        context.sni_callback = switch
+        try:
+            context.load_cert_chain(cert, key, password="")
+        except OSError as error:
+            raise Invalid(f"cannot load the certificate {cert} with the key {key}: {error}") from None
+        return context
+
+    renewable = Renewable(build, cert, key)
+    return renewable
