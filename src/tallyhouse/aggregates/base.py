@@ -11,10 +11,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from tallyhouse.limits import RESULT_BYTES, VALUE_BYTES
 from tallyhouse.wire.values import decode
 
-MAX_VALUE_BYTES = 1 << 20
-MAX_RESULT_BYTES = 4 << 20
 LARGEST = sys.float_info.max
 FINITE = (-LARGEST, LARGEST)
 ENTRY_BYTES = 40  # The most that surrounds one value in a result: its worker, origin, seat and a number.
@@ -67,15 +66,15 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The largest blob accepted: small enough that all the values kept whole fit in a result."""
         fixed_bytes, kept, entries = self.footprint
         if not kept:
-            return MAX_VALUE_BYTES
-        share_bytes = (MAX_RESULT_BYTES - fixed_bytes) // (2 if entries else 1)
-        return min(MAX_VALUE_BYTES, share_bytes // kept - ENTRY_BYTES)
+            return VALUE_BYTES
+        share_bytes = (RESULT_BYTES - fixed_bytes) // (2 if entries else 1)
+        return min(VALUE_BYTES, share_bytes // kept - ENTRY_BYTES)
 
     @cached_property
     def room_bytes(self) -> int:
         """The most that `growth` may add up to in one round."""
         fixed_bytes, kept, _ = self.footprint
-        return MAX_RESULT_BYTES - fixed_bytes - kept * (self.max_value_bytes + ENTRY_BYTES)
+        return RESULT_BYTES - fixed_bytes - kept * (self.max_value_bytes + ENTRY_BYTES)
 
     @cached_property
     def grows(self) -> bool:

@@ -8,11 +8,12 @@ from typing import Any
 import msgspec
 from msgspec.structs import force_setattr
 
-from tallyhouse.aggregates.base import MAX_RESULT_BYTES, Base, Footprint, Values
+from tallyhouse.aggregates.base import Base, Footprint, Values
 from tallyhouse.aggregates.items import MAX_K, Collect, TopK
 from tallyhouse.aggregates.numbers import Histogram, Stats, Sum
 from tallyhouse.aggregates.vector import VectorMean
 from tallyhouse.aggregates.vote import Vote
+from tallyhouse.limits import RESULT_BYTES
 
 MAX_FIELDS = 64
 MAX_NAME_BYTES = 128
@@ -35,10 +36,10 @@ class Fields(Base, frozen=True, tag="fields"):
             raise ValueError(f"a dict of aggregates may have {MAX_FIELDS} keys, counting nested ones")
         if self.footprint.kept > MAX_K:
             raise ValueError(f"a dict of aggregates may keep {MAX_K} items over all its TopKs")
-        if self.footprint.fixed_bytes > MAX_RESULT_BYTES * 3 // 4:
+        if self.footprint.fixed_bytes > RESULT_BYTES * 3 // 4:
             raise ValueError(
                 f"this dict of aggregates needs {self.footprint.fixed_bytes} bytes for its result: "
-                f"the limit is {MAX_RESULT_BYTES * 3 // 4}"
+                f"the limit is {RESULT_BYTES * 3 // 4}"
             )
 
     def _size(self) -> int:

@@ -1,0 +1,207 @@
+"""One replica's sealed history: records waiting to be written, the file, and its recovery from damage.
+
+Everything that this replica cannot vouch for is a gap in `held`, whatever the cause: a snapshot, an
+old or missing file, a damaged row. So there is one way to heal, which is to copy the gaps.
+"""
+
+import logging
+import shutil
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from tallyhouse.storage import history_work, spans
+from tallyhouse.storage.history_file import PAGE_ROWS, Damaged, HistoryFile
+from tallyhouse.wire.history import HistoryCall, HistoryReply, Record, Row, Spans
+
+__all__ = ["History", "Record"]
+
+MAX_PENDING_BYTES = 128 << 20
+RECORD_OVERHEAD_BYTES = 256
+MAX_MENDS = 64
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+class History:
+    """`add`, `skip_to` and `gaps` are quick, from any thread. The rest wait for the disk, on one thread."""
+
+    def __init__(self, folder: Path) -> None:
+        self.head = 0
+        self.pending_bytes = 0
+        self.damage = ""
+        self._folder = folder
+        self._aside = folder.with_name(folder.name + ".damaged")
+        self._lock = threading.Lock()
+        self._pending: list[Record] = []
+        self._queued: Spans = ()  # the numbers in `_pending`
+        self._stored: Spans = ()
+        self._shed: Spans = ()  # added while memory was full, so that only the log has them
+        self._file: HistoryFile | None = None
+        self._applied = 0  # how many of `_pending` are in the file's open transaction
+        self._salvage_from = 0
+
+    def add(self, records: list[Record]) -> None:
+        with self._lock:
+            for record in records:
+                self.head = max(self.head, record.seq)
+                span = ((record.seq, record.seq + 1),)
+                if self.pending_bytes >= MAX_PENDING_BYTES:
+                    self._shed = spans.union(self._shed, span)
+                    continue
+                self._pending.append(record)
+                self._queued = spans.union(self._queued, span)
+                self.pending_bytes += _size_bytes(record)
+
+    def skip_to(self, seq: int) -> None:
+        with self._lock:
+            self.head = max(self.head, seq)
+
+    def gaps(self) -> Spans:
+        with self._lock:
+            return spans.gaps(spans.union(self._stored, self._queued), self.head)
+
+    def answer(self, call: HistoryCall) -> HistoryReply:
+        return self._use(lambda file: history_work.answer(file, call, self.head, file.state.held))
+
+    def write(self, now: float) -> bool:
+        """Sync what was added and delete some of what has expired. Returns whether more is due."""
+
+        def step(file: HistoryFile) -> bool:
+            changed = history_work.expire(file, now)
+            if changed or self._applied:
+                self._commit(file)
+            return changed >= history_work.EXPIRY_ROWS
+
+        return self._use(step)
+
+    def flush(self) -> None:
+        """Sync everything that was added, or raise OSError."""
+        self._use(self._commit)
+        with self._lock:
+            self._shed = spans.without(self._shed, self._stored)
+            if self._shed:
+                raise OSError("records that did not fit in memory have yet to be copied from a peer")
+
+    def absorb(self, copied: HistoryReply) -> None:
+        """Store a reply to Copy. A row that it lacks may have been replaced, at any number up to its head."""
+
+        def step(file: HistoryFile) -> None:
+            for row in copied.rows:
+                file.merge(row)
+            file.state.held = spans.union(file.state.held, copied.held)
+            self._commit(file)
+
+        self.skip_to(copied.head)
+        self._use(step)
+
+    def distrust(self, seq: int) -> None:
+        """Make a gap of a number whose row should be here and is not."""
+        self._use(lambda file: self._forget(file, seq))
+
+    def scrub(self) -> None:
+        self._use(history_work.scrub)
+
+    def salvage(self) -> bool:
+        """Copy some of what is still sound from a file that was set aside. Returns whether there is one."""
+        if not self._aside.exists():
+            return False
+        try:
+            copied = self._read_aside()
+        except Damaged:
+            copied = None
+        if copied is None:
+            shutil.rmtree(self._aside)
+        elif copied.held:
+            self.absorb(copied)
+        return True
+
+    def close(self) -> None:
+        """Let go of the file. Pending records stay pending, and the next use opens it again."""
+        if self._file:
+            self._file.close()
+        self._file, self._applied = None, 0
+
+    def _read_aside(self) -> HistoryReply | None:
+        old = HistoryFile(self._aside)
+        try:
+            self.skip_to(old.state.head)
+            wanted = spans.without(spans.common(self.gaps(), old.state.held), ((0, self._salvage_from),))
+            if not wanted:
+                return None
+            for limit in (PAGE_ROWS, 16, 1):
+                try:
+                    return HistoryReply(old.state.head, *history_work.copy(old, wanted, limit))
+                except Damaged:
+                    continue
+            self._salvage_from = wanted[0][0] + 1
+            return HistoryReply()
+        finally:
+            old.close()
+
+    def _use(self, step: Callable[[HistoryFile], T]) -> T:
+        """Run a step on a file that holds everything added so far, cutting out any damage on the way."""
+        bad_seq = None
+        for _ in range(MAX_MENDS):
+            try:
+                file = self._open()
+                if bad_seq is not None:
+                    self._forget(file, bad_seq)
+                self._apply(file)
+                return step(file)
+            except Damaged as damage:
+                self.close()
+                log.error("history in %s is damaged: %s", self._folder, damage)
+                self.damage, bad_seq = str(damage), damage.seq
+                if bad_seq is None:
+                    self._set_aside()
+            except OSError:
+                self.close()
+                raise
+        self._set_aside()
+        raise OSError(f"history is damaged in many places: {self.damage}")
+
+    def _open(self) -> HistoryFile:
+        if self._file is None:
+            self._file = HistoryFile(self._folder)
+            with self._lock:
+                self._stored = self._file.state.held
+                self.head = max(self.head, self._file.state.head)
+        return self._file
+
+    def _apply(self, file: HistoryFile) -> None:
+        with self._lock:
+            records, queued = self._pending[self._applied :], self._queued
+        for record in records:
+            file.merge(Row(record.seq, record.key, record.body, record.expires, record.expires))
+        self._applied += len(records)
+        file.state.held = spans.union(file.state.held, queued)
+
+    def _commit(self, file: HistoryFile) -> None:
+        file.state.head = self.head
+        file.commit()
+        with self._lock:
+            self.pending_bytes -= sum(map(_size_bytes, self._pending[: self._applied]))
+            del self._pending[: self._applied]
+            self._queued = spans.union((record.seq, record.seq + 1) for record in self._pending)
+            self._stored, self._applied = file.state.held, 0
+
+    def _forget(self, file: HistoryFile, seq: int) -> None:
+        file.delete(seq)
+        file.state.held = spans.without(file.state.held, ((seq, seq + 1),))
+        self._commit(file)
+
+    def _set_aside(self) -> None:
+        """Start a new file. The old one is kept for salvage if the disk has room for both."""
+        with self._lock:
+            self._stored, self._salvage_from = (), 0
+        shutil.rmtree(self._aside, ignore_errors=True)
+        self._folder.rename(self._aside)
+        if sum(path.stat().st_size for path in self._aside.iterdir()) > shutil.disk_usage(self._aside).free:
+            shutil.rmtree(self._aside)
+
+
+def _size_bytes(record: Record) -> int:
+    return len(record.key) + len(record.body) + RECORD_OVERHEAD_BYTES

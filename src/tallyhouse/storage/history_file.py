@@ -1,0 +1,220 @@
+"""One SQLite file of history, read so that damage shows instead of changing an answer.
+
+SQLite checksums none of its pages. A checksum of our own covers what a row says, but not a row that
+a damaged tree no longer finds. So every search is made in two separate trees, which must agree.
+"""
+
+import math
+import os
+import sqlite3
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from tallyhouse.wire.history import DROP, Row, Spans
+
+VERSION = 1
+PAGE_ROWS = 256
+
+_SETTINGS = (
+    "locking_mode = EXCLUSIVE",  # no shared-memory file, whose mapping would fault on a full disk
+    "page_size = 2048",
+    "auto_vacuum = FULL",
+    "journal_mode = WAL",
+    "synchronous = FULL",
+    "wal_autocheckpoint = 4096",
+    "journal_size_limit = 16777216",
+    "cache_size = -8192",
+    "cache_spill = OFF",  # only a commit writes, so uncommitted rows stay readable on a full disk
+    "temp_store = MEMORY",
+    "secure_delete = OFF",
+    "cell_size_check = ON",
+)
+_SCHEMA = [
+    "CREATE TABLE state (id INTEGER PRIMARY KEY, checked BLOB)",
+    "CREATE TABLE records (seq INTEGER PRIMARY KEY, key BLOB, due REAL, checked BLOB)",
+    "CREATE INDEX by_key ON records (key)",
+    "CREATE INDEX by_key_again ON records (key)",
+    "CREATE INDEX by_seq_again ON records (seq)",
+    "CREATE INDEX by_due ON records (due)",
+]
+_FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
+                  (SELECT seq FROM records INDEXED BY by_key_again WHERE key = ?1)"""
+_KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+_SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
+_NOT_DAMAGE = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY")
+_BAD_SECTOR = ("SQLITE_IOERR_READ", "SQLITE_IOERR_SHORT_READ", "SQLITE_IOERR_CORRUPTFS")
+
+T = TypeVar("T")
+
+
+class Damaged(Exception):
+    """The file is wrong: in the one row `seq`, or if that is None, in its structure."""
+
+    def __init__(self, what: str, seq: int | None = None) -> None:
+        super().__init__(what)
+        self.seq = seq
+
+
+class State(msgspec.Struct):
+    """Saved with every commit. A number in `held` that has no row was replaced, dropped or expired."""
+
+    version: int
+    head: int = 0
+    held: Spans = ()
+    order_lengths: set[int] = set()
+    scrub_from: int = 0
+
+
+class HistoryFile:
+    """A connection that is always in a transaction. Close it after it raises Damaged or OSError."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        path = folder / "history.sqlite"
+        path.touch(0o600)
+        self._db = sqlite3.connect(path, timeout=1, isolation_level=None, check_same_thread=False)
+        try:
+            self.state = self._start(folder)
+        except BaseException:
+            self.close()
+            raise
+
+    def _start(self, folder: Path) -> State:
+        for setting in _SETTINGS:
+            # Setting auto_vacuum writes to a file that already has it, which a full disk would refuse.
+            if not setting.startswith("auto_vacuum") or self._run("PRAGMA page_count") == [(0,)]:
+                self._run(f"PRAGMA {setting}")
+        self._run("BEGIN")
+        schema = [sql for (sql,) in self._run("SELECT sql FROM sqlite_master")]
+        if not schema:
+            for statement in _SCHEMA:
+                self._run(statement)
+            for parent in folder.parents[:2]:
+                _sync_folder(parent)
+            return State(VERSION)
+        state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
+        if state.version != VERSION:
+            raise ValueError(f"the history has format {state.version}, and this release reads {VERSION}")
+        if schema != _SCHEMA:
+            raise Damaged("the schema has changed")
+        return state
+
+    def close(self) -> None:
+        """Let go of the file and of whatever was not committed."""
+        self._db.close()
+
+    def commit(self) -> None:
+        self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", _checked(self.state))
+        self._run("COMMIT")
+        self._run("BEGIN")
+
+    def forget_cache(self) -> None:
+        self._run("PRAGMA shrink_memory")
+
+    def find(self, key: bytes) -> int | None:
+        ((seq, again),) = self._run(_FIND, key)
+        if seq != again:
+            raise Damaged("the key indexes differ")
+        return cast(int | None, seq)
+
+    def get(self, key: bytes) -> Row | None:
+        seq = self.find(key)
+        row = None if seq is None else self.load(seq)
+        if row and row.key != key:
+            raise Damaged("a key leads to another's row")
+        return row
+
+    def load(self, seq: int) -> Row:
+        """A row that an index says is there."""
+        found = self._run("SELECT key, due, checked FROM records WHERE seq = ?", seq)
+        if len(found) != 1:
+            raise Damaged("an indexed row is missing")
+        key, due, checked = found[0]
+        row = _verified(checked, Row, seq)
+        if (row.seq, row.key, row.due) != (seq, key, due):
+            raise Damaged("a row is filed wrongly")
+        return row
+
+    def keys(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, int]]:
+        """The first (key, seq) pairs in a range of keys."""
+        return self._agreed(_KEYS, "INDEXED BY by_key", "INDEXED BY by_key_again", start, end, limit)
+
+    def seqs(self, start: int, stop: int, limit: int) -> list[int]:
+        return [
+            seq
+            for (seq,) in self._agreed(_SEQS, "NOT INDEXED", "INDEXED BY by_seq_again", start, stop, limit)
+        ]
+
+    def first_due(self, now: float) -> Row | None:
+        """A row whose time has come, on the word of its checksum."""
+        found = self._run("SELECT seq FROM records INDEXED BY by_due WHERE due <= ? LIMIT 1", now)
+        row = self.load(found[0][0]) if found else None
+        if row and row.due > now:
+            raise Damaged("the expiry index is wrong")
+        return row
+
+    def merge(self, row: Row) -> None:
+        """Keep the later of this row and its key's present one. Order and repetition make no difference."""
+        present = self.get(row.key)
+        if present and present.seq > row.seq:
+            row, present = present, row
+        elif present and present.seq < row.seq:
+            self.delete(present.seq)
+        if row.key.startswith(DROP):
+            self.state.order_lengths.add(len(row.key) - len(DROP))
+            self.put(replace(row, due=row.expires))
+        else:
+            self.put(replace(row, due=max(row.due, present.due if present else -math.inf)))
+
+    def put(self, row: Row) -> None:
+        self._run(
+            "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", row.seq, row.key, row.due, _checked(row)
+        )
+
+    def delete(self, seq: int) -> None:
+        self._run("DELETE FROM records WHERE seq = ?", seq)
+
+    def _agreed(self, query: str, tree: str, other_tree: str, *arguments: object) -> list[Any]:
+        found = self._run(query.format(tree), *arguments)
+        if found != self._run(query.format(other_tree), *arguments):
+            raise Damaged("two indexes differ")
+        return found
+
+    def _run(self, statement: str, *arguments: object) -> list[Any]:
+        try:
+            return self._db.execute(statement, arguments).fetchall()
+        except (
+            sqlite3.Error,
+            UnicodeDecodeError,
+            MemoryError,
+        ) as error:  # a damaged length asks for gigabytes
+            name = getattr(error, "sqlite_errorname", type(error).__name__)
+            if name.startswith(_NOT_DAMAGE) and name not in _BAD_SECTOR:
+                raise OSError(str(error)) from error
+            raise Damaged(name) from None
+
+
+def _checked(item: Row | State) -> bytes:
+    data = msgspec.msgpack.encode(item)
+    return xxhash.xxh3_64_digest(data) + data
+
+
+def _verified(checked: object, kind: type[T], seq: int | None) -> T:
+    if not isinstance(checked, bytes) or xxhash.xxh3_64_digest(checked[8:]) != checked[:8]:
+        raise Damaged("a checksum is wrong", seq)
+    try:
+        return msgspec.msgpack.decode(checked[8:], type=kind)
+    except msgspec.ValidationError:
+        raise Damaged("one table leads to another's row") from None
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

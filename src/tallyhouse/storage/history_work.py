@@ -1,0 +1,94 @@
+"""The bounded steps of work on a history file: answering, copying, expiring and scrubbing."""
+
+import math
+
+from msgspec.structs import replace
+
+from tallyhouse.storage import spans
+from tallyhouse.storage.history_file import PAGE_ROWS, Damaged, HistoryFile
+from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Row, Spans
+
+MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
+EXPIRY_ROWS = 1024
+SCRUB_ROWS = 128
+ORDER_RETRY_S = 10.0
+LAST_SEQ = 2**63 - 1
+
+
+def answer(file: HistoryFile, call: HistoryCall, head: int, held: Spans) -> HistoryReply:
+    match call:
+        case Lookup():
+            return HistoryReply(head, held, *_lookup(file, call))
+        case ListKeys():
+            listed = file.keys(call.start, call.end, max(0, min(call.limit, PAGE_ROWS)))
+            return HistoryReply(head, held, keys=[key for key, _ in listed])
+        case Copy():
+            return HistoryReply(head, *copy(file, spans.common(call.gaps, held), PAGE_ROWS))
+
+
+def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
+    """Rows for as many of the first keys as fit in a reply, with their drop orders, and those keys."""
+    rows, keys = [], []
+    room_bytes = min(call.max_bytes, MAX_REPLY_BYTES)
+    for key in call.keys[:PAGE_ROWS]:
+        keys.append(key)
+        if row := file.get(key):
+            rows.append(row)
+            room_bytes -= len(row.body)
+            if room_bytes < 0:
+                break
+    orders = {DROP + key[:length] for key in keys for length in file.state.order_lengths}
+    return rows + list(filter(None, map(file.get, sorted(orders)))), keys
+
+
+def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]]:
+    """The first part of `wanted`, and every row in that part."""
+    rows: list[Row] = []
+    room_bytes = MAX_REPLY_BYTES
+    for start, stop in wanted:
+        for seq in file.seqs(start, stop, limit - len(rows)):
+            rows.append(file.load(seq))
+            room_bytes -= len(rows[-1].body)
+            if room_bytes <= 0 or len(rows) == limit:
+                return spans.common(wanted, ((0, seq + 1),)), rows
+    return wanted, rows
+
+
+def expire(file: HistoryFile, now: float) -> int:
+    """Delete some of what has expired or been dropped. Returns how many rows changed."""
+    changed = 0
+    while changed < EXPIRY_ROWS and (row := file.first_due(now)):
+        if row.key.startswith(DROP):
+            changed += _carry_out(file, row, now)
+        else:
+            file.delete(row.seq)
+        changed += 1
+    return changed
+
+
+def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
+    """Delete some of an order's rows. The order itself stays for good, for replicas that are away."""
+    start = order.key[len(DROP) :]
+    stem = start.rstrip(b"\xff")
+    end = min(stem[:-1] + bytes([stem[-1] + 1]), DROP) if stem else DROP
+    deleted = 0
+    while page := file.keys(start, end, PAGE_ROWS):
+        for seq in (seq for _, seq in page if seq < order.seq):
+            file.delete(seq)
+            deleted += 1
+        if deleted >= EXPIRY_ROWS:
+            return deleted
+        start = page[-1][0] + b"\0"
+    more_may_come = spans.gaps(file.state.held, order.seq)
+    file.put(replace(order, due=now + ORDER_RETRY_S if more_may_come else math.inf))
+    return deleted
+
+
+def scrub(file: HistoryFile) -> None:
+    """Read the next few rows through every tree, so that damage is found while peers can still mend it."""
+    _, rows = copy(file, ((file.state.scrub_from, LAST_SEQ),), SCRUB_ROWS)
+    if any(file.find(row.key) != row.seq for row in rows):
+        raise Damaged("a row is missing from the key indexes")
+    file.state.scrub_from = rows[-1].seq + 1 if rows else 0
+    if not rows:
+        file.forget_cache()

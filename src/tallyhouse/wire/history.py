@@ -1,0 +1,67 @@
+"""A shard's sealed history: its records, and the calls by which replicas share them."""
+
+import msgspec
+
+DROP = b"\xff"
+
+Spans = tuple[tuple[int, int], ...]
+"""A set of sequence numbers, as rising half-open ranges that do not touch."""
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True):
+    """What the state machine emits. `seq` rises by 1 from 1, and a key's highest `seq` wins.
+
+    `expires` is on the shard's clock. A key that starts with DROP is a drop order: once it expires,
+    every earlier record whose key starts with the rest of it is gone.
+    """
+
+    seq: int
+    key: bytes
+    body: bytes
+    expires: float
+
+
+class Row(Record, frozen=True):
+    """A stored record, and when to delete it or carry out its order.
+
+    A record stays as long as any that it replaced would have, so that a replica which was away, and
+    still has one of those, hears of the replacement.
+    """
+
+    due: float
+
+
+class Lookup(msgspec.Struct, frozen=True, tag="history.lookup"):
+    """Asks for the rows of these keys, and for the drop orders that bear on them."""
+
+    keys: list[bytes]
+    max_bytes: int
+
+
+class ListKeys(msgspec.Struct, frozen=True, tag="history.list_keys"):
+    """Asks for the first `limit` keys from `start` up to, and without, `end`."""
+
+    start: bytes
+    end: bytes
+    limit: int
+
+
+class Copy(msgspec.Struct, frozen=True, tag="history.copy"):
+    """Asks for the first rows of these gaps."""
+
+    gaps: Spans
+
+
+HistoryCall = Lookup | ListKeys | Copy
+
+
+class HistoryReply(msgspec.Struct, frozen=True, tag="history.reply"):
+    """One replica's evidence. It speaks only for `held`, so one that can read nothing sends the defaults.
+
+    `head` is the highest `seq` that it knows of. `keys` are those answered or listed.
+    """
+
+    head: int = 0
+    held: Spans = ()
+    rows: list[Row] = []
+    keys: list[bytes] = []

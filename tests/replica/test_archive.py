@@ -1,0 +1,325 @@
+"""The archive on real files, with peers wired in memory."""
+
+import asyncio
+import contextlib
+import math
+import random
+import resource
+import shutil
+import signal
+import sqlite3
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tallyhouse.errors import Unavailable
+from tallyhouse.replica import archive as archive_module
+from tallyhouse.replica.archive import Archive
+from tallyhouse.storage import history, history_file
+from tallyhouse.storage.history import Record
+from tallyhouse.wire.history import DROP, HistoryCall, HistoryReply
+
+SAMPLE = Path(__file__).with_name("history-v1.sqlite")
+
+
+@pytest.fixture(autouse=True)
+def hurry(monkeypatch):
+    for name in ("WRITE_EVERY_S", "RETRY_S", "STEP_PAUSE_S"):
+        monkeypatch.setattr(archive_module, name, 0.002)
+    monkeypatch.setattr(archive_module, "READ_PATIENCE_S", 30)
+
+
+def key(job, number):
+    return bytes([job]) + number.to_bytes(4, "big")
+
+
+def records(count, size=300, first=1, expires=math.inf):
+    seqs = range(first, first + count)
+    return [Record(seq, key(seq % 3, seq), random.Random(seq).randbytes(size), expires) for seq in seqs]
+
+
+def sent(message, kind):
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=kind)
+
+
+class Shard:
+    def __init__(self, folder):
+        self.folder, self.now, self.up = folder, 0.0, {}
+
+    def start(self, name, added=()):
+        async def ask_peers(call):
+            for other, peer in list(self.up.items()):
+                if other != name:
+                    yield sent(await peer.answer(sent(call, HistoryCall)), HistoryReply)
+
+        self.up[name] = Archive(self.folder / name, 1, ask_peers, lambda: self.now)
+        self.up[name].add(added)
+        return self.up[name]
+
+    def stop(self, name):
+        self.up[name].flush()
+        self.up.pop(name).close()
+
+    def file(self, name):
+        return self.folder / name / "shard-1" / "history.sqlite"
+
+    def rows(self, name):
+        return len(self.up[name]._disk.submit(self._keys, name).result())
+
+    def _keys(self, name):
+        return self.up[name]._history._use(lambda file: file.keys(b"", b"\xff\xff", -1))
+
+    async def run_until(self, done):
+        tasks = [asyncio.create_task(archive.run()) for archive in self.up.values()]
+        try:
+            async with asyncio.timeout(30):
+                while not done():
+                    await asyncio.sleep(0.002)
+        finally:
+            for task in tasks:
+                task.cancel()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await task
+
+
+@pytest.fixture
+def shard(tmp_path):
+    shard = Shard(tmp_path)
+    yield shard
+    for archive in shard.up.values():
+        archive.close()
+
+
+def in_loop(test):
+    def run(shard, monkeypatch):
+        asyncio.run(test(shard, monkeypatch))
+
+    return run
+
+
+async def everything(archive):
+    return await archive.scan(b"", b"\xff\xff", 10**6, 2**40)
+
+
+def pairs(added):
+    return sorted((record.key, record.body) for record in added)
+
+
+@in_loop
+async def test_records_are_readable_at_once_and_after_a_replay(shard, _):
+    added = [*records(600), Record(601, key(1, 1), b"newer", math.inf)]
+    assert await shard.start("a", added).get([key(1, 1), key(9, 9)]) == [b"newer", None]
+    shard.stop("a")
+    a = shard.start("a", added[:300])
+    assert a.whole
+    assert await everything(a) == pairs(added[1:])
+
+
+@in_loop
+async def test_scan_keeps_to_its_range_and_limits(shard, _):
+    added = records(30, size=400_000)
+    a = shard.start("a", added)
+    job = [pair for pair in pairs(added) if pair[0][0] == 1]
+    assert await a.scan(b"\1", b"\2", 99, 2**30) == job
+    assert await a.scan(job[1][0], job[4][0], 99, 2**30) == job[1:4]
+    assert await a.scan(b"\1", b"\2", 7, 2**30) == job[:7]
+    assert await a.scan(b"\1", b"\2", 99, 2_000_000) == job[:5]
+    assert await a.scan(b"\1", b"\2", 99, 1) == job[:1]
+    assert await a.get([record.key for record in added]) == [record.body for record in added]
+
+
+@in_loop
+async def test_a_gap_is_unknown_until_peers_cover_it_between_them(shard, _):
+    added = records(900)
+    a = shard.start("a", added[800:])
+    assert await a.get([added[850].key]) == [added[850].body]
+    shard.start("b", added[:400])
+    for read in (a.get([key(9, 9)]), a.get([added[0].key]), everything(a)):
+        with pytest.raises(Unavailable):
+            await read
+    await shard.run_until(lambda: "lacks 400 records" in a.alarm)
+    shard.start("c", added[400:800])
+    assert await everything(a) == pairs(added)
+    assert await a.get([key(9, 9)]) == [None]
+    await shard.run_until(lambda: a.whole)
+    shard.stop("b"), shard.stop("c")
+    assert (await everything(a), a.alarm) == (pairs(added), "")
+
+
+@in_loop
+async def test_a_copy_from_a_peer_that_is_ahead_hides_no_replaced_record(shard, _):
+    shard.start("b", [Record(1, b"k", b"old", math.inf), Record(2, b"k", b"new", math.inf)])
+    a = shard.start("a")
+    a.skip_to(1)
+    await shard.run_until(lambda: a.whole)
+    shard.stop("b")
+    assert await a.get([b"k"]) == [b"new"]
+
+
+@in_loop
+async def test_a_replica_that_was_away_learns_of_drops_and_short_lived_replacements(shard, _):
+    before = records(3300, size=10)
+    kept = Record(3303, key(1, 9999), b"after the order", math.inf)
+    b = shard.start("b", [*before, Record(3301, DROP + b"\1", b"", 5), Record(3302, key(2, 2), b"", 5), kept])
+    assert await b.get([key(1, 1)]) == [before[0].body]
+    shard.now = 6
+    left = pairs([record for record in before if record.key[0] != 1 and record.seq != 2] + [kept])
+    assert await everything(b) == left
+    await shard.run_until(lambda: shard.rows("b") == len(left) + 2)
+    a = shard.start("a", before)
+    a.skip_to(3303)
+    assert await everything(a) == left
+    await shard.run_until(lambda: a.whole and shard.rows("a") == len(left) + 2)
+    shard.stop("b")
+    assert await everything(a) == left
+
+
+@in_loop
+async def test_the_file_is_compact_and_stays_flat_as_records_expire(shard, _):
+    sizes = []
+    for turn in range(6):
+        shard.now = turn
+        shard.start("a", records(400, size=5000, first=1 + 400 * turn, expires=turn + 2))
+        await shard.run_until(lambda: shard.rows("a") <= 800)
+        shard.stop("a")
+        sizes.append(shard.file("a").stat().st_size)
+    assert max(sizes) < 1.2 * 800 * 5000
+
+
+@in_loop
+async def test_no_flipped_byte_gives_a_wrong_answer_and_each_heals(shard, _):
+    added = [*records(150, size=20), *records(4, size=5000, first=151)]
+    keys, later = [record.key for record in added], records(5, first=155)
+    shard.start("a", added)
+    shard.stop("a")
+    shard.start("b", added + later)
+    sound, rng = shard.file("a").read_bytes(), random.Random(1)
+    headers = [page + rng.randrange(12) for page in range(0, len(sound), 2048)]
+    noticed = 0
+    for offset in headers + rng.sample(range(100), 20) + rng.sample(range(len(sound)), 60):
+        flipped = bytearray(sound)
+        flipped[offset] ^= 1 << rng.randrange(8)
+        shutil.rmtree(shard.folder / "a")
+        shard.file("a").parent.mkdir(parents=True)
+        shard.file("a").write_bytes(flipped)
+        a = shard.start("a", later)
+        assert await a.get([*keys, key(9, 9)]) == [*(record.body for record in added), None], offset
+        assert await everything(a) == pairs(added + later), offset
+        noticed += not a.whole
+        await shard.run_until(lambda a=a: a.whole)
+        b = shard.up.pop("b")
+        assert await everything(a) == pairs(added + later), offset
+        shard.up["b"] = b
+        shard.up.pop("a").close()
+    assert noticed > 30
+
+
+def spoil(path, text):
+    data = path.read_bytes()
+    assert text in data
+    path.write_bytes(data.replace(text, text[:-1] + bytes([text[-1] ^ 1]), 1))
+
+
+@in_loop
+async def test_the_scrub_finds_a_damaged_row_that_nobody_reads(shard, _):
+    added = records(600)
+    shard.start("a", added)
+    shard.stop("a")
+    spoil(shard.file("a"), added[500].body)
+    a = shard.start("a")
+    await shard.run_until(lambda: "lacks 1 records" in a.alarm)
+    with pytest.raises(Unavailable):
+        await a.get([added[500].key])
+    shard.start("b", added)
+    await shard.run_until(lambda: a.whole)
+    shard.stop("b")
+    assert await everything(a) == pairs(added)
+
+
+@in_loop
+async def test_a_file_with_a_broken_index_is_rebuilt_without_peers(shard, _):
+    added = records(600)
+    shard.start("a", added)
+    shard.stop("a")
+    with contextlib.closing(sqlite3.connect(shard.file("a"))) as db:
+        ((page,),) = db.execute("SELECT rootpage FROM sqlite_master WHERE name = 'by_key'")
+    with shard.file("a").open("r+b") as file:
+        file.seek((page - 1) * 2048)
+        file.write(bytes(2048))
+    a = shard.start("a")
+    assert "damaged" in a.alarm
+    await shard.run_until(lambda: a.whole and not (shard.folder / "a" / "shard-1.damaged").exists())
+    assert await everything(a) == pairs(added)
+
+
+@in_loop
+async def test_must_exist_takes_absence_for_damage(shard, _):
+    added = records(10)
+    shard.start("a", added)
+    shard.stop("a")
+    with contextlib.closing(sqlite3.connect(shard.file("a"))) as db, db:
+        db.execute("DELETE FROM records WHERE seq = 1")
+    a = shard.start("a")
+    with pytest.raises(Unavailable):
+        await a.get([added[0].key], must_exist=True)
+    shard.start("b", added)
+    assert await a.get([added[0].key, key(9, 9)], must_exist=True) == [added[0].body, None]
+    await shard.run_until(lambda: a.whole)
+    shard.stop("b")
+    assert await everything(a) == pairs(added)
+
+
+@contextlib.contextmanager
+def no_room():
+    """Make every write to a file fail, as on a full disk."""
+    limits, handler = resource.getrlimit(resource.RLIMIT_FSIZE), signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+
+
+@in_loop
+async def test_a_full_disk_raises_an_alarm_and_loses_nothing(shard, _):
+    added = records(200)
+    a = shard.start("a", added[:100])
+    a.flush()
+    with no_room():
+        a.add(added[100:])
+        await shard.run_until(lambda: "cannot be written" in a.alarm)
+        with pytest.raises(OSError):
+            a.flush()
+        assert await everything(a) == pairs(added)
+    await shard.run_until(lambda: not a.alarm)
+    shard.up.pop("a").close()
+    assert await everything(shard.start("a")) == pairs(added)
+
+
+@in_loop
+async def test_records_past_the_memory_bound_hold_the_log_until_copied(shard, monkeypatch):
+    added = records(200)
+    shard.start("b", added)
+    monkeypatch.setattr(history, "MAX_PENDING_BYTES", 10_000)
+    a = shard.start("a", added)
+    with pytest.raises(OSError, match="memory"):
+        a.flush()
+    await shard.run_until(lambda: a.whole)
+    a.flush()
+
+
+@in_loop
+async def test_the_stored_sample_opens_and_another_format_is_refused(shard, monkeypatch):
+    shard.file("a").parent.mkdir(parents=True)
+    shutil.copy(SAMPLE, shard.file("a"))
+    a = shard.start("a")
+    shard.now = 10
+    assert a.whole
+    assert await everything(a) == [(b"\1seal", b"kept")]
+    shard.stop("a")
+    monkeypatch.setattr(history_file, "VERSION", 2)
+    with pytest.raises(ValueError, match="format 1"):
+        shard.start("a")
+    assert shard.file("a").exists()
