@@ -24,6 +24,7 @@ class View(Struct, frozen=True):
     groups: list[list[str]]  # by group number: the nodes that should hold its replicas
     revoked: list[str] = []  # token ids
     retiring: dict[int, list[str]] = {}  # by group: nodes whose replica runs until the group has let it go
+    founding: list[int] = []  # new shards: their nodes may start them from nothing, and they have no jobs yet
 
     def holders(self, group: int) -> list[str]:
         """The nodes that run a replica of this group."""
