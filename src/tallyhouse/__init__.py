@@ -1,0 +1,78 @@
+"""Turns unreliable workers into answers that arrive on time.
+
+The names load on first use, so that a node's processes import neither the client nor the worker.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+_HOMES = ("errors", "wire.values", "aggregates", "client.sync", "worker")
+
+if TYPE_CHECKING:
+    from tallyhouse import aio
+    from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, VectorMean, Vote
+    from tallyhouse.client.sync import Client, Job, Round, Seal, connect
+    from tallyhouse.errors import (
+        Conflict,
+        Expired,
+        Invalid,
+        JobClosed,
+        NotFound,
+        Overloaded,
+        ProtocolError,
+        ShortRound,
+        TallyhouseError,
+        TooLarge,
+        Unauthorized,
+        Unavailable,
+    )
+    from tallyhouse.wire.values import Scored, Weighted
+    from tallyhouse.worker import Abstain, Outcome, Task, Worker
+else:
+
+    def __getattr__(name: str) -> object:
+        if name == "aio":
+            return import_module("tallyhouse.aio")
+        for home in _HOMES if name in __all__ else ():
+            if found := getattr(import_module(f"tallyhouse.{home}"), name, None):
+                globals()[name] = found
+                return found
+        raise AttributeError(f"module 'tallyhouse' has no attribute {name!r}")
+
+    def __dir__() -> list[str]:
+        return __all__
+
+
+__all__ = [
+    "Abstain",
+    "Client",
+    "Collect",
+    "Conflict",
+    "Expired",
+    "Histogram",
+    "Invalid",
+    "Job",
+    "JobClosed",
+    "NotFound",
+    "Outcome",
+    "Overloaded",
+    "ProtocolError",
+    "Round",
+    "Scored",
+    "Seal",
+    "ShortRound",
+    "Stats",
+    "Sum",
+    "TallyhouseError",
+    "Task",
+    "TooLarge",
+    "TopK",
+    "Unauthorized",
+    "Unavailable",
+    "VectorMean",
+    "Vote",
+    "Weighted",
+    "Worker",
+    "aio",
+    "connect",
+]

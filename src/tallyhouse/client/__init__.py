@@ -1,0 +1,1 @@
+"""The library for drivers and readers. Its logic is async, and `sync` wraps it."""

@@ -1,0 +1,232 @@
+"""Gets a call answered by whichever node can answer it."""
+
+import asyncio
+import contextlib
+import math
+import random
+from collections.abc import Callable
+from time import monotonic
+from typing import Any, NamedTuple
+
+from tallyhouse.config.profile import Profile
+from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
+from tallyhouse.model.view import FRONT_PORT, endpoint
+from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster
+from tallyhouse.wire.calls import Call
+from tallyhouse.wire.link import Greeting, Handler, Link, dial
+
+LINKS = 3  # one in use, and the rest on standby
+TICK_S = 0.02
+REDIAL_S = 0.1
+DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
+LEARN_S = 10.0
+PROMPT_RETRIES = 3
+PAUSE_S = (0.01, 0.05)
+
+
+class Deadline:
+    """When to give up on an operation of one or more calls, and what last went wrong."""
+
+    def __init__(self, timeout: float | None, what: str = "the cluster did not answer") -> None:
+        self.timeout = math.inf if timeout is None else timeout
+        self.cause = ""
+        self._at = monotonic() + self.timeout
+        self._what = what
+
+    @property
+    def remaining(self) -> float:
+        return self._at - monotonic()
+
+    def limit(self) -> asyncio.Timeout:
+        return asyncio.timeout(None if self.timeout == math.inf else self.remaining)
+
+    def error(self) -> TimeoutError:
+        return TimeoutError(f"{self._what} within {self.timeout:g} s" + (self.cause and f": {self.cause}"))
+
+
+class _Attempt(NamedTuple):
+    sent: float
+    patience_s: float
+
+
+class _Peer:
+    """An open link to one node's front, and the calls in flight on it."""
+
+    def __init__(self, node: str, link: Link, handshake_s: float) -> None:
+        self.node = node
+        self.link = link
+        self.silent_s = SILENT_S + handshake_s / 2  # a handshake takes two or three round trips
+        self.attempts: dict[asyncio.Timeout, _Attempt] = {}
+        self.left = 0.0  # when a call last gave up on it
+
+    @property
+    def suspect(self) -> bool:
+        return self.link.heard < self.left
+
+
+class Connection:
+    """Keeps links to a few nodes, in random order. A node that fails a call goes to the back."""
+
+    def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
+        if node is not None and node not in profile.nodes:
+            raise NotFound(f"the profile has no node {node!r}; it has {', '.join(profile.nodes)}")
+        self.timeout = timeout
+        self.pinned = node is not None
+        self._addresses = dict(profile.nodes) if node is None else {node: profile.nodes[node]}
+        self._given = set(self._addresses)
+        self._order = random.sample(list(self._addresses), len(self._addresses))
+        self._token, self._tls = profile.token, profile.tls()
+        self._peers: dict[str, _Peer] = {}
+        self._dialers: dict[str, asyncio.Task[None]] = {}
+        self._failures: dict[str, TallyhouseError] = {}  # why each node's last dial failed
+        self._changed = asyncio.Event()
+        self._closed = False
+        self._redial()
+        self._tasks = [asyncio.create_task(self._watch()), asyncio.create_task(self._learn())]
+
+    async def close(self) -> None:
+        self._closed = True
+        self._changed.set()
+        tasks = [*self._tasks, *self._dialers.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    async def call(
+        self, call: Call | Callable[[], Call], reply: Any, deadline: Deadline | None = None
+    ) -> Any:
+        """The reply, from the first node that has one. A function makes the call afresh for each attempt."""
+        deadline = deadline or Deadline(self.timeout)
+        failures = silences = 0
+        while True:
+            peer = self._best() or await self._wait_for_peer(deadline)
+            try:
+                async with deadline.limit() as limit:
+                    # Patience doubles, so that fronts that are all slow cannot keep a call moving for ever.
+                    peer.attempts[limit] = _Attempt(monotonic(), peer.silent_s * 2**silences)
+                    try:
+                        return await peer.link.call(call() if callable(call) else call, reply)
+                    finally:
+                        peer.attempts.pop(limit, None)
+            except Unavailable as error:
+                deadline.cause = f"node {peer.node}: {error}"
+                self._demote(peer.node)
+            except TimeoutError:
+                if peer.suspect:
+                    deadline.cause = f"node {peer.node} went silent"
+                    silences += 1
+            failures += 1
+            if failures > PROMPT_RETRIES:
+                await asyncio.sleep(min(random.uniform(*PAUSE_S), deadline.remaining))
+            if deadline.remaining <= 0:
+                raise deadline.error()
+
+    def _open_peers(self) -> list[_Peer]:
+        peers = sorted(self._peers.values(), key=lambda peer: (peer.suspect, self._order.index(peer.node)))
+        return [peer for peer in peers if peer.link.open]
+
+    def _best(self) -> _Peer | None:
+        return next(iter(self._open_peers()), None)
+
+    async def _wait_for_peer(self, deadline: Deadline) -> _Peer:
+        try:
+            async with deadline.limit():
+                while (peer := self._best()) is None:
+                    self._check_welcome()
+                    self._changed.clear()
+                    await self._changed.wait()
+        except TimeoutError:
+            causes = [f"node {node}: {error}" for node, error in sorted(self._failures.items())]
+            deadline.cause = "; ".join(causes[:LINKS]) or "no node finished the greeting"
+            raise deadline.error() from None
+        return peer
+
+    def _check_welcome(self) -> None:
+        """One refusal may come from another cluster's node at an old address, so it takes two."""
+        if self._closed:
+            raise Invalid("this client is closed")
+        refusals = [error for error in self._failures.values() if not isinstance(error, Unavailable)]
+        if len(refusals) >= min(2, len(self._order)):
+            raise type(refusals[0])(*refusals[0].args)
+
+    def _demote(self, node: str) -> None:
+        if node in self._order:
+            self._order.remove(node)
+            self._order.append(node)
+
+    def _redial(self) -> None:
+        wanted = self._order[:LINKS]
+        for node in wanted:
+            if node not in self._dialers:
+                self._dialers[node] = asyncio.create_task(self._hold(node))
+        for peer in self._peers.values():
+            if peer.node not in wanted and not peer.attempts and len(self._open_peers()) > LINKS:
+                peer.link.close()
+
+    async def _hold(self, node: str) -> None:
+        """Dial a node, and offer its link to calls for as long as it lasts."""
+        began = monotonic()
+        try:
+            where = endpoint(self._addresses[node], FRONT_PORT)
+            link = await dial(where, self._tls, Greeting(token=self._token, to=node), Handler())
+        except TallyhouseError as error:
+            self._failures[node] = error
+        else:
+            self._failures.pop(node, None)
+            self._peers[node] = _Peer(node, link, monotonic() - began)
+            self._changed.set()
+            with contextlib.closing(link):
+                await asyncio.shield(link.ended)
+            del self._peers[node]
+        self._changed.set()
+        self._demote(node)
+        await asyncio.sleep(REDIAL_S * random.uniform(1, 3))
+        del self._dialers[node]
+
+    async def _watch(self) -> None:
+        ticked = awake = beaten = monotonic()
+        while True:
+            await asyncio.sleep(TICK_S)
+            now = monotonic()
+            if now - ticked > SILENT_S / 2:
+                awake = now  # after a stall of our own, silence proves nothing
+            ticked = now
+            for peer in self._open_peers():
+                self._judge(peer, max(peer.link.heard, awake), now)
+            if now - beaten > IDLE_BEAT_S:
+                beaten = now
+                for peer in self._peers.values():
+                    peer.link.beat()
+            self._redial()
+
+    def _judge(self, peer: _Peer, heard: float, now: float) -> None:
+        """Move the calls that have heard nothing for too long, if there is somewhere better to go."""
+        if now - heard > DEAD_S:
+            peer.link.close()
+        elif now - heard > peer.silent_s:
+            overdue = [
+                limit
+                for limit, (sent, patience_s) in peer.attempts.items()
+                if now - max(heard, sent) > patience_s and not limit.expired()
+            ]
+            if overdue:
+                peer.left = now
+                self._demote(peer.node)
+            if not self._open_peers()[0].suspect:
+                for limit in overdue:
+                    limit.reschedule(0)
+
+    async def _learn(self) -> None:
+        """Follow the cluster's nodes. The profile's addresses win, as they may lead through a proxy."""
+        while not self.pinned:
+            with contextlib.suppress(TallyhouseError, TimeoutError):
+                info: ClusterInfo = await self.call(DescribeCluster(), ClusterInfo)
+                for node in info.nodes.keys() - self._addresses.keys():
+                    self._order.insert(random.randint(0, len(self._order)), node)
+                for node in info.nodes.keys() - self._given:
+                    self._addresses[node] = info.nodes[node].address
+                for node in self._addresses.keys() - info.nodes.keys() - self._dialers.keys() - self._given:
+                    self._order.remove(node)
+                    del self._addresses[node]
+                    self._failures.pop(node, None)
+            await asyncio.sleep(LEARN_S)

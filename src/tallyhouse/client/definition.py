@@ -1,0 +1,77 @@
+"""Turns a caller's arguments into what goes on the wire, or says what is wrong with them."""
+
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, TypedDict
+
+import msgspec
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.aggregates import Aggregate, coerce
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import JobSpec
+from tallyhouse.wire import values
+
+
+class Settings(TypedDict, total=False):
+    """What can be changed on a running job. JobSpec has the defaults."""
+
+    fanout: int
+    deadline: float
+    version: str | None
+    needs: Sequence[str]
+    quorum: float
+    floor: float
+    every: float | None
+    late: Literal["auto", "carry", "refuse"]
+    late_window: float
+    late_share: float
+    close: Literal["quorum", "deadline", "decided"]
+    grace: float
+    keep: float | None
+    keep_contributors: float
+    keep_values: bool
+
+
+class Definition(Settings, total=False):
+    handler: str
+    aggregate: Aggregate | Mapping[str, Any]
+
+
+def make_spec(definition: Mapping[str, Any]) -> JobSpec:
+    missing = [field.name for field in msgspec.structs.fields(JobSpec) if field.required]
+    if missing := [name for name in missing if name not in definition]:
+        raise Invalid(f"the job's definition lacks {', '.join(missing)}; to attach, give only its name")
+    try:
+        spec = msgspec.convert(plain({**definition, "aggregate": coerce(definition["aggregate"])}), JobSpec)
+    except ValueError as error:
+        raise Invalid(f"bad job definition: {error}") from None
+    if spec.close == "decided" and not spec.aggregate.votes:
+        raise Invalid('close="decided" needs a Vote in the aggregate')
+    return spec
+
+
+def plain(settings: Mapping[str, Any]) -> dict[str, Any]:
+    builtins: dict[str, Any] = msgspec.to_builtins(dict(settings), enc_hook=_unwrap)
+    return builtins
+
+
+def _unwrap(value: object) -> object:
+    if not isinstance(value, np.generic):
+        raise Invalid(f"a job's setting cannot be a {type(value).__name__}")
+    return value.item()
+
+
+def encode_input(value: object) -> bytes:
+    try:
+        data = values.encode(value)
+    except TypeError as error:
+        raise Invalid(f"bad input: {error}") from None
+    limits.check_size("the encoded input", len(data), limits.INPUT_BYTES)
+    return data
+
+
+def seconds_until(unix_time: float) -> float:
+    """Only a duration crosses the wire, so the nodes' wall clocks don't matter."""
+    return max(0.0, unix_time - time.time())

@@ -1,0 +1,218 @@
+"""One job, its rounds and its seals, for asyncio."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+from collections.abc import AsyncIterable, AsyncIterator
+from types import EllipsisType
+from typing import Any, Unpack
+from weakref import WeakValueDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse.client.connection import Connection, Deadline
+from tallyhouse.client.definition import Settings, encode_input, plain, seconds_until
+from tallyhouse.client.seal import BaseSeal, Contributor, contributors_of
+from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
+from tallyhouse.errors import Invalid, JobClosed, NotFound
+from tallyhouse.model.job import JobInfo, JobSpec, check_name
+from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.wire.api import DeleteJob, Forward
+from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadDetail, ReadSeals, Seals, Submit
+
+POLL_S = 20.0
+PAGE = 256
+
+
+class Changes:
+    """Numbers a client's changes. A shard ignores a number it has passed, so a job's go one at a time."""
+
+    def __init__(self) -> None:
+        self.client = os.urandom(16)
+        self._serials = itertools.count(1)
+        self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+
+    @contextlib.asynccontextmanager
+    async def turn(self, job: int) -> AsyncIterator[int]:
+        async with self._locks.setdefault(job, asyncio.Lock()):
+            yield next(self._serials)
+
+
+class Job:
+    """Made by `Client.job`. It is bound to the job's id, so it never follows a later job of the same name."""
+
+    def __init__(self, connection: Connection, changes: Changes, info: JobInfo) -> None:
+        self.name: str = info.name
+        self.id: int = info.id
+        self.spec: JobSpec = info.spec  # as last seen; `info` refreshes it
+        self._shard = info.shard
+        self._connection, self._changes = connection, changes
+
+    def __repr__(self) -> str:
+        return f"<Job {self.name!r}>"
+
+    async def submit(self, input: Any, *, key: str | None = None, after: int | None = None) -> "Round":
+        """Start a round, or find the one that has this key.
+
+        With `after`, it raises Conflict unless that is the job's latest round, so of two drivers one stops.
+        """
+        return await self._submit(encode_input(input), key, after)
+
+    async def map(
+        self, inputs: Keyed | AsyncIterable[tuple[str, Any]], *, window: int = WINDOW
+    ) -> AsyncIterator["Seal"]:
+        """A seal for each (key, input), in order, with at most `window` inputs taken ahead of the reader."""
+        rounds = Window(window, lambda key, input: asyncio.create_task(self._ask(key, encode_input(input))))
+        with contextlib.closing(rounds):
+            async for pair in inputs if isinstance(inputs, AsyncIterable) else _each(inputs):
+                for due in rounds.add(pair):
+                    yield await due
+            for due in rounds.drain():
+                yield await due
+
+    async def seal(self, round: int, timeout: float | EllipsisType | None = ...) -> "Seal":
+        """One round's seal. It waits as long as any call does; with timeout=0 it raises NotFound."""
+        if round < 1:
+            raise Invalid(f"rounds are numbered from 1, not {round}")
+        if timeout == 0:
+            page = await self._page(round - 1, 1, 0.0)
+            if not page.seals:
+                raise NotFound(f"round {round} of {self.name!r} has not sealed")
+            return Seal(page.seals[0], self)
+        records = await self._next(round - 1, 1, self._connection.timeout if timeout is ... else timeout)
+        if not records:
+            raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
+        return Seal(records[0], self)
+
+    async def seals(
+        self, after: int = 0, *, follow: bool = True, timeout: float | None = None
+    ) -> AsyncIterator["Seal"]:
+        """Every seal after that round, with no gap or repeat, until the job is closed.
+
+        Without `follow` it stops at the latest seal. `timeout` bounds the wait for each one.
+        """
+        while records := await self._batch(after, follow, timeout):
+            for record in records:
+                yield Seal(record, self)
+            after = records[-1].round
+
+    async def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
+        """A sealed round's contributors as they are stored."""
+        detail: Detail = await self._forward(
+            ReadDetail(job=self.id, round=round, names=names, values=values), Detail
+        )
+        return detail
+
+    async def info(self) -> JobInfo:
+        """The job's definition, state and counts, as of now."""
+        info: JobInfo = await self._forward(DescribeJob(job=self.id), JobInfo)
+        self.spec = info.spec
+        return info
+
+    async def set_input(self, input: Any) -> None:
+        """Replace a periodic job's standing input, from the next round that opens."""
+        await self._change(input=encode_input(input))
+
+    async def update(self, **settings: Unpack[Settings]) -> None:
+        """Change settings, from the next round that opens."""
+        await self._change(spec=plain(settings))
+
+    async def pause(self) -> None:
+        """Open no more rounds until `resume`. Open ones finish, and submitted inputs queue."""
+        await self._change(state="paused")
+
+    async def resume(self, *, start_at: float | None = None) -> None:
+        """`start_at` is the Unix time, on this machine's clock, of a periodic job's next start."""
+        await self._change(state="running", start_at=start_at)
+
+    async def close(self) -> None:
+        """End the job for good. Open rounds finish, queued inputs are dropped, and seals stay readable."""
+        await self._change(state="closed")
+
+    async def delete(self) -> None:
+        """Drop the job and its history, and free its name."""
+        await self._connection.call(DeleteJob(name=self.name, job=self.id), None)
+
+    async def _submit(self, input: bytes, key: str | None, after: int | None) -> "Round":
+        if key is not None:
+            check_name("a key", key)
+        call = Submit(job=self.id, input=input, request=os.urandom(16), key=key, after=after)
+        return Round(self, await self._forward(call, int), key)
+
+    async def _ask(self, key: str, input: bytes) -> "Seal":
+        return await (await self._submit(input, key, None)).result()
+
+    async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
+        if follow:
+            return await self._next(after, PAGE, timeout)
+        return (await self._page(after, PAGE, 0.0)).seals
+
+    async def _next(self, after: int, limit: int, timeout: float | None) -> list[SealRecord]:
+        """The next seals, or none if there will never be any."""
+        deadline = Deadline(timeout, f"round {after + 1} of {self.name!r} did not seal")
+        while True:
+            page = await self._page(after, limit, POLL_S, deadline)
+            if page.seals or page.ended:
+                return page.seals
+            deadline.cause = ""
+
+    async def _page(self, after: int, limit: int, wait: float, deadline: Deadline | None = None) -> Seals:
+        call = ReadSeals(job=self.id, after=int(after), limit=limit, wait=wait)
+        page: Seals = await self._forward(call, Seals, deadline)
+        return page
+
+    async def _change(self, start_at: float | None = None, **fields: Any) -> None:
+        def call() -> Forward:
+            start_in = None if start_at is None else seconds_until(start_at)
+            change = ChangeJob(job=self.id, client=client, serial=serial, start_in=start_in, **fields)
+            return Forward(shard=self._shard, call=change)
+
+        client = self._changes.client
+        async with self._changes.turn(self.id) as serial:
+            self.spec = (await self._connection.call(call, JobInfo)).spec
+
+    async def _forward(
+        self,
+        call: Submit | DescribeJob | ReadSeals | ReadDetail,
+        reply: Any,
+        deadline: Deadline | None = None,
+    ) -> Any:
+        local = self._connection.pinned and isinstance(call, ReadSeals | ReadDetail)
+        return await self._connection.call(
+            Forward(shard=self._shard, call=call, local=local), reply, deadline
+        )
+
+
+async def _each(inputs: Keyed) -> AsyncIterator[tuple[str, Any]]:
+    for pair in pairs(inputs):
+        yield pair
+
+
+class Round:
+    """A submitted round. It runs whether or not anyone waits for it."""
+
+    def __init__(self, job: Job, round: int, key: str | None) -> None:
+        self.round, self.key = round, key
+        self._job = job
+
+    def __repr__(self) -> str:
+        return f"<Round {self.round} of {self._job.name!r}>"
+
+    async def result(self, timeout: float | None = None) -> "Seal":
+        return await self._job.seal(self.round, timeout)
+
+
+class Seal(BaseSeal):
+    def __init__(self, record: SealRecord, job: Job) -> None:
+        super().__init__(record, job.spec)
+        self._job = job
+
+    async def contributors(self) -> list[Contributor]:
+        """Everyone whose result is in the value, by origin and then seat."""
+        return contributors_of(await self._job.detail(self.round))
+
+    async def rows(self) -> NDArray[np.void]:
+        """The same as an array of origin, seat and worker id, which is far cheaper than with names."""
+        return (await self._job.detail(self.round, names=False)).rows()

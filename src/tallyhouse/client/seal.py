@@ -1,0 +1,65 @@
+"""A sealed round as its reader sees it."""
+
+from functools import cached_property
+from typing import Any, NamedTuple
+
+from tallyhouse.errors import ShortRound
+from tallyhouse.model.job import JobSpec
+from tallyhouse.model.seal import Detail, SealRecord, Status
+
+
+class Contributor(NamedTuple):
+    worker: str
+    origin: int
+    seat: int
+
+
+def contributors_of(detail: Detail) -> list[Contributor]:
+    rows = detail.rows()
+    workers = map(detail.names.__getitem__, rows["worker"].tolist())
+    return list(map(Contributor, workers, rows["origin"].tolist(), rows["seat"].tolist()))
+
+
+class BaseSeal:
+    """All that can be read without asking the cluster again. `record` has every field."""
+
+    def __init__(self, record: SealRecord, spec: JobSpec) -> None:
+        self.record = record
+        self.job: str = record.job
+        self.round: int = record.round
+        self.key: str | None = record.key
+        self.status: Status = record.status
+        self.fresh: int = record.fresh
+        self.late: int = record.late
+        self.quorum: int = record.quorum
+        self.floor: int = record.floor
+        self.digest: str = record.digest.hex()
+        self._spec = spec
+
+    @property
+    def value(self) -> Any:
+        """The combined result. Raises ShortRound if too few workers answered to trust it."""
+        if self.status == "short":
+            raise ShortRound(
+                f"round {self.round} of {self.job!r} is short: {self.fresh} fresh results, under its floor "
+                f"of {self.floor}. See seal.explain(), or take seal.unchecked_value"
+            )
+        return self.unchecked_value
+
+    @cached_property
+    def unchecked_value(self) -> Any:
+        """The combined result whatever the status, or None for an empty round."""
+        result = self.record.result
+        return None if result is None else self._spec.aggregate.read(result, self.record.names)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, BaseSeal) and self.record == other.record
+
+    def __hash__(self) -> int:
+        return hash(self.digest)
+
+    def __repr__(self) -> str:
+        key = "" if self.key is None else f" key={self.key!r}"
+        return (
+            f"<Seal {self.job!r} round {self.round}{key} {self.status} fresh={self.fresh} late={self.late}>"
+        )

@@ -1,0 +1,142 @@
+"""The client of a whole cluster, for asyncio."""
+
+import asyncio
+from collections.abc import Generator, Sequence
+from typing import Any, Self, Unpack
+
+from tallyhouse.client.connection import Connection, Deadline
+from tallyhouse.client.definition import Definition, encode_input, make_spec, seconds_until
+from tallyhouse.client.job import Changes, Job
+from tallyhouse.config.profile import Profile, ProfileSource, load_profile
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import JobInfo, check_name
+from tallyhouse.wire.api import (
+    AllJobs,
+    ClusterInfo,
+    CountLive,
+    DescribeCluster,
+    Live,
+    OpenJob,
+    ReadStatus,
+    Status,
+)
+from tallyhouse.wire.calls import Call
+
+TIMEOUT_S = 30.0
+RECOUNT_S = 0.1
+
+
+def connect(
+    profile: ProfileSource = None, *, node: str | None = None, timeout: float | None = TIMEOUT_S
+) -> "Client":
+    """A client, to `await` or to use in `async with`.
+
+    `node` talks to that node alone. A call is retried for `timeout` seconds, and then raises TimeoutError.
+    """
+    return Client(load_profile(profile), node, timeout)
+
+
+class Client:
+    cluster: str  # the cluster's id, which is part of every digest
+
+    def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
+        self._settings = profile, node, timeout
+        self._changes = Changes()
+        self._connection: Connection | None = None
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Self:
+        if self._connection is None:
+            self._connection = Connection(*self._settings)
+            try:
+                self.cluster = (await self.call(DescribeCluster(), ClusterInfo)).id
+            except BaseException:
+                await self.close()
+                raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Drop the connections. Jobs go on."""
+        await self._connected.close()
+
+    async def job(
+        self,
+        name: str,
+        *,
+        input: Any = None,
+        paused: bool = False,
+        start_at: float | None = None,
+        **definition: Unpack[Definition],
+    ) -> Job:
+        """Create the job, or attach to it. Conflict if it has another definition; with none, only attach.
+
+        `input`, `paused` and `start_at` (Unix time on this machine's clock) count only when it creates.
+        """
+        check_name("a job's name", name)
+        defines = definition or input is not None or paused or start_at is not None
+        spec = make_spec(definition) if defines else None
+        standing = None if input is None else encode_input(input)
+        if spec and spec.every is None and standing is not None:
+            raise Invalid("a standing input needs every=; without it, use submit or map")
+
+        def call() -> OpenJob:
+            start_in = 0.0 if start_at is None else seconds_until(start_at)
+            return OpenJob(name=name, spec=spec, input=standing, start_in=start_in, paused=paused)
+
+        return Job(self._connected, self._changes, await self._connected.call(call, JobInfo))
+
+    async def jobs(self) -> list[JobInfo]:
+        """Every job that has not been deleted, by name."""
+        jobs: list[JobInfo] = await self.call(AllJobs(), list[JobInfo])
+        return jobs
+
+    async def live(
+        self, *, handler: str | None = None, version: str | None = None, tags: Sequence[str] = ()
+    ) -> Live:
+        """How many workers are live, or how many of them have this handler, version and tags."""
+        live: Live = await self.call(_count(handler, version, tags), Live)
+        return live
+
+    async def wait_for_workers(
+        self,
+        count: int,
+        *,
+        handler: str | None = None,
+        version: str | None = None,
+        tags: Sequence[str] = (),
+        timeout: float | None = None,
+    ) -> Live:
+        """Return once at least `count` such workers are live."""
+        deadline = Deadline(timeout, f"{count} workers did not appear")
+        while True:
+            live: Live = await self._connected.call(_count(handler, version, tags), Live, deadline)
+            if live.count is not None and live.count >= count:
+                return live
+            deadline.cause = "the live count is unknown" if live.count is None else f"{live.count} are live"
+            await asyncio.sleep(min(RECOUNT_S, deadline.remaining))
+
+    async def status(self) -> Status:
+        """The nodes and their replicas, as one node sees them."""
+        status: Status = await self.call(ReadStatus(), Status)
+        return status
+
+    async def call(self, call: Call, reply: Any) -> Any:
+        """Any call of `tallyhouse.wire.api`, with the same retries, and its reply decoded as that type."""
+        return await self._connected.call(call, reply)
+
+    @property
+    def _connected(self) -> Connection:
+        if self._connection is None:
+            raise Invalid("the client is not connected yet: await it, or use it in `async with`")
+        return self._connection
+
+
+def _count(handler: str | None, version: str | None, tags: Sequence[str]) -> CountLive:
+    if isinstance(tags, str):
+        raise Invalid(f"tags must be a list, such as [{tags!r}]")
+    return CountLive(handler=handler, version=version, tags=tuple(tags))

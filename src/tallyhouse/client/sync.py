@@ -1,0 +1,180 @@
+"""The blocking client. Each method runs its namesake in `session` or `job`, which documents it."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from types import EllipsisType
+from typing import Any, Self, Unpack
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse.client import job as aio_job
+from tallyhouse.client import session
+from tallyhouse.client.background import Background, wait
+from tallyhouse.client.definition import Definition, Settings, encode_input
+from tallyhouse.client.seal import BaseSeal, Contributor
+from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
+from tallyhouse.config.profile import ProfileSource
+from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.seal import Detail
+from tallyhouse.wire.api import Live, Status
+from tallyhouse.wire.calls import Call
+
+
+def connect(
+    profile: ProfileSource = None,
+    *,
+    node: str | None = None,
+    timeout: float | None = session.TIMEOUT_S,
+) -> "Client":
+    """A client, which threads may share.
+
+    `node` talks to that node alone. A call is retried for `timeout` seconds, and then raises TimeoutError.
+    """
+    return Client(session.connect(profile, node=node, timeout=timeout))
+
+
+class Client:
+    def __init__(self, client: session.Client) -> None:
+        self._client, self._loop = client, Background()
+        try:
+            self._loop.run(client.__aenter__())
+        except BaseException:
+            self.close()
+            raise
+        self.cluster = client.cluster
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Drop the connections. Jobs go on."""
+        self._loop.stop()
+
+    def job(
+        self,
+        name: str,
+        *,
+        input: Any = None,
+        paused: bool = False,
+        start_at: float | None = None,
+        **definition: Unpack[Definition],
+    ) -> "Job":
+        """Create the job, or attach to it. Conflict if it has another definition; with none, only attach."""
+        job = self._client.job(name, input=input, paused=paused, start_at=start_at, **definition)
+        return Job(self._loop.run(job), self._loop)
+
+    def jobs(self) -> list[JobInfo]:
+        return self._loop.run(self._client.jobs())
+
+    def live(
+        self, *, handler: str | None = None, version: str | None = None, tags: Sequence[str] = ()
+    ) -> Live:
+        return self._loop.run(self._client.live(handler=handler, version=version, tags=tags))
+
+    def wait_for_workers(
+        self,
+        count: int,
+        *,
+        handler: str | None = None,
+        version: str | None = None,
+        tags: Sequence[str] = (),
+        timeout: float | None = None,
+    ) -> Live:
+        return self._loop.run(
+            self._client.wait_for_workers(count, handler=handler, version=version, tags=tags, timeout=timeout)
+        )
+
+    def status(self) -> Status:
+        return self._loop.run(self._client.status())
+
+    def call(self, call: Call, reply: Any) -> Any:
+        return self._loop.run(self._client.call(call, reply))
+
+
+class Job:
+    def __init__(self, job: aio_job.Job, loop: Background) -> None:
+        self.name, self.id = job.name, job.id
+        self._job, self._loop = job, loop
+
+    def __repr__(self) -> str:
+        return repr(self._job)
+
+    @property
+    def spec(self) -> JobSpec:
+        return self._job.spec
+
+    def submit(self, input: Any, *, key: str | None = None, after: int | None = None) -> "Round":
+        """Start a round, or find the one that has this key."""
+        return Round(self._loop.run(self._job.submit(input, key=key, after=after)), self._loop)
+
+    def map(self, inputs: Keyed, *, window: int = WINDOW) -> Iterator["Seal"]:
+        """A seal for each (key, input), in order. `inputs` is read lazily, on the caller's thread."""
+        rounds = Window(window, lambda key, input: self._loop.start(self._job._ask(key, encode_input(input))))
+        with contextlib.closing(rounds):
+            for pair in pairs(inputs):
+                for due in rounds.add(pair):
+                    yield Seal(wait(due), self._loop)
+            for due in rounds.drain():
+                yield Seal(wait(due), self._loop)
+
+    def seal(self, round: int, timeout: float | EllipsisType | None = ...) -> "Seal":
+        return Seal(self._loop.run(self._job.seal(round, timeout)), self._loop)
+
+    def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
+        """Every seal after that round, with no gap or repeat, until the job is closed."""
+        while records := self._loop.run(self._job._batch(after, follow, timeout)):
+            for record in records:
+                yield Seal(aio_job.Seal(record, self._job), self._loop)
+            after = records[-1].round
+
+    def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
+        return self._loop.run(self._job.detail(round, names=names, values=values))
+
+    def info(self) -> JobInfo:
+        return self._loop.run(self._job.info())
+
+    def set_input(self, input: Any) -> None:
+        self._loop.run(self._job.set_input(input))
+
+    def update(self, **settings: Unpack[Settings]) -> None:
+        self._loop.run(self._job.update(**settings))
+
+    def pause(self) -> None:
+        self._loop.run(self._job.pause())
+
+    def resume(self, *, start_at: float | None = None) -> None:
+        self._loop.run(self._job.resume(start_at=start_at))
+
+    def close(self) -> None:
+        self._loop.run(self._job.close())
+
+    def delete(self) -> None:
+        self._loop.run(self._job.delete())
+
+
+class Round:
+    def __init__(self, round: aio_job.Round, loop: Background) -> None:
+        self.round, self.key = round.round, round.key
+        self._round, self._loop = round, loop
+
+    def __repr__(self) -> str:
+        return repr(self._round)
+
+    def result(self, timeout: float | None = None) -> "Seal":
+        return Seal(self._loop.run(self._round.result(timeout)), self._loop)
+
+
+class Seal(BaseSeal):
+    def __init__(self, seal: aio_job.Seal, loop: Background) -> None:
+        super().__init__(seal.record, seal._spec)
+        self._seal, self._loop = seal, loop
+
+    def contributors(self) -> list[Contributor]:
+        return self._loop.run(self._seal.contributors())
+
+    def rows(self) -> NDArray[np.void]:
+        return self._loop.run(self._seal.rows())
