@@ -1,0 +1,73 @@
+"""Counting votes. An election is won by a quorum of seated identities or, failing that, by everyone."""
+
+from tallyhouse.consensus.membership import Membership
+from tallyhouse.consensus.messages import Vote
+
+EPOCH_SHIFT = 32
+FORCE_COMMAND = "tallyhouse recover --accept-data-loss"
+
+
+def epoch(term: int) -> int:
+    """A forced recovery raises a term's high bits, to pass any term that an absent replica has seen."""
+    return term >> EPOCH_SHIFT
+
+
+class Ballot:
+    def __init__(self, me: str, membership: Membership, term: int, trial: bool, forced: bool) -> None:
+        self.membership = membership
+        self.term = term
+        self.forced = forced
+        self.votes: dict[str, Vote] = {}
+        self._me = me
+        self._trial = trial
+
+    def add(self, node: str, vote: Vote) -> None:
+        if vote.request_term == self.term and (node in self.membership.seats or node == self._me):
+            self.votes[node] = vote
+
+    @property
+    def granted(self) -> dict[str, int]:
+        return {node: vote.identity for node, vote in self.votes.items() if vote.granted}
+
+    @property
+    def unopposed(self) -> bool:
+        return all(vote.granted for vote in self.votes.values())
+
+    def winner(self, patient: bool) -> Membership | None:
+        """The membership that the candidate may lead, once it has won.
+
+        While `patient`, a candidate without a seat leaves the election to a quorum that has seats.
+        """
+        granted, membership = self.granted, self.membership
+        quorum = membership.is_quorum(granted)
+        if quorum and membership.holds(self._me, granted[self._me]):
+            return membership
+        everyone = granted.keys() == membership.seats.keys()
+        risk_accepted = self.forced and not self._trial  # a forced trial runs its time, to hear everyone
+        if everyone and (risk_accepted or not (self._too_many_lost() or (quorum and patient))):
+            return Membership(granted, unanimous=True)
+        return None
+
+    def obstacle(self) -> str:
+        """Why the group has no leader, for an operator."""
+        if self._too_many_lost():
+            return (
+                f"stopped: the disks of {', '.join(self._lost())} are old, empty or damaged, so confirmed "
+                f"results may be missing. To go on from the best copy within reach, run `{FORCE_COMMAND}`"
+            )
+        absent = ", ".join(sorted(self.membership.seats.keys() - self.votes.keys()))
+        present = {node: vote.identity for node, vote in self.votes.items()}
+        if not absent or self.membership.is_quorum(present):
+            return "waiting for an election"
+        if not any(self.membership.seats.values()):
+            return f"waiting for {absent}: a group starts once all its nodes have been reached"
+        return (
+            f"waiting for {absent}: too few of the replicas within reach can show that their disks are "
+            f"current. If the rest are gone for good, run `{FORCE_COMMAND}`"
+        )
+
+    def _lost(self) -> list[str]:
+        return sorted(node for node, vote in self.votes.items() if vote.lost)
+
+    def _too_many_lost(self) -> bool:
+        return 2 * len(self._lost()) >= len(self.membership.seats)

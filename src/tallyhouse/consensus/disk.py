@@ -1,0 +1,78 @@
+"""What a member asks of its disk, and what it is given at the start.
+
+Write and Read run in order on one thread. Save and Load run in order on another.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tallyhouse.consensus.messages import Entry, Message, Position
+
+
+class HardState(msgspec.Struct, frozen=True, array_like=True):
+    identity: int = 0
+    term: int = 0
+    vote: int = 0  # the identity voted for in this term
+    lost: bool = True  # the disk was visibly old, empty or damaged, and has not caught up
+
+
+class Write(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Sync the state, and make `entries` all that follows `prev_index`."""
+
+    state: HardState
+    prev_index: int
+    prev_term: int
+    entries: list[Entry]
+    commit: int
+    cut: int  # entries up to here are no longer needed
+
+
+@dataclass(frozen=True)
+class Read:
+    """Fetch the entries from `first` to `last`, for a follower that is behind."""
+
+    first: int
+    last: int
+
+
+@dataclass(frozen=True)
+class Save:
+    """Store what `produce` returns as the snapshot."""
+
+    position: Position
+    produce: Callable[[], bytes]
+
+
+@dataclass(frozen=True)
+class Load:
+    """Fetch the snapshot, for a follower that is behind the log."""
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    position: Position
+    data: bytes
+
+
+Job = Write | Read | Save | Load
+Result = list[Entry] | Snapshot | OSError | None
+
+
+@dataclass
+class Stored:
+    """What a disk holds. The entries follow the snapshot."""
+
+    state: HardState = field(default_factory=HardState)
+    snapshot: Snapshot | None = None
+    entries: list[Entry] = field(default_factory=list)
+    commit: int = 0
+    proven: bool = False  # the mark shows that nothing acknowledged is missing
+    damage: str = ""
+
+
+@dataclass
+class Output:
+    sends: list[tuple[str, Message]] = field(default_factory=list)
+    jobs: list[Job] = field(default_factory=list)

@@ -1,0 +1,142 @@
+"""When to stand for election, and whom to vote for."""
+
+import math
+from random import Random
+
+from tallyhouse.consensus.ballot import EPOCH_SHIFT, Ballot, epoch
+from tallyhouse.consensus.disk import Output
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.membership import VACANT, Membership
+from tallyhouse.consensus.messages import Vote, VoteRequest
+from tallyhouse.consensus.placement import Placement
+from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.consensus.writer import Writer
+
+EPOCH_SPREAD = 1000  # so that two sides of a partition, both forced, are unlikely to share terms
+
+
+class Election:
+    def __init__(
+        self,
+        placement: Placement,
+        log: Log,
+        writer: Writer,
+        output: Output,
+        tuning: Tuning,
+        random: Random,
+        now: float,
+    ) -> None:
+        self.trial: Ballot | None = None
+        self.ballot: Ballot | None = None  # it stays open through later trials, for votes from slow disks
+        self.obstacle = ""
+        self._placement = placement
+        self._log = log
+        self._writer = writer
+        self._output = output
+        self._tuning = tuning
+        self._random = random
+        self._forced_until = -math.inf
+        self.postpone(None, now)
+
+    @property
+    def membership(self) -> Membership:
+        """An empty disk knows none. It asks the wanted nodes, so that it can say why the group is stopped."""
+        return self._log.membership or Membership(dict.fromkeys(self._placement.nodes, VACANT))
+
+    def postpone(self, leader: str | None, now: float) -> None:
+        """There is a leader, or there may be one in a moment."""
+        self.trial = self.ballot = None
+        self._quiet_since = now
+        self._excused = False
+        self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
+        if leader:
+            self.obstacle, self._forced_until = "", -math.inf
+
+    def leader_reset(self, leader: str, now: float) -> None:
+        delay_s = self._delay_s(self._tuning.reset_election_s, self._tuning.reset_rank_s, leader)
+        self.stand_at = min(self.stand_at, now + delay_s)
+
+    def excuse_stall(self, now: float) -> None:
+        """The leader's beats may be waiting unread. Once is enough, or a starved process never stands."""
+        if not self._excused:
+            self._excused = True
+            self.stand_at = max(self.stand_at, now + self._tuning.stall_s)
+
+    def force(self, now: float) -> None:
+        self._forced_until = now + self._tuning.force_s
+        self.stand_at = min(self.stand_at, now)
+
+    def answer(self, node: str, request: VoteRequest, loyal: bool, now: float) -> None:
+        state = self._writer.state
+        theirs, mine = (request.last_term, request.last_index), (self._log.last_term, self._log.last)
+        if request.trial:
+            granted = theirs >= mine and request.term >= state.term and not loyal
+            if granted and node < self._placement.me and now >= self._forced_until:
+                self.trial = None  # of two that stand at once, one gives way
+            elif theirs < mine and not loyal and not self.trial and not self.ballot:
+                self.stand_at = min(self.stand_at, now)
+        else:
+            granted = theirs >= mine and request.term == state.term and state.vote in (0, request.identity)
+            if granted:
+                self._writer.change(vote=request.identity)
+                self.postpone(None, now)
+        self._output.sends.append((node, self._vote(request.trial, request.term, granted)))
+
+    def count(self, node: str, vote: Vote) -> None:
+        if ballot := self.trial if vote.trial else self.ballot:
+            ballot.add(node, vote)
+
+    def step(self, fit: bool, now: float) -> Membership | None:
+        """Move the election on. Returns the membership to lead, once it is won."""
+        if not self._writer.settled:  # time spent on the disk is not the voters' silence
+            self.stand_at = max(self.stand_at, now + self._tuning.retry_s)
+            return None
+        patient = now - self._quiet_since < self._tuning.patience_s
+        if self.ballot and (won := self.ballot.winner(patient)):
+            return won
+        if now >= self.stand_at:
+            self._time_out(fit, now)
+        if self.trial and self.trial.winner(patient):
+            self.stand(now)
+        return None
+
+    def stand(self, now: float, forced_among: list[str] | None = None) -> None:
+        term, membership = self._writer.state.term + 1, self.membership
+        if forced_among:
+            term = (epoch(term) + self._random.randint(1, EPOCH_SPREAD)) << EPOCH_SHIFT
+            membership = Membership(dict.fromkeys(forced_among, VACANT))
+        self._writer.change(term=term, vote=self._writer.state.identity)
+        self.trial = None
+        self.ballot = self._open(membership, trial=False, forced=bool(forced_among))
+        self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, None)
+
+    def _time_out(self, fit: bool, now: float) -> None:
+        trial, forced = self.trial, now < self._forced_until
+        self.trial = None
+        if trial:
+            self.obstacle = trial.obstacle()
+        if trial and trial.forced and trial.unopposed:
+            self.stand(now, forced_among=list(trial.granted))
+            return
+        wait_s = self._tuning.force_ballot_s if forced else self._tuning.retry_s
+        self.stand_at = now + wait_s * self._random.uniform(1, 1.5)
+        if self._placement.me not in self.membership.seats and not forced:
+            self.obstacle = "waiting for the leader to give this replica a seat"
+        elif fit:
+            self.trial = self._open(self.membership, trial=True, forced=forced)
+
+    def _open(self, membership: Membership, trial: bool, forced: bool) -> Ballot:
+        me, state = self._placement.me, self._writer.state
+        ballot = Ballot(me, membership, state.term, trial, forced)
+        ballot.add(me, self._vote(trial, state.term, granted=True))
+        request = VoteRequest(state.term, state.identity, trial, self._log.last, self._log.last_term)
+        self._output.sends += [(node, request) for node in membership.seats if node != me]
+        return ballot
+
+    def _vote(self, trial: bool, request_term: int, granted: bool) -> Vote:
+        state = self._writer.state
+        return Vote(state.term, state.identity, trial, request_term, granted, state.lost)
+
+    def _delay_s(self, first_s: float, rank_s: float, leader: str | None) -> float:
+        rank = min(self._placement.rank(self._placement.me, leader), 2)
+        return first_s + rank_s * (rank + self._random.random() / 4)

@@ -1,0 +1,103 @@
+"""One term of following a leader: taking its entries and its snapshot."""
+
+import math
+
+from tallyhouse.consensus.ballot import epoch
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.messages import Append, Appended, Chunk, ChunkReceived, Position
+from tallyhouse.consensus.transfer import Incoming
+
+
+class HistoryConflictError(Exception):
+    """A leader contradicts a committed entry. The replica stops, because it may hold the only copy."""
+
+
+class Follower:
+    def __init__(self, leader: str, term: int, log: Log) -> None:
+        self.leader = leader
+        self.heard_at = -math.inf
+        self.diverged = False
+        self.incoming: Incoming | None = None
+        self._term = term
+        self._log = log
+        self._verified = 0  # the log is known to be the leader's up to here
+        self._reported = 0
+        self._sent_at = -math.inf
+        self._reply_due = False
+        self._rewind_to: int | None = None
+
+    def append(self, message: Append) -> None:
+        log = self._log
+        self._sent_at = message.sent_at
+        self._rewind_to = None
+        self._reply_due |= not message.entries  # entries are answered when they are synced
+        if self.diverged:
+            return
+        if log.has(message.prev_index, message.prev_term):
+            self._extend(message)
+        elif message.prev_index < log.base and not self._after_force():
+            self._verify(log.commit)
+        elif message.prev_index <= log.commit:
+            self._contradicted(message.prev_index)
+        else:
+            self._rewind_to = log.last if message.prev_index > log.last else log.commit
+            self._reply_due = True
+
+    def chunk(self, message: Chunk) -> ChunkReceived | None:
+        position = message.position
+        if not self.diverged and self._log.has(position.index, position.term):
+            self._verify(position.index)
+            return None
+        if not self.diverged and position.index <= self._log.commit:
+            return None
+        if not self.incoming or self.incoming.key < (message.term, message.transfer):
+            self.incoming = Incoming(message)
+        if self.incoming.key != (message.term, message.transfer):
+            return None
+        self.incoming.add(message)
+        return ChunkReceived(self._term, message.transfer, self.incoming.received)
+
+    def installed(self, position: Position) -> None:
+        self.diverged = False
+        if self.incoming and self.incoming.position == position:  # and not an earlier leader's
+            self._verify(position.index)
+
+    def _verify(self, index: int) -> None:
+        self._verified = max(self._verified, index)
+        if self.incoming and self.incoming.position.index <= self._verified:
+            self.incoming = None
+
+    def reply(self, identity: int, fit: bool) -> Appended | None:
+        match = 0 if self.diverged else min(self._verified, self._log.synced)
+        if match <= self._reported and not self._reply_due:
+            return None
+        rewind_to, self._rewind_to = self._rewind_to, None
+        self._reported, self._reply_due = match, False
+        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, self.diverged)
+
+    def _extend(self, message: Append) -> None:
+        log, index = self._log, message.prev_index
+        for entry in message.entries:
+            index += 1
+            if log.has(index, entry.term):
+                continue
+            if index <= log.commit:
+                self._contradicted(index)
+                return
+            if index <= log.last:
+                log.truncate(index - 1)
+            log.append(entry)
+        self._verify(index)
+        log.commit = max(log.commit, min(message.commit, self._verified))
+
+    def _after_force(self) -> bool:
+        return epoch(self._term) > epoch(self._log.last_term)
+
+    def _contradicted(self, index: int) -> None:
+        if not self._after_force():
+            raise HistoryConflictError(
+                f"leader {self.leader} contradicts committed entry {index}: "
+                "a majority of this group's disks must have been rolled back"
+            )
+        self.diverged = self._reply_due = True
+        self._verified = self._reported = 0

@@ -1,0 +1,152 @@
+"""One term of leading: committing, proposing, changing the membership and handing over."""
+
+import math
+from collections.abc import Callable
+
+from tallyhouse.consensus.disk import Output
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.machine import Machine
+from tallyhouse.consensus.membership import Membership, next_membership
+from tallyhouse.consensus.messages import Entry, TakeOver
+from tallyhouse.consensus.placement import Placement
+from tallyhouse.consensus.replication import Peer, Replication
+from tallyhouse.consensus.tuning import Tuning
+
+CAUGHT_UP_ENTRIES = 16
+
+
+class Leader:
+    def __init__(
+        self,
+        term: int,
+        won: Membership,
+        placement: Placement,
+        log: Log,
+        machine: Machine,
+        output: Output,
+        tuning: Tuning,
+        now: float,
+    ) -> None:
+        self.replication = Replication(term, log, machine, output, tuning)
+        self.serving = False  # the service has been told to lead
+        self.contact_at = now
+        self.membership = won
+        self._term = term
+        self._placement = placement
+        self._log = log
+        self._machine = machine
+        self._output = output
+        self._tuning = tuning
+        self._depose_at = now + tuning.quorum_s
+        self._review_at = now
+        self._proposed = 0
+        self._disk_kept_up_at = now
+        self._successor: str | None = None
+        self._successor_told = False
+        self._transfer_ends_at = -math.inf
+        # Everyone has only just answered a recovery's election, so there is no return to wait out.
+        self._steady_s = 0.0 if won.unanimous else tuning.steady_s
+        self._set_peers()
+        log.append(Entry(term, membership=won if won != log.membership else None))
+        self._first = log.last
+
+    def excuse_stall(self, now: float) -> None:
+        self._depose_at = max(self._depose_at, now + self._tuning.stall_s)
+        self._disk_kept_up_at = now
+
+    def has_quorum(self, now: float) -> bool:
+        if now >= self._depose_at:
+            self._depose_at = self._quorum_value(lambda peer: peer.heard_at, now) + self._tuning.quorum_s
+        return now < self._depose_at
+
+    def step(self, now: float) -> None:
+        self._commit()
+        self._machine.apply(now)
+        if not self.serving and self._machine.applied >= self._first:
+            self.serving = True
+            self._machine.service.lead(self._term, now)
+        if now >= self._review_at or self.membership.unanimous or self._placement.retiring:
+            self._review(now)
+        if self._successor:
+            self._transfer(self._successor, now)
+        if self._may_propose() and (data := self._machine.service.propose(now)) is not None:
+            self._log.append(Entry(self._term, data))
+            self._proposed = self._log.last
+        self.contact_at = max(self.contact_at, self._quorum_value(lambda peer: peer.contact_at, now))
+        self.replication.send(now - self.contact_at, now)
+
+    def wake_at(self) -> float:
+        beat_at = min((peer.beat_at for peer in self.replication.peers.values()), default=math.inf)
+        return min(beat_at, self._machine.service.wake_at()) if self._may_propose() else beat_at
+
+    def _may_propose(self) -> bool:
+        return self.serving and self._machine.applied >= self._proposed and not self._successor
+
+    def _quorum_value(self, value: Callable[[Peer], float], own: float) -> float:
+        """The highest value that a quorum of seated identities has reached."""
+        holds, quorum = self.membership.holds, self.membership.quorum
+        values = [value(peer) for node, peer in self.replication.peers.items() if holds(node, peer.identity)]
+        values.append(own)
+        return sorted(values)[-quorum] if len(values) >= quorum else -math.inf
+
+    def _commit(self) -> None:
+        if self._log.commit < self._log.last:
+            index = self._quorum_value(lambda peer: peer.match, self._log.synced)
+            if index >= self._first:  # copies of an earlier term's entry do not commit it
+                self._log.commit = max(self._log.commit, int(index))
+
+    def _set_peers(self) -> None:
+        nodes = dict.fromkeys([*self.membership.seats, *self._placement.nodes])
+        self.replication.set_peers([node for node in nodes if node != self._placement.me])
+
+    def _review(self, now: float) -> None:
+        """The slow decisions, which need not be weighed for every entry."""
+        self._review_at = now + self._tuning.beat_s
+        self._set_peers()
+        peers, log = self.replication.peers, self._log
+        live = {node: peer for node, peer in peers.items() if self.replication.is_live(peer, now)}
+        near = max(self._first, log.commit - CAUGHT_UP_ENTRIES)
+        ready = [node for node, peer in live.items() if peer.fit and peer.match >= near]
+        for node, peer in peers.items():
+            peer.steady_since = min(peer.steady_since, now) if node in ready else math.inf
+        if all(peer.match <= log.synced for peer in live.values()):
+            self._disk_kept_up_at = now
+        if self._successor or log.commit < max(self._first, log.membership_index):
+            return
+        if (
+            not self._change_membership(live, ready)
+            and now >= self._transfer_ends_at + self._tuning.transfer_s
+        ):
+            self._choose_successor([n for n in ready if self.membership.holds(n, peers[n].identity)], now)
+
+    def _change_membership(self, live: dict[str, Peer], ready: list[str]) -> bool:
+        me = self._placement.me
+        identities = {node: peer.identity for node, peer in live.items()} | {me: self.membership.seats[me]}
+        change = next_membership(self.membership, self._placement.nodes, identities, ready)
+        if not change or me not in change.seats:  # a leader's own seat is left for its successor to remove
+            return False
+        self.membership = change
+        self._log.append(Entry(self._term, membership=change))
+        self._set_peers()
+        return True
+
+    def _choose_successor(self, ready: list[str], now: float) -> None:
+        placement, peers = self._placement, self.replication.peers
+        disk_is_behind = now - self._disk_kept_up_at > self._tuning.disk_stall_s
+        if placement.me not in placement.nodes:
+            ready = [node for node in ready if node in placement.nodes]
+        elif not (placement.retiring or disk_is_behind):
+            ready = [n for n in ready if n == placement.preferred]
+            ready = [n for n in ready if now - peers[n].steady_since >= self._steady_s]
+        if ready:
+            self._successor = max(ready, key=lambda node: (peers[node].heard_at, -placement.rank(node)))
+            self._successor_told = False
+            self._transfer_ends_at = now + self._tuning.transfer_s
+
+    def _transfer(self, successor: str, now: float) -> None:
+        peer = self.replication.peers[successor]
+        if now >= self._transfer_ends_at:
+            self._successor, peer.steady_since, self._steady_s = None, math.inf, self._tuning.steady_s
+        elif not self._successor_told and peer.match == self._machine.applied == self._log.last:
+            self._successor_told = True
+            self._output.sends.append((successor, TakeOver(self._term)))

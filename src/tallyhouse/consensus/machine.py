@@ -1,0 +1,75 @@
+"""Feeds committed entries to the service, and takes and installs its snapshots."""
+
+import math
+from random import Random
+
+from tallyhouse.consensus.disk import Save, Snapshot
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.messages import Position
+from tallyhouse.consensus.service import Service
+from tallyhouse.consensus.tuning import Tuning
+
+
+class Machine:
+    def __init__(self, service: Service, log: Log, tuning: Tuning, random: Random) -> None:
+        self.service = service
+        self.applied = 0
+        self.snapshot_index = 0
+        self.snapshot_wanted = False
+        self.saving = False
+        self.error = ""
+        self._log = log
+        self._tuning = tuning
+        self._random = random
+        self._retry_at = -math.inf
+        self._draw_interval()
+
+    @property
+    def backlog(self) -> int:
+        return self._log.commit - self.applied
+
+    def apply(self, now: float) -> None:
+        if not self.backlog:
+            return
+        last = min(self._log.commit, self.applied + self._tuning.apply_entries)
+        for entry in self._log.entries(self.applied + 1, last):
+            self.applied += 1
+            if entry.data is not None:
+                self.service.apply(entry.data, now)
+        self._log.evict(self.applied, self._tuning.memory_bytes)
+
+    def restore(self, snapshot: Snapshot, now: float) -> None:
+        self.service.restore(snapshot.data, now)
+        self.applied = self.snapshot_index = snapshot.position.index
+
+    def may_save(self, now: float) -> bool:
+        return not self.saving and now >= self._retry_at
+
+    def next_save(self, now: float) -> Save | None:
+        due = (
+            self.snapshot_wanted
+            or self.applied - self.snapshot_index >= self._interval_entries
+            or self._log.size_bytes(self.snapshot_index, self.applied) >= self._interval_bytes
+        )
+        if not due or not self.may_save(now):
+            return None
+        return Save(self._log.position(self.applied), self.service.snapshot())
+
+    def save_failed(self, error: OSError, now: float) -> None:
+        self.error = f"cannot store a snapshot: {error.strerror or error}"
+        self.snapshot_wanted = True  # only a success clears the alarm
+        self._retry_at = now + self._tuning.snapshot_retry_s
+
+    def saved(self, position: Position) -> None:
+        """Cut the log, but leave half an interval so that a follower just behind needs no snapshot."""
+        self._log.cut(min((self.snapshot_index + position.index) // 2, self.applied))
+        self.snapshot_index = position.index
+        self.snapshot_wanted = False
+        self.error = ""
+        self._draw_interval()
+
+    def _draw_interval(self) -> None:
+        """Replicas that paused for a snapshot together would hold up a commit."""
+        share = self._random.uniform(0.75, 1.25)
+        self._interval_entries = share * self._tuning.snapshot_entries
+        self._interval_bytes = share * self._tuning.snapshot_bytes

@@ -1,0 +1,282 @@
+"""One replica of a group. Messages, time and finished disk jobs go in; sends and disk jobs come out."""
+
+import math
+from collections.abc import Sequence
+from random import Random
+
+from tallyhouse.consensus.disk import Job, Output, Result, Save, Snapshot, Stored, Write
+from tallyhouse.consensus.election import Election
+from tallyhouse.consensus.follower import Follower
+from tallyhouse.consensus.leader import Leader
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.machine import Machine
+from tallyhouse.consensus.membership import VACANT, Membership
+from tallyhouse.consensus.messages import (
+    Append,
+    Appended,
+    Chunk,
+    ChunkReceived,
+    Entry,
+    Force,
+    Message,
+    Position,
+    TakeOver,
+    Vote,
+    VoteRequest,
+)
+from tallyhouse.consensus.placement import Placement
+from tallyhouse.consensus.service import MemberStatus, Role, Service
+from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.consensus.writer import Writer
+
+IDENTITY_BITS = 62
+MAX_HELD_MESSAGES = 64
+
+
+class Member:
+    """Call `step` after any input, and again at `wake_at`. Report each job's end to `finished`.
+
+    `founders` starts a new group, and is honoured only on a disk that has never been used.
+    """
+
+    def __init__(
+        self,
+        me: str,
+        group: int,
+        nodes: Sequence[str],
+        service: Service,
+        stored: Stored,
+        random: Random,
+        now: float,
+        founders: Sequence[str] = (),
+        tuning: Tuning = Tuning(),  # noqa: B008 (frozen)
+    ) -> None:
+        self.wake_at = now
+        self._tuning = tuning
+        self._placement = Placement(me, group, [])
+        self.set_nodes(nodes)
+        self._output = Output()
+        self._log = Log(stored.snapshot.position if stored.snapshot else Position())
+        self._writer = Writer(stored.state, self._log, tuning)
+        self._machine = Machine(service, self._log, tuning, random)
+        self._election = Election(self._placement, self._log, self._writer, self._output, tuning, random, now)
+        self._leader: Leader | None = None
+        self._follower: Follower | None = None
+        self._installing: Save | None = None
+        self._damage = stored.damage
+        self._contact_at = -math.inf
+        self._stepped_at = now
+        self._load(stored, founders, random, now)
+
+    def _load(self, stored: Stored, founders: Sequence[str], random: Random, now: float) -> None:
+        log = self._log
+        if stored.snapshot:
+            self._machine.restore(stored.snapshot, now)
+        for entry in stored.entries:
+            log.append(entry)
+        log.synced = log.last
+        log.commit = max(log.commit, min(stored.commit, log.last))
+        if not stored.proven:
+            self._writer.change(identity=random.getrandbits(IDENTITY_BITS) + 1)
+        if founders and not log.last and not stored.damage and not stored.state.identity:
+            log.append(Entry(0, membership=Membership(dict.fromkeys(sorted(founders), VACANT))))
+            self._writer.change(lost=False)
+
+    def receive(self, node: str, message: Message, now: float) -> None:
+        trial = isinstance(message, VoteRequest) and message.trial
+        if message.term > self._term and not trial and not isinstance(message, Force):
+            self._writer.change(term=message.term, vote=0)
+            self._abandon_term(now)
+        if isinstance(message, VoteRequest):
+            self._election.answer(node, message, self._has_leader(now), now)
+        elif isinstance(message, Vote):
+            self._election.count(node, message)
+        elif isinstance(message, Force):
+            self._election.force(now)
+        elif isinstance(message, Appended | ChunkReceived):
+            self._from_follower(node, message, now)
+        elif message.term == self._term:
+            self._from_leader(node, message, now)
+        else:  # tell a deposed leader so
+            self._output.sends.append((node, Appended(self._term, self._identity, 0, -math.inf, fit=False)))
+
+    def disconnected(self, node: str, now: float) -> None:
+        """A reset is a hint only: the others still refuse a trial while they hear the leader."""
+        if self._follower and self._follower.leader == node:
+            self._follower.heard_at = -math.inf
+            self._election.leader_reset(node, now)
+        elif self._leader and (peer := self._leader.replication.peers.get(node)):
+            peer.fit = False
+
+    def finished(self, job: Job, result: Result, now: float) -> None:
+        if isinstance(job, Write):
+            self._writer.finished(result if isinstance(result, OSError) else None, now)
+        elif isinstance(job, Save):
+            self._saved(job, result, now)
+        elif self._leader:
+            self._leader.replication.finished(job, result, now)
+
+    def set_nodes(self, nodes: Sequence[str]) -> None:
+        if not nodes:
+            raise ValueError("a group needs at least one node")
+        self._placement.nodes = list(nodes)
+
+    def hand_over(self) -> None:
+        self._placement.retiring = True
+
+    def force_recover(self, now: float) -> None:
+        """Go on from the best log within reach. It does nothing to a group that has a leader."""
+        self._election.force(now)
+        others = [node for node in self._election.membership.seats if node != self._placement.me]
+        self._output.sends += [(node, Force(self._term)) for node in others]
+
+    def step(self, now: float) -> Output:
+        if now - self._stepped_at > self._tuning.stall_s:
+            (self._leader or self._election).excuse_stall(now)
+        self._stepped_at = now
+        if self._leader and not self._leader.has_quorum(now):
+            self._abandon_term(now)
+        if not self._leader:
+            self._follow(now)
+        if self._leader:
+            self._leader.step(now)
+        if self._writer.state.lost and self._is_voting():
+            self._writer.change(lost=False)
+        self._start_jobs(now)
+        due_at = self._leader.wake_at() if self._leader else self._election.stand_at
+        self.wake_at = now if self._machine.backlog else min(due_at, now + self._tuning.stall_s * 0.6)
+        return self._take_output()
+
+    def status(self, now: float) -> MemberStatus:
+        role: Role = "candidate" if self._election.trial or self._election.ballot else "follower"
+        leader = self._follower.leader if self._follower and role == "follower" else None
+        if self._leader:
+            role, leader = "leader", self._placement.me
+        damage = self._damage if self._writer.state.lost else ""
+        return MemberStatus(
+            role=role,
+            leader=leader,
+            term=self._term,
+            voting=self._is_voting(),
+            members=sorted(self._log.membership.seats) if self._log.membership else [],
+            commit=self._log.commit,
+            applied=self._machine.applied,
+            waiting=self._waiting(leader),
+            alarm=self._writer.alarm(now) or self._machine.error or damage,
+            contact_age=now - (self._leader.contact_at if self._leader else self._contact_at),
+        )
+
+    @property
+    def _term(self) -> int:
+        return self._writer.state.term
+
+    @property
+    def _identity(self) -> int:
+        return self._writer.state.identity
+
+    def _is_voting(self) -> bool:
+        return self._election.membership.holds(self._placement.me, self._identity)
+
+    def _has_leader(self, now: float) -> bool:
+        heard_at = self._follower.heard_at if self._follower else -math.inf
+        return self._leader is not None or now - heard_at < self._tuning.loyalty_s
+
+    def _may_lead(self, now: float) -> bool:
+        return not (self._placement.retiring or self._installing or self._writer.alarm(now))
+
+    def _waiting(self, leader: str | None) -> str:
+        if not leader:
+            return self._election.obstacle or "waiting for an election"
+        return "" if self._is_voting() else f"catching up from {leader} before it votes"
+
+    def _abandon_term(self, now: float) -> None:
+        leader, self._leader, self._follower = self._leader, None, None
+        if leader:
+            self._contact_at = leader.contact_at
+            self._election.postpone(None, now)
+            if leader.serving:
+                self._machine.service.follow(now)
+        self._election.trial = self._election.ballot = None
+
+    def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
+        follower = self._follower = self._follower or Follower(node, message.term, self._log)
+        follower.heard_at = now
+        self._election.postpone(node, now)
+        if isinstance(message, Append):
+            self._contact_at = max(self._contact_at, now - message.contact_age)
+            follower.append(message)
+        elif isinstance(message, Chunk):
+            if reply := follower.chunk(message):
+                self._output.sends.append((node, reply))
+        elif self._may_lead(now):
+            self._follower = None
+            self._election.stand(now)
+
+    def _from_follower(self, node: str, message: Appended | ChunkReceived, now: float) -> None:
+        if not self._leader or message.term != self._term:
+            return
+        replication = self._leader.replication
+        if peer := replication.peers.get(node):
+            if isinstance(message, Appended):
+                replication.appended(peer, message, now)
+            else:
+                replication.chunk_received(peer, message, now)
+
+    def _follow(self, now: float) -> None:
+        may_lead, term = self._may_lead(now), self._term
+        if follower := self._follower:
+            fit = may_lead and self._machine.backlog <= self._tuning.apply_entries
+            if reply := follower.reply(self._identity, fit):
+                self._output.sends.append((follower.leader, reply))
+        self._machine.apply(now)
+        won = self._election.step(may_lead, now)
+        if self._term != term:
+            self._follower = None
+        if won:
+            self._election.postpone(self._placement.me, now)
+            self._leader = Leader(
+                self._term, won, self._placement, self._log, self._machine, self._output, self._tuning, now
+            )
+
+    def _start_jobs(self, now: float) -> None:
+        machine = self._machine
+        if write := self._writer.next_write(machine.snapshot_index, now):
+            self._output.jobs.append(write)
+        incoming = self._follower.incoming if self._follower else None
+        save: Save | None
+        if incoming and incoming.complete and machine.may_save(now):
+            save = self._installing = Save(incoming.position, incoming.assemble)
+        elif not (save := machine.next_save(now)):
+            return
+        machine.saving = True
+        self._output.jobs.append(save)
+
+    def _saved(self, job: Save, result: Result, now: float) -> None:
+        installing, self._installing, self._machine.saving = self._installing, None, False
+        if isinstance(result, OSError):
+            self._machine.save_failed(result, now)
+            return
+        if installing:
+            assert isinstance(result, Snapshot)
+            self._install(result, now)
+        self._machine.saved(job.position)
+
+    def _install(self, snapshot: Snapshot, now: float) -> None:
+        log, position, follower = self._log, snapshot.position, self._follower
+        diverged = follower is not None and follower.diverged
+        if diverged or (position.index > log.commit and not log.has(position.index, position.term)):
+            log.reset(position)
+            self._machine.restore(snapshot, now)
+            self._writer.change()  # the mark must cover the snapshot before anyone is told of it
+        if follower:
+            follower.installed(position)
+
+    def _take_output(self) -> Output:
+        pending = self._output
+        output = Output(jobs=pending.jobs)
+        pending.jobs = []
+        if self._writer.settled:
+            output.sends, pending.sends = pending.sends, []
+        else:
+            del pending.sends[:-MAX_HELD_MESSAGES]
+        return output

@@ -1,0 +1,86 @@
+"""What members say to each other. Any message may be lost, delayed or repeated."""
+
+import msgspec
+
+from tallyhouse.consensus.membership import Membership
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The application's data, a new membership, or neither at the start of a term."""
+
+    term: int
+    data: bytes | None = None
+    membership: Membership | None = None
+
+
+class Position(msgspec.Struct, frozen=True, array_like=True):
+    """The place in the log at which a snapshot was taken."""
+
+    index: int = 0
+    term: int = 0
+    membership: Membership | None = None
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    term: int  # the sender's
+
+
+class Append(_Message, frozen=True, tag="raft.append"):
+    """Entries that follow `prev_index`. With none, it is a beat."""
+
+    prev_index: int
+    prev_term: int
+    entries: list[Entry]
+    commit: int
+    sent_at: float  # on the leader's clock, which is the only one to read it
+    contact_age: float
+
+
+class Appended(_Message, frozen=True, tag="raft.appended"):
+    identity: int
+    match: int  # the log is the leader's, and synced, up to here
+    sent_at: float  # of the last Append seen
+    fit: bool  # able and willing to lead
+    rewind_to: int | None = None  # the Append did not fit: try after this index
+    diverged: bool = False  # a forced recovery dropped entries that it has applied
+
+
+class Chunk(_Message, frozen=True, tag="raft.chunk"):
+    transfer: int
+    position: Position
+    size: int
+    offset: int
+    data: bytes
+
+
+class ChunkReceived(_Message, frozen=True, tag="raft.chunk_received"):
+    transfer: int
+    offset: int
+
+
+class VoteRequest(_Message, frozen=True, tag="raft.vote_request"):
+    """A trial (a pre-vote) asks about the term after the sender's, and changes nothing."""
+
+    identity: int
+    trial: bool
+    last_index: int
+    last_term: int
+
+
+class Vote(_Message, frozen=True, tag="raft.vote"):
+    identity: int
+    trial: bool
+    request_term: int
+    granted: bool
+    lost: bool  # its disk was visibly old, empty or damaged, and has not caught up
+
+
+class TakeOver(_Message, frozen=True, tag="raft.take_over"):
+    """From a leader to its successor: stand for election now."""
+
+
+class Force(_Message, frozen=True, tag="raft.force"):
+    """Passes on an operator's consent to lose data, so that the best log within reach is used."""
+
+
+Message = Append | Appended | Chunk | ChunkReceived | VoteRequest | Vote | TakeOver | Force

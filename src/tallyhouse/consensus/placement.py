@@ -1,0 +1,21 @@
+"""Where a group's replicas and its leader are wanted."""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Placement:
+    me: str
+    group: int
+    nodes: list[str]
+    retiring: bool = False  # this process is about to stop
+
+    @property
+    def preferred(self) -> str:
+        return self.nodes[self.group % len(self.nodes)]
+
+    def rank(self, node: str, leader: str | None = None) -> int:
+        """A node's place in the line to succeed `leader`. The line starts at the preferred node."""
+        start = self.group % len(self.nodes)
+        line = [name for name in self.nodes[start:] + self.nodes[:start] if name != leader]
+        return line.index(node) if node in line else len(line)

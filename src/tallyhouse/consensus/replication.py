@@ -1,0 +1,135 @@
+"""A leader's copying of its log to the other replicas, seated or not."""
+
+import math
+from dataclasses import dataclass
+
+from tallyhouse.consensus.disk import Load, Output, Read, Result, Snapshot
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.machine import Machine
+from tallyhouse.consensus.membership import VACANT
+from tallyhouse.consensus.messages import Append, Appended, ChunkReceived, Entry
+from tallyhouse.consensus.transfer import Outgoing
+from tallyhouse.consensus.tuning import Tuning
+
+
+@dataclass
+class Peer:
+    sent: int  # the last entry sent
+    window_start: int  # entries after this one count as in flight
+    identity: int = VACANT
+    match: int = 0
+    fit: bool = False
+    diverged: bool = False
+    heard_at: float = -math.inf
+    contact_at: float = -math.inf  # when the last Append that it answered was sent
+    beat_at: float = -math.inf
+    rewound_at: float = -math.inf
+    steady_since: float = math.inf
+    outgoing: Outgoing | None = None
+
+
+class Replication:
+    def __init__(self, term: int, log: Log, machine: Machine, output: Output, tuning: Tuning) -> None:
+        self.peers: dict[str, Peer] = {}
+        self._term = term
+        self._log = log
+        self._machine = machine
+        self._output = output
+        self._tuning = tuning
+        self._reading: Read | None = None
+        self._loading: Load | None = None
+        self._read: tuple[int, list[Entry]] | None = None
+        self._transfers = 0
+
+    def set_peers(self, nodes: list[str]) -> None:
+        last = self._log.last
+        self.peers = {node: self.peers.get(node) or Peer(last, last) for node in nodes}
+
+    def is_live(self, peer: Peer, now: float) -> bool:
+        return now - peer.heard_at < self._tuning.quorum_s
+
+    def appended(self, peer: Peer, reply: Appended, now: float) -> None:
+        if reply.identity != peer.identity or reply.diverged:
+            peer.identity, peer.match = reply.identity, 0
+        peer.match = max(peer.match, reply.match)
+        peer.fit, peer.diverged, peer.heard_at = reply.fit, reply.diverged, now
+        peer.contact_at = max(peer.contact_at, reply.sent_at)
+        peer.sent = max(peer.sent, peer.match)
+        peer.window_start = max(peer.window_start, peer.match)
+        if reply.rewind_to is not None and reply.sent_at >= peer.rewound_at:
+            peer.sent = peer.window_start = max(peer.match, min(reply.rewind_to, peer.sent))
+            peer.rewound_at = now
+        if peer.outgoing and not peer.diverged:
+            reached = min(peer.outgoing.snapshot.position.index, self._log.base)
+            if peer.match >= reached:
+                peer.outgoing, peer.sent, peer.window_start = None, peer.match, peer.match
+
+    def chunk_received(self, peer: Peer, reply: ChunkReceived, now: float) -> None:
+        if peer.outgoing:
+            peer.outgoing.acknowledge(reply, now)
+
+    def finished(self, job: Read | Load, result: Result, now: float) -> None:
+        if job is self._reading:
+            self._reading = None
+            if isinstance(result, list):
+                self._read = (job.first, result)
+            else:  # a fresh snapshot takes the place of what cannot be read
+                self._log.cut(job.last)
+                self._machine.snapshot_wanted = True
+        elif job is self._loading:
+            self._loading = None
+            if isinstance(result, Snapshot) and result.position.index >= self._log.base:
+                self._start_transfers(result, now)
+            else:
+                self._machine.snapshot_wanted = True
+
+    def send(self, contact_age: float, now: float) -> None:
+        for node, peer in self.peers.items():
+            if not self.is_live(peer, now):
+                peer.outgoing = None
+            if peer.outgoing:
+                self._output.sends += [(node, chunk) for chunk in peer.outgoing.chunks(now)]
+            elif self._needs_snapshot(peer):
+                self._load_snapshot(peer, now)
+            else:
+                while entries := self._next_batch(peer, now):
+                    self._append(node, peer, entries, contact_age, now)
+            if now >= peer.beat_at:
+                self._append(node, peer, [], contact_age, now)
+        self._read = None
+
+    def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
+        log = self._log
+        prev = max(peer.sent, log.base)
+        message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age)
+        self._output.sends.append((node, message))
+        peer.sent += len(entries)
+        peer.beat_at = now + self._tuning.beat_s
+
+    def _next_batch(self, peer: Peer, now: float) -> list[Entry]:
+        log, first = self._log, peer.sent + 1
+        if first > log.last or log.size_bytes(peer.window_start, peer.sent) >= self._tuning.window_bytes:
+            return []
+        last = log.batch_end(first, self._tuning.batch_bytes)
+        if first > log.evicted:
+            return log.entries(first, last)
+        if self._read and self._read[0] == first:
+            return self._read[1]
+        if not self._reading and self.is_live(peer, now):
+            self._reading = Read(first, min(last, log.evicted))
+            self._output.jobs.append(self._reading)
+        return []
+
+    def _needs_snapshot(self, peer: Peer) -> bool:
+        return peer.diverged or peer.sent < self._log.base
+
+    def _load_snapshot(self, peer: Peer, now: float) -> None:
+        if not self._loading and not self._machine.snapshot_wanted and self.is_live(peer, now):
+            self._loading = Load()
+            self._output.jobs.append(self._loading)
+
+    def _start_transfers(self, snapshot: Snapshot, now: float) -> None:
+        for peer in self.peers.values():
+            if self._needs_snapshot(peer) and not peer.outgoing:
+                self._transfers += 1
+                peer.outgoing = Outgoing(self._term, self._transfers, snapshot, self._tuning, now)

@@ -1,0 +1,55 @@
+"""What a replicated application gives to a member, and what it is told in return."""
+
+from collections.abc import Callable
+from typing import Literal, Protocol
+
+import msgspec
+
+Role = Literal["follower", "candidate", "leader"]
+
+
+class Service(Protocol):
+    """The replicated application. It is pure: every call is handed the time."""
+
+    def apply(self, entry: bytes, now: float) -> None:
+        """Take the next committed entry."""
+
+    def snapshot(self) -> Callable[[], bytes]:
+        """Capture the state quickly.
+
+        The result is called on a background thread, where it may block or raise OSError.
+        The log is cut only after it has returned and its bytes are stored.
+        """
+
+    def restore(self, data: bytes, now: float) -> None:
+        """Replace the whole state with a snapshot."""
+
+    def lead(self, term: int, now: float) -> None:
+        """Start leading, with every earlier entry applied. `term` rises across leaders and needs 64 bits."""
+
+    def follow(self, now: float) -> None:
+        """Stop leading. This comes before any other leader's entry is applied."""
+
+    def propose(self, now: float) -> bytes | None:
+        """Compose an entry. The next `apply` is that entry, unless `follow` comes first.
+
+        Asked on each step while leading with no entry in flight and no transfer under way.
+        """
+
+    def wake_at(self) -> float:
+        """When `propose` should next be asked, or infinity."""
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    """One replica's view of its group."""
+
+    role: Role
+    leader: str | None
+    term: int
+    voting: bool
+    members: list[str]
+    commit: int
+    applied: int
+    waiting: str  # what it waits for, or the command to run; empty if nothing
+    alarm: str  # trouble with its disk; empty if none
+    contact_age: float  # seconds since it last knew it was in touch with a majority; infinite if never

@@ -1,0 +1,35 @@
+"""Timings and sizes. Safety depends on none of them."""
+
+from dataclasses import dataclass
+
+MIB = 1 << 20
+
+
+@dataclass(frozen=True)
+class Tuning:
+    beat_s: float = 0.03
+    election_s: float = 0.13  # silence before the first in rank stands
+    election_rank_s: float = 0.04
+    reset_election_s: float = 0.003  # the same two, once the leader's connection has reset
+    reset_rank_s: float = 0.015
+    retry_s: float = 0.06  # between trial ballots
+    loyalty_s: float = 0.1  # a leader heard this recently is not voted against
+    quorum_s: float = 0.3  # a leader without a majority this long steps down
+    stall_s: float = 0.08  # a longer gap between steps is this process's own stall
+    disk_stall_s: float = 0.25
+    disk_retry_s: float = 0.2
+    snapshot_retry_s: float = 2.0
+    transfer_s: float = 0.2  # for a successor to take over
+    steady_s: float = 5.0  # before leadership returns to the preferred node
+    patience_s: float = 1.0  # left to a proven majority before recovery is tried in its place
+    force_ballot_s: float = 0.5  # a forced recovery takes those silent this long to be gone
+    force_s: float = 5.0  # how long an operator's consent lasts
+    resend_s: float = 0.3  # for a snapshot's chunks
+    batch_bytes: int = MIB
+    window_bytes: int = 4 * MIB  # sent to one follower and not yet synced there
+    chunk_bytes: int = MIB // 4
+    chunks_in_flight: int = 4
+    memory_bytes: int = 8 * MIB  # of applied entries; older ones are read back from disk
+    apply_entries: int = 16  # in one step, so that a backlog does not hold up replies
+    snapshot_bytes: int = 128 * MIB
+    snapshot_entries: int = 20_000

@@ -1,0 +1,52 @@
+"""Group commit: one write is in flight, and the next takes all that has changed since."""
+
+import math
+
+from msgspec.structs import replace
+
+from tallyhouse.consensus.disk import HardState, Write
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.tuning import Tuning
+
+
+class Writer:
+    def __init__(self, state: HardState, log: Log, tuning: Tuning) -> None:
+        self.state = state
+        self.error = ""
+        self._log = log
+        self._tuning = tuning
+        self._changes = self._changes_writing = self._changes_synced = 0
+        self._started_at = math.inf
+        self._retry_at = -math.inf
+
+    @property
+    def settled(self) -> bool:
+        """Whether the state is synced. Until it is, the member must say nothing."""
+        return self._changes_synced == self._changes
+
+    def change(self, **fields: int) -> None:
+        self.state = replace(self.state, **fields)
+        self._changes += 1
+
+    def alarm(self, now: float) -> str:
+        stalled = now - self._started_at > self._tuning.disk_stall_s
+        return self.error or ("the disk has stalled" if stalled else "")
+
+    def next_write(self, snapshot_index: int, now: float) -> Write | None:
+        log = self._log
+        due = log.synced < log.last or not self.settled or self.error
+        if not due or self._started_at < math.inf or now < self._retry_at:
+            return None
+        self._started_at, self._changes_writing, log.writing = now, self._changes, log.last
+        entries = log.entries(log.synced + 1, log.last)
+        cut = min(log.base, snapshot_index)
+        return Write(self.state, log.synced, log.term(log.synced), entries, log.commit, cut)
+
+    def finished(self, error: OSError | None, now: float) -> None:
+        self._started_at = math.inf
+        if error:
+            self.error = f"cannot write the log: {error.strerror or error}"
+            self._retry_at = now + self._tuning.disk_retry_s
+        else:
+            self.error = ""
+            self._changes_synced, self._log.synced = self._changes_writing, self._log.writing

@@ -1,0 +1,176 @@
+"""Runs a member on asyncio, with its disk work on two threads so that the loop never waits for a disk."""
+
+import asyncio
+import fcntl
+import math
+import os
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from queue import SimpleQueue
+from random import Random
+
+from tallyhouse.consensus.disk import Job, Read, Result, Write
+from tallyhouse.consensus.member import Member
+from tallyhouse.consensus.messages import Message
+from tallyhouse.consensus.service import MemberStatus, Service
+from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.store import Store
+
+TIMER_RESOLUTION_S = 0.001  # a loop may round a shorter wait down to none, and spin
+
+
+class Host:
+    """Creating one opens the disk and restores the service. `run` then drives it until cancelled.
+
+    A file `found-<group>` in `data`, naming the founding nodes one a line, starts a new group once.
+    """
+
+    def __init__(
+        self,
+        data: Path,
+        marks: Path,
+        cluster: str,
+        group: int,
+        me: str,
+        nodes: Sequence[str],
+        service: Service,
+        send: Callable[[str, Message], None],
+        after_step: Callable[[], None],
+    ) -> None:
+        self._send = send
+        self._after_step = after_step
+        folder = data / f"group-{group}"
+        folder.mkdir(parents=True, exist_ok=True)
+        marks.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._data = DiskFolder(data)
+        self._data.sync()
+        self._lock = _lock(folder)
+        token = data / f"found-{group}"
+        self._token = token.name if token.exists() else None
+        founders = token.read_text().split() if self._token else []
+        self._store = Store(DiskFolder(folder), DiskFolder(marks), cluster, group, me)
+        stored = self._store.open()
+        self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
+        # The member has at most one job of each kind in flight, which bounds these queues.
+        self._log_jobs: SimpleQueue[Job | None] = SimpleQueue()
+        self._snapshot_jobs: SimpleQueue[Job | None] = SimpleQueue()
+        self._ended: asyncio.Future[None] | None = None
+        self._step_is_due = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+
+    async def run(self) -> None:
+        """Raises whatever the member or the service raises, since their state is then unknown."""
+        self._loop = asyncio.get_running_loop()
+        self._ended = self._loop.create_future()
+        queues = (self._log_jobs, self._snapshot_jobs)
+        threads = [threading.Thread(target=self._work, args=(jobs,), daemon=True) for jobs in queues]
+        for thread in threads:
+            thread.start()
+        self.poke()
+        try:
+            await self._ended
+        finally:
+            for jobs in queues:
+                jobs.put(None)
+            for thread in threads:
+                await asyncio.to_thread(thread.join)
+            os.close(self._lock)
+
+    def receive(self, node: str, message: Message) -> None:
+        self._guard(self._member.receive, node, message, time.monotonic())
+        self.poke()
+
+    def disconnected(self, node: str) -> None:
+        self._member.disconnected(node, time.monotonic())
+        self.poke()
+
+    def set_nodes(self, nodes: Sequence[str]) -> None:
+        """The leader adds and removes replicas until these are the members."""
+        self._member.set_nodes(nodes)
+        self.poke()
+
+    def hand_over(self) -> None:
+        """Pass on the leadership if it is here, and never take it again."""
+        self._member.hand_over()
+        self.poke()
+
+    def force_recover(self) -> None:
+        """Go on from the best log within reach, though confirmed entries may be lost."""
+        self._member.force_recover(time.monotonic())
+        self.poke()
+
+    def status(self) -> MemberStatus:
+        return self._member.status(time.monotonic())
+
+    def poke(self) -> None:
+        """Step soon, once for any number of calls."""
+        if self._ended and not self._step_is_due:
+            self._step_is_due = True
+            self._loop.call_soon(self._guard, self._step)
+
+    def _guard(self, action: Callable[..., None], *arguments: object) -> None:
+        if not self._ended or self._ended.done():
+            return
+        try:
+            action(*arguments)
+        except Exception as error:
+            self._ended.set_exception(error)
+
+    def _step(self) -> None:
+        self._step_is_due = False
+        output = self._member.step(time.monotonic())
+        for node, message in output.sends:
+            self._send(node, message)
+        self._after_step()
+        for job in output.jobs:  # last, or the thread would only contend for the interpreter
+            (self._log_jobs if isinstance(job, Write | Read) else self._snapshot_jobs).put(job)
+        self._set_timer(self._member.wake_at)
+
+    def _set_timer(self, wake_at: float) -> None:
+        delay_s = wake_at - time.monotonic()
+        if delay_s <= 0:
+            self.poke()
+        elif wake_at < self._timer_at:  # an early timer costs less than moving it for every message
+            if self._timer:
+                self._timer.cancel()
+            self._timer_at = wake_at
+            self._timer = self._loop.call_later(max(delay_s, TIMER_RESOLUTION_S), self._guard, self._ring)
+
+    def _ring(self) -> None:
+        self._timer, self._timer_at = None, math.inf
+        self._step()
+
+    def _finish(self, job: Job, result: Result | Exception) -> None:
+        if isinstance(result, Exception) and not isinstance(result, OSError):
+            raise result
+        self._member.finished(job, result, time.monotonic())
+        self._step()
+
+    def _work(self, jobs: SimpleQueue[Job | None]) -> None:
+        while job := jobs.get():
+            self._loop.call_soon_threadsafe(self._guard, self._finish, job, self._perform(job))
+            del job  # a snapshot is too large to hold while waiting
+
+    def _perform(self, job: Job) -> Result | Exception:
+        try:
+            result = self._store.perform(job)
+            if self._token and isinstance(job, Write) and result is None:
+                self._data.remove(self._token)
+                self._data.sync()
+                self._token = None
+        except Exception as error:
+            return error
+        return result
+
+
+def _lock(folder: Path) -> int:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise OSError(f"{folder} is in use by another process") from None
+    return descriptor

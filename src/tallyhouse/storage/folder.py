@@ -1,0 +1,70 @@
+"""The few file operations that storage needs, so that a simulator can stand in for the disk."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Protocol
+
+Buffer = bytes | memoryview
+
+
+class Folder(Protocol):
+    def names(self) -> list[str]: ...
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes: ...
+
+    def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
+        """Create the file if need be. The contents are synced on return, but not the name."""
+
+    def truncate(self, name: str, size: int) -> None:
+        """Also syncs what remains."""
+
+    def rename(self, name: str, new_name: str) -> None: ...
+
+    def remove(self, name: str) -> None: ...
+
+    def sync(self) -> None:
+        """Make creations, renames and removals last."""
+
+
+class DiskFolder:
+    """A real folder. Files are opened for each operation, so a deleted one is never written to unseen."""
+
+    def __init__(self, path: Path) -> None:
+        self._prefix = f"{path}/"
+
+    def names(self) -> list[str]:
+        return sorted(os.listdir(self._prefix))
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        with open(self._prefix + name, "rb") as file:
+            file.seek(offset)
+            return file.read(size)
+
+    def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
+        create = 0 if offset else os.O_CREAT
+        descriptor = os.open(self._prefix + name, os.O_WRONLY | os.O_DSYNC | create, 0o600)
+        try:
+            written = os.pwritev(descriptor, parts, offset)
+            while written < sum(map(len, parts)):  # the next attempt raises the reason
+                written += os.pwrite(descriptor, b"".join(parts)[written:], offset + written)
+        finally:
+            os.close(descriptor)
+
+    def truncate(self, name: str, size: int) -> None:
+        with open(self._prefix + name, "r+b") as file:
+            file.truncate(size)
+            os.fsync(file)
+
+    def rename(self, name: str, new_name: str) -> None:
+        os.replace(self._prefix + name, self._prefix + new_name)
+
+    def remove(self, name: str) -> None:
+        Path(self._prefix + name).unlink(missing_ok=True)
+
+    def sync(self) -> None:
+        descriptor = os.open(self._prefix, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

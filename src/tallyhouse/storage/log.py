@@ -1,0 +1,162 @@
+"""The log on disk: numbered records, one for each write, appended to segment files."""
+
+from bisect import bisect_left
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from tallyhouse.consensus.disk import Write
+from tallyhouse.consensus.messages import Entry
+from tallyhouse.storage.folder import Folder
+from tallyhouse.storage.mark import Mark
+from tallyhouse.storage.record import DamageError, Format, Record, Stamp
+
+PREFIX = "log-"
+SEGMENT_BYTES = 8 << 20
+REMOVALS_PER_WRITE = 2  # removing them all at once would hold up a commit
+
+_decode = msgspec.msgpack.Decoder(Write).decode
+
+
+class Place(NamedTuple):
+    """Where the entries after `prev_index` are."""
+
+    prev_index: int
+    segment: str
+    offset: int
+    size: int
+
+
+@dataclass
+class Replay:
+    """The log as its records build it up."""
+
+    base: int = 0
+    base_term: int = 0
+    entries: list[Entry] = field(default_factory=list)
+    last_write: Write | None = None
+    stamps: list[Stamp] = field(default_factory=list)  # of the last two writes
+
+    def has(self, index: int, term: int) -> bool:
+        if index == self.base:
+            return term == self.base_term
+        return 0 < index - self.base <= len(self.entries) and self.entries[index - self.base - 1].term == term
+
+    def add(self, write: Write, stamp: Stamp) -> None:
+        if not self.has(write.prev_index, write.prev_term):  # it follows a snapshot, or a removed segment
+            self.base, self.base_term = write.prev_index, write.prev_term
+        self.entries[write.prev_index - self.base :] = write.entries
+        self.last_write, self.stamps = write, [*self.stamps[-1:], stamp]
+
+
+class LogFiles:
+    def __init__(self, folder: Folder, format: Format, mark: Mark, segment_bytes: int) -> None:
+        self.damaged: list[str] = []
+        self._folder = folder
+        self._format = format
+        self._mark = mark
+        self._segment_bytes = segment_bytes
+        self._encoder = msgspec.msgpack.Encoder()
+        self._segments: list[tuple[str, int]] = []  # each with the prev_index of its first record
+        self._places: list[Place] = []
+        self._number = 0
+        self._size = 0  # of the last segment
+        self._torn = False
+
+    def open(self) -> Replay:
+        """Replay the last unbroken run of segments. Whatever comes before a break is listed as damaged."""
+        names = [name for name in self._folder.names() if name.startswith(PREFIX)]
+        replay = Replay()
+        for at, name in enumerate(names):
+            records = self._scan(name, is_last=name == names[-1])
+            if records is None or (
+                records and self._segments and records[0].stamp.number != self._number + 1
+            ):
+                replay = Replay()
+                self.forget()
+                self.damaged = names[: at + (records is None)]
+            if records == []:
+                self._folder.remove(name)
+            for position, record in enumerate(records or []):
+                write = _decode(record.body)
+                replay.add(write, record.stamp)
+                self._note(write, name if position == 0 else None, record.stamp, record.size)
+        if self._segments:  # drop a torn tail, and sync what a killed process may have left unsynced
+            self._folder.truncate(self._segments[-1][0], self._size)
+        return replay
+
+    def forget(self) -> None:
+        """Give up every segment as damaged."""
+        self.damaged += [name for name, _ in self._segments]
+        self._segments, self._places = [], []
+
+    def append(self, write: Write) -> None:
+        """Sync the write and then set the mark. After a failure, the next write takes its place."""
+        body = self._encoder.encode(write)
+        header, stamp = self._format.header(self._number + 1, body)
+        is_new = not self._segments or self._size >= self._segment_bytes
+        name, offset = (f"{PREFIX}{stamp.number:016d}", 0) if is_new else (self._segments[-1][0], self._size)
+        if self._torn and is_new:
+            self._folder.remove(name)
+        elif self._torn:
+            self._folder.truncate(name, offset)
+        self._torn = True
+        self._folder.write(name, offset, [header, body])
+        if is_new:
+            self._folder.sync()
+        self._mark.set(stamp)
+        self._torn = False
+        self._note(write, name if is_new else None, stamp, len(header) + len(body))
+        self._cut(write.cut)
+
+    def read(self, first: int, last: int) -> list[Entry]:
+        entries: list[Entry] = []
+        start = bisect_left(self._places, (first,)) - 1
+        for place in self._places[max(start, 0) : bisect_left(self._places, (last,))]:
+            record = self._format.parse(self._folder.read(place.segment, place.offset, place.size))
+            if not record:
+                raise DamageError(f"{place.segment} fails its checksum")
+            entries[place.prev_index - self._places[start].prev_index :] = _decode(record.body).entries
+        skip = first - 1 - self._places[start].prev_index if entries else 0
+        entries = entries[skip : skip + last + 1 - first]
+        if start < 0 or len(entries) != last + 1 - first:
+            raise DamageError(f"the log no longer holds entry {first}")
+        return entries
+
+    def _scan(self, name: str, is_last: bool) -> list[Record] | None:
+        """A segment's records, or None if it is damaged.
+
+        Only one write is ever in flight. So a bad record at the very end may be a torn write,
+        but one with any record after it is damage.
+        """
+        try:
+            data = self._folder.read(name)
+        except OSError:
+            return None
+        records, offset = [], 0
+        while record := self._format.parse(data, offset):
+            records.append(record)
+            offset += record.size
+        if offset < len(data) and (not is_last or self._format.has_record_after(data, offset)):
+            return None
+        return records
+
+    def _note(self, write: Write, new_segment: str | None, stamp: Stamp, size: int) -> None:
+        if new_segment:
+            self._segments.append((new_segment, write.prev_index))
+            self._size = 0
+        while self._places and self._places[-1].prev_index >= write.prev_index:
+            self._places.pop()
+        self._places.append(Place(write.prev_index, self._segments[-1][0], self._size, size))
+        self._number = stamp.number
+        self._size += size
+
+    def _cut(self, cut: int) -> None:
+        for _ in range(REMOVALS_PER_WRITE):
+            if len(self._segments) < 2 or not cut or self._segments[1][1] > cut:
+                return
+            name = self._segments[0][0]
+            self._folder.remove(name)
+            del self._segments[0]
+            self._places = [place for place in self._places if place.segment != name]

@@ -1,0 +1,27 @@
+"""The stamp of the last synced write, in shared memory: it outlives a process but is in no disk image."""
+
+import struct
+
+from tallyhouse.storage.folder import Folder
+from tallyhouse.storage.record import Format, Stamp
+
+_BODY = struct.Struct("<Q")
+
+
+class Mark:
+    def __init__(self, folder: Folder, name: str, format: Format) -> None:
+        self._folder = folder
+        self._name = name
+        self._format = format
+
+    def get(self) -> Stamp | None:
+        try:
+            record = self._format.parse(self._folder.read(self._name))
+        except FileNotFoundError:
+            return None
+        return Stamp(record.stamp.number, *_BODY.unpack(record.body)) if record else None
+
+    def set(self, stamp: Stamp) -> None:
+        body = _BODY.pack(stamp.checksum)
+        header, _ = self._format.header(stamp.number, body)
+        self._folder.write(self._name, 0, [header, body])

@@ -1,0 +1,91 @@
+"""One replica's disk: judges at the start how far it can be trusted, then does the member's jobs."""
+
+from msgspec.structs import replace
+
+from tallyhouse.consensus.disk import HardState, Job, Read, Result, Save, Snapshot, Stored, Write
+from tallyhouse.consensus.messages import Position
+from tallyhouse.storage import snapshot as snapshot_file
+from tallyhouse.storage.folder import Folder
+from tallyhouse.storage.log import SEGMENT_BYTES, LogFiles, Replay
+from tallyhouse.storage.mark import Mark
+from tallyhouse.storage.record import Format
+
+SET_ASIDE = "damaged-"  # such files are kept for inspection until the next snapshot
+
+
+class Store:
+    def __init__(
+        self,
+        folder: Folder,
+        marks: Folder,
+        cluster: str,
+        group: int,
+        me: str,
+        segment_bytes: int = SEGMENT_BYTES,
+    ) -> None:
+        self._folder = folder
+        self._format = Format(cluster, group)
+        self._mark = Mark(marks, f"{cluster}-{me}-{group}.mark", self._format)
+        self._log = LogFiles(folder, self._format, self._mark, segment_bytes)
+
+    def open(self) -> Stored:
+        snapshot, damaged = self._open_snapshot()
+        replay = self._log.open()
+        position = snapshot.position if snapshot else Position()
+        write = replay.last_write
+        stored = Stored(write.state if write else HardState(), snapshot)
+        if damaged or replay.base > position.index or (not write and (snapshot or self._log.damaged)):
+            self._log.forget()
+            stored.damage = f"{', '.join(damaged) or 'the log'} was damaged, and is being copied from a peer"
+        else:
+            self._judge(replay, stored)
+            if write and replay.has(position.index, position.term):
+                stored.entries, stored.commit = replay.entries[position.index - replay.base :], write.commit
+        if stored.damage:
+            stored.state = replace(stored.state, lost=True)
+        for name in damaged + self._log.damaged:
+            self._folder.rename(name, SET_ASIDE + name)
+        self._folder.remove(snapshot_file.DRAFT)
+        self._folder.sync()
+        if stored.proven:
+            self._mark.set(replay.stamps[-1])
+        return stored
+
+    def perform(self, job: Job) -> Result:
+        """A disk's failure is a result like any other: the member raises the alarm and tries again."""
+        try:
+            if isinstance(job, Write):
+                self._log.append(job)
+                return None
+            if isinstance(job, Read):
+                return self._log.read(job.first, job.last)
+            return (
+                self._save(job) if isinstance(job, Save) else snapshot_file.load(self._folder, self._format)
+            )
+        except OSError as error:
+            return error
+
+    def _open_snapshot(self) -> tuple[Snapshot | None, list[str]]:
+        try:
+            return snapshot_file.load(self._folder, self._format), []
+        except FileNotFoundError:
+            return None, []
+        except OSError:
+            return None, [snapshot_file.NAME]
+
+    def _judge(self, replay: Replay, stored: Stored) -> None:
+        """The disk is current if it ends at the marked write, or at the one that was in flight after it."""
+        mark = self._mark.get()
+        stored.proven = mark in replay.stamps
+        if mark and not stored.proven and (not replay.stamps or replay.stamps[-1].number <= mark.number):
+            stored.damage = (
+                "the disk is older than this replica's last write, and is being copied from a peer"
+            )
+
+    def _save(self, job: Save) -> Snapshot:
+        for name in self._folder.names():
+            if name.startswith(SET_ASIDE):
+                self._folder.remove(name)
+        snapshot = Snapshot(job.position, job.produce())
+        snapshot_file.save(self._folder, self._format, snapshot)
+        return snapshot
