@@ -121,7 +121,7 @@ class IssueToken(Call, kw_only=True):
 
 class TokenInfo(Struct, frozen=True, kw_only=True):
     id: str
-    role: str  # "" for a revoked token that this catalog did not issue
+    role: str
     note: str = ""
     revoked: bool = False
 

@@ -1,0 +1,64 @@
+"""What a front asks of the catalog's leader. Each goes through the log, so that no answer is stale.
+
+These are also the stored entries: a change to one needs a new FORMAT. Each docstring names the reply.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from tallyhouse.model.job import JobSpec
+from tallyhouse.model.view import View
+from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
+from tallyhouse.wire.calls import Call
+
+FORMAT = 1
+
+
+class Listing(Struct, frozen=True, kw_only=True):
+    """A job's name, and the reply to OpenJob. Whoever finds one half made or half deleted finishes that."""
+
+    name: str
+    id: int
+    shard: int
+    spec: JobSpec  # the first
+    load: int
+    state: Literal["creating", "made", "deleting"] = "creating"
+    first: OpenJob | None = None  # while creating
+
+
+class Mark(Call, kw_only=True):
+    """Listing | None: what that id now has. A mark that comes out of turn changes nothing.
+
+    `made` and `refused` end a creation. `deleting` starts a deletion, and `gone` frees the name.
+    """
+
+    name: str
+    job: int
+    event: Literal["made", "refused", "deleting", "gone"]
+
+
+class Weigh(Call, kw_only=True):
+    """None. A job was changed or closed, so it counts differently in placement."""
+
+    name: str
+    job: int
+    load: int
+
+
+class Adopt(Call, kw_only=True):
+    """None. Takes the view if there is none yet, or if a forced recovery has left an older one."""
+
+    view: View
+    tokens: list[TokenInfo]
+
+
+class Reshape(Call, kw_only=True):
+    """None. Takes the view only if it follows the present one."""
+
+    view: View
+
+
+Command = (
+    OpenJob | Mark | Weigh | Adopt | Reshape | AddNode | RemoveNode | IssueToken | ListTokens | RevokeToken
+)

@@ -1,0 +1,132 @@
+"""Which nodes hold which replicas, and the steps from one layout to the next."""
+
+from collections import Counter
+from collections.abc import Set
+
+from msgspec.structs import replace
+
+from tallyhouse.errors import Conflict, NotFound
+from tallyhouse.model.view import CATALOG, PORTS, REPLICA_PORT, NodeInfo, View
+
+GROUPS = PORTS - REPLICA_PORT
+
+
+def add(view: View, name: str, info: NodeInfo) -> View:
+    """The node gets no replicas yet: `step` gives it some once it runs."""
+    if view.nodes.get(name) == info:
+        return view
+    if name in view.nodes:
+        raise Conflict(f"there is already a node {name}, at {view.nodes[name].address}")
+    return replace(view, version=view.version + 1, nodes=view.nodes | {name: info})
+
+
+def remove(view: View, name: str) -> View:
+    if name not in view.nodes:
+        raise NotFound(f"there is no node {name!r}; the nodes are {', '.join(view.nodes)}")
+    nodes = view.nodes | {name: replace(view.nodes[name], leaving=True)}
+    left, needed = len(_staying(nodes)), len(view.groups[CATALOG])
+    if left < needed:
+        raise Conflict(
+            f"removing {name} would leave {left} nodes for groups of {needed} replicas; add a node first"
+        )
+    return replace(view, version=view.version + 1, nodes=nodes)
+
+
+def resting(view: View) -> bool:
+    """Whether `step` would change nothing even if all were well, so that nobody need look."""
+    everyone, every = view.nodes.keys(), set(range(len(view.groups)))
+    return step(view, everyone, set(), every) == view
+
+
+def step(view: View, up: Set[str], crowded: Set[str], sound: Set[int]) -> View:
+    """The next view, or the same one. A group changes one replica at a time.
+
+    `crowded` nodes still have workers. A `sound` group has exactly its listed nodes as members, all voting
+    and with whole history.
+    """
+    plan = _Plan(view, up, sound)
+    plan.add_shards()
+    plan.vacate()
+    plan.spread_replicas()
+    plan.spread_leaders()
+    held = {node for nodes in (*plan.groups, *plan.retiring.values()) for node in nodes}
+    nodes = {name: info for name, info in view.nodes.items() if not info.leaving or name in held | crowded}
+    after = replace(view, nodes=nodes, groups=plan.groups, retiring=plan.retiring, founding=plan.founding)
+    return view if after == view else replace(after, version=view.version + 1)
+
+
+def _staying(nodes: dict[str, NodeInfo]) -> list[str]:
+    return [name for name, info in nodes.items() if info.replicas and not info.leaving]
+
+
+class _Plan:
+    def __init__(self, view: View, up: Set[str], sound: Set[int]) -> None:
+        self.groups = [list(nodes) for nodes in view.groups]
+        self.retiring = {group: nodes for group, nodes in view.retiring.items() if group not in sound}
+        self.founding = [group for group in view.founding if group not in sound]
+        self._nodes, self._up = view.nodes, up
+        self._movable = set(sound)
+        self._takers = [node for node in _staying(view.nodes) if node in up]
+        self._held = Counter(node for nodes in self.groups[1:] for node in nodes)
+
+    def add_shards(self) -> None:
+        """Only for a node that holds nothing yet, so a cluster founded with few shards stays that way."""
+        size = len(self.groups[CATALOG])
+        if len(self._takers) < size or all(self._held[node] for node in self._takers):
+            return
+        working = [node for node in _staying(self._nodes) if node in self._up or self._held[node]]
+        while len(self.groups) < min(len(working) + 1, GROUPS):
+            nodes = sorted(self._takers, key=self._held.__getitem__)[:size]
+            self._held.update(nodes)
+            self.founding.append(len(self.groups))
+            self.groups.append(nodes)
+
+    def vacate(self) -> None:
+        """A dead node's groups are never sound, so its replicas are replaced without waiting for that."""
+        for group, nodes in enumerate(self.groups):
+            for node in [node for node in nodes if self._nodes[node].leaving]:
+                spare = [other for other in self._takers if other not in nodes]
+                if spare and (group in self._movable or node not in self._up):
+                    self._move(group, node, min(spare, key=self._held.__getitem__))
+
+    def spread_replicas(self) -> None:
+        held = self._held
+        for group in sorted(self._movable - {CATALOG}):
+            nodes = self.groups[group]
+            source = max(nodes, key=held.__getitem__)
+            spare = [node for node in self._takers if node not in nodes]
+            target = min(spare, key=held.__getitem__, default=source)
+            if held[source] - held[target] > 1:
+                self._move(group, source, target)
+
+    def spread_leaders(self) -> None:
+        """Group g prefers the node at g % size. Pass leaderships along chains until none can even them."""
+        while any(self._pass_lead(node) for node in self._takers):
+            pass
+
+    def _pass_lead(self, start: str) -> bool:
+        leads = {group: nodes[group % len(nodes)] for group, nodes in enumerate(self.groups) if group}
+        led = Counter(leads.values())
+        chains: list[tuple[str, list[tuple[int, str]]]] = [(start, [])]
+        seen = {start}
+        for node, chain in chains:
+            if led[start] - led[node] > 1:
+                for group, heir in chain:
+                    nodes = self.groups[group]
+                    nodes[nodes.index(heir)], nodes[group % len(nodes)] = leads[group], heir
+                return True
+            for group in [group for group in sorted(self._movable) if leads.get(group) == node]:
+                for heir in self.groups[group]:
+                    if heir not in seen and heir in self._takers:
+                        seen.add(heir)
+                        chains.append((heir, [*chain, (group, heir)]))
+        return False
+
+    def _move(self, group: int, source: str, target: str) -> None:
+        nodes = self.groups[group]
+        nodes[nodes.index(source)] = target
+        self.retiring[group] = [node for node in (*self.retiring.get(group, ()), source) if node != target]
+        self._movable.discard(group)
+        if group != CATALOG:
+            self._held[source] -= 1
+            self._held[target] += 1

@@ -1,0 +1,88 @@
+"""The catalog as a consensus service: commands wait in a queue, and go into the log in batches."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from msgspec import Raw
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
+from tallyhouse import limits
+from tallyhouse.catalog.commands import FORMAT, Command
+from tallyhouse.catalog.state import Catalog, Stored
+from tallyhouse.errors import Invalid, NotLeader, TallyhouseError, Unavailable
+
+ENTRY_BYTES = limits.MIB  # an entry stops growing here
+QUEUED_BYTES = 32 * limits.MIB
+
+Done = Callable[[Any], None]  # takes the reply, or a TallyhouseError
+T = TypeVar("T")
+
+
+class CatalogService:
+    def __init__(self) -> None:
+        self.catalog = Catalog(Stored())
+        self.term: int | None = None  # while it leads
+        self._queue: deque[tuple[bytes, Done]] = deque()
+        self._queued_bytes = 0
+        self._proposed: list[Done] = []
+
+    def submit(self, command: Command, done: Done) -> None:
+        if self.term is None:
+            raise NotLeader("this replica does not lead the catalog")
+        if self._queued_bytes > QUEUED_BYTES:
+            raise Unavailable("the catalog has too many changes waiting")
+        data = encode(command)
+        self._queue.append((data, done))
+        self._queued_bytes += len(data)
+
+    def propose(self, now: float) -> bytes | None:
+        batch, size = [], 0
+        while self._queue and size < ENTRY_BYTES:
+            data, done = self._queue.popleft()
+            batch.append(Raw(data))
+            self._proposed.append(done)
+            size += len(data)
+        self._queued_bytes -= size
+        return encode((FORMAT, batch)) if batch else None
+
+    def apply(self, entry: bytes, now: float) -> None:
+        replies = [self._reply(command) for command in _unpack(entry, list[Command])]
+        proposed, self._proposed = self._proposed, []
+        for done, reply in zip(proposed, replies, strict=bool(proposed)):
+            done(reply)
+
+    def snapshot(self) -> Callable[[], bytes]:
+        stored = self.catalog.stored
+        copy = replace(stored, jobs=dict(stored.jobs), tokens=dict(stored.tokens))
+        return lambda: encode((FORMAT, copy))
+
+    def restore(self, data: bytes, now: float) -> None:
+        self.catalog = Catalog(_unpack(data, Stored))
+
+    def lead(self, term: int, now: float) -> None:
+        self.term = term
+
+    def follow(self, now: float) -> None:
+        waiting = [*self._proposed, *(done for _, done in self._queue)]
+        self.term, self._proposed, self._queue, self._queued_bytes = None, [], deque(), 0
+        for done in waiting:
+            done(NotLeader("this replica no longer leads the catalog"))
+
+    def wake_at(self) -> float:
+        return -math.inf if self._queue else math.inf
+
+    def _reply(self, command: Command) -> Any:
+        try:
+            return self.catalog.apply(command)
+        except TallyhouseError as error:
+            return error
+
+
+def _unpack(data: bytes, kind: type[T]) -> T:
+    version, body = decode(data, type=tuple[int, Raw])
+    if version != FORMAT:
+        raise Invalid(f"the catalog is stored in format {version}, and this version reads only {FORMAT}")
+    return decode(body, type=kind)

@@ -1,0 +1,126 @@
+"""The catalog's replicated state, and what each command does to it."""
+
+import math
+from collections import Counter
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tallyhouse import limits
+from tallyhouse.catalog import layout
+from tallyhouse.catalog.commands import Adopt, Command, Listing, Mark, Reshape, Weigh
+from tallyhouse.errors import Conflict, NotFound, Overloaded
+from tallyhouse.model.job import JobSpec
+from tallyhouse.model.view import NodeInfo, View
+from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
+
+TOKENS = 10_000
+LAST_JOB = 0xFFFFFFFF
+ROUND_SEATS = 50  # a round costs about as much as this many seats, whatever its fan-out
+
+
+def load_of(spec: JobSpec) -> int:
+    """Seats an hour: a whole number, so that sums are the same on every replica."""
+    return math.ceil(3600 * (spec.fanout + ROUND_SEATS) / (spec.every or spec.deadline))
+
+
+class Stored(Struct):
+    view: View = View(-1, {}, [])
+    last_job: int = 0
+    jobs: dict[str, Listing] = {}
+    tokens: dict[str, TokenInfo] = {}
+
+
+class Catalog:
+    def __init__(self, stored: Stored) -> None:
+        self.stored = stored
+        self._loads: Counter[int] = Counter()  # by shard
+        self._counts: Counter[int] = Counter()
+        for job in stored.jobs.values():
+            self._tally(job, 1)
+
+    def apply(self, command: Command) -> Any:
+        """The reply. A command that raises has changed nothing."""
+        stored, view = self.stored, self.stored.view
+        match command:
+            case OpenJob():
+                return stored.jobs.get(command.name) or self._create(command)
+            case Mark():
+                return self._mark(command)
+            case Weigh():
+                if job := self._find(command.name, command.job):
+                    self._loads[job.shard] += command.load - job.load
+                    stored.jobs[job.name] = replace(job, load=command.load)
+            case Adopt() if command.view.version > view.version:
+                stored.view = command.view
+                stored.tokens = {token.id: token for token in command.tokens} | stored.tokens
+            case Reshape() if command.view.version == view.version + 1:
+                stored.view = command.view
+            case AddNode():
+                stored.view = layout.add(view, command.name, NodeInfo(command.address, command.replicas))
+                return stored.view
+            case RemoveNode():
+                stored.view = layout.remove(view, command.name)
+            case IssueToken():
+                self._issue(TokenInfo(id=command.id, role=command.role, note=command.note))
+            case ListTokens():
+                revoked = set(view.revoked)
+                return [replace(token, revoked=token.id in revoked) for token in stored.tokens.values()]
+            case RevokeToken() if command.id not in view.revoked:
+                if command.id not in stored.tokens:
+                    raise NotFound(f"there is no token {command.id!r}; `tallyhouse token list` shows them")
+                stored.view = replace(view, version=view.version + 1, revoked=[*view.revoked, command.id])
+        return None
+
+    def _create(self, call: OpenJob) -> Listing:
+        stored = self.stored
+        if call.spec is None:
+            raise NotFound(f"there is no job {call.name!r}; give its definition to create it")
+        shards = [
+            shard
+            for shard in range(1, len(stored.view.groups))
+            if shard not in stored.view.founding and self._counts[shard] < limits.JOBS
+        ]
+        if not shards or stored.last_job == LAST_JOB:
+            raise Overloaded(f"every shard has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
+        shard = min(shards, key=lambda shard: (self._loads[shard], self._counts[shard]))
+        stored.last_job += 1
+        job = stored.jobs[call.name] = Listing(
+            name=call.name,
+            id=stored.last_job,
+            shard=shard,
+            spec=call.spec,
+            load=load_of(call.spec),
+            first=call,
+        )
+        self._tally(job, 1)
+        return job
+
+    def _mark(self, mark: Mark) -> Listing | None:
+        job = self._find(mark.name, mark.job)
+        if job is None:
+            return None
+        match mark.event, job.state:
+            case ("refused", "creating") | ("gone", _):
+                del self.stored.jobs[job.name]
+                self._tally(job, -1)
+                return None
+            case ("made", "creating") | ("deleting", _):
+                job = self.stored.jobs[job.name] = replace(job, state=mark.event, first=None)
+        return job
+
+    def _issue(self, token: TokenInfo) -> None:
+        tokens = self.stored.tokens
+        if token.id not in tokens and len(tokens) >= TOKENS:
+            raise Overloaded(f"the limit of {TOKENS:,} tokens has been reached; a fleet can share one")
+        if tokens.setdefault(token.id, token) != token or token.id in self.stored.view.revoked:
+            raise Conflict(f"the token id {token.id!r} has been used; choose another")
+
+    def _find(self, name: str, id: int) -> Listing | None:
+        job = self.stored.jobs.get(name)
+        return job if job and job.id == id else None
+
+    def _tally(self, job: Listing, sign: int) -> None:
+        self._loads[job.shard] += sign * job.load
+        self._counts[job.shard] += sign

@@ -1,0 +1,135 @@
+"""Answers wire.api calls, whichever way they came in."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from typing import Any
+
+from tallyhouse import limits
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config import tokens
+from tallyhouse.config.addresses import check_apart, check_node
+from tallyhouse.config.tokens import Token
+from tallyhouse.errors import Conflict, Invalid, Unavailable
+from tallyhouse.front.jobs import Jobs
+from tallyhouse.front.live import count_live
+from tallyhouse.front.router import Router
+from tallyhouse.front.status import read_status, survey
+from tallyhouse.model.view import CATALOG, View
+from tallyhouse.wire import api
+from tallyhouse.wire.calls import ChangeJob, ForceRecover, Submit
+
+CALLS = 15_000  # in flight; under what a replica takes from one link
+INPUT_BYTES = 64 * limits.MIB  # in flight
+RECOVER_S = 5.0
+
+
+def role_for(call: api.ApiCall) -> str:
+    match call:
+        case api.Forward():
+            return "submitter" if isinstance(call.call, Submit | ChangeJob) else "reader"
+        case (
+            api.OpenJob(spec=None)
+            | api.AllJobs()
+            | api.CountLive()
+            | api.DescribeCluster()
+            | api.ReadStatus()
+        ):
+            return "reader"
+        case api.OpenJob() | api.DeleteJob():
+            return "submitter"
+    return "admin"
+
+
+class Front:
+    def __init__(self, mesh: Mesh) -> None:
+        self.mesh, self.config = mesh, mesh.config
+        self.router = Router(mesh)
+        self._jobs = Jobs(self.router)
+        self._calls = self._input_bytes = 0
+
+    def authorize(self, token: str, role: str = "reader") -> Token:
+        return self.config.authorize(token, self.mesh.view, role)
+
+    async def answer(self, token: str, call: api.ApiCall) -> Any:
+        """The reply that the call's docstring names. That of a Forward may still be encoded, as Raw."""
+        caller = self.authorize(token, role_for(call))
+        with self._room(call):
+            reply = await (
+                self._forward(call) if isinstance(call, api.Forward) else self._answer(caller, call)
+            )
+        self.authorize(token)  # it may have been revoked while the call waited
+        return reply
+
+    @contextlib.contextmanager
+    def _room(self, call: api.ApiCall) -> Iterator[None]:
+        size = len(getattr(call.call if isinstance(call, api.Forward) else call, "input", None) or b"")
+        if self._calls >= CALLS or self._input_bytes + size > INPUT_BYTES:
+            raise Unavailable(f"node {self.config.name} has too many calls in flight")
+        self._calls += 1
+        self._input_bytes += size
+        try:
+            yield
+        finally:
+            self._calls -= 1
+            self._input_bytes -= size
+
+    async def _forward(self, forward: api.Forward) -> Any:
+        shard, call = forward.shard, forward.call
+        if shard <= CATALOG:
+            raise Invalid(f"shards are numbered from 1, not {shard}")
+        if isinstance(call, ChangeJob):
+            return await self._jobs.change(shard, call)
+        if forward.local and not isinstance(call, Submit):
+            return await self.router.nearest(shard, call)
+        return await self.router.leader(shard, call)
+
+    async def _answer(self, caller: Token, call: api.ApiCall) -> Any:
+        config = self.config
+        match call:
+            case api.OpenJob():
+                return await self._jobs.open(call)
+            case api.DeleteJob():
+                return await self._jobs.delete(call.name, call.job)
+            case api.AllJobs():
+                return await self._jobs.all()
+            case api.CountLive():
+                return await count_live(self.router, call)
+            case api.DescribeCluster():
+                return api.ClusterInfo(id=config.cluster, node=config.name, nodes=self.mesh.view.nodes)
+            case api.ReadStatus():
+                return await read_status(self.router)
+            case api.IssueToken():
+                return await self._issue(call)
+            case api.ListTokens():
+                return await self.router.leader(CATALOG, call, list[api.TokenInfo])
+            case api.RevokeToken() if call.id == caller.id:
+                raise Conflict("a token cannot revoke itself; issue another admin token, and use that one")
+            case api.AddNode():
+                check_node(call.name, call.address)
+                known = {name: config.address_of(name, self.mesh.view) for name in self.mesh.view.nodes}
+                check_apart(known | {call.name: call.address})
+                return await self.router.leader(CATALOG, call, View)
+            case api.RevokeToken() | api.RemoveNode():
+                return await self.router.leader(CATALOG, call, type(None))
+            case api.Recover():
+                return await self._recover()
+
+    async def _issue(self, call: api.IssueToken) -> str:
+        limits.check_size("the note", len(call.note), limits.NAME_CHARS, "characters")
+        if call.id.startswith("node-"):
+            raise Invalid("token ids that start with 'node-' are kept for nodes")
+        token = tokens.issue(self.config.secret, self.config.cluster, call.role, call.id)
+        await self.router.leader(CATALOG, call)
+        return token
+
+    async def _recover(self) -> list[int]:
+        replicas = await survey(self.router)
+        stuck = [key for key in replicas if self.mesh.leader(key[0]) is None]
+        links = [link for key in stuck if (link := self.mesh.links.get(key))]
+        try:
+            async with asyncio.timeout(RECOVER_S):
+                await asyncio.gather(*(link.call(ForceRecover()) for link in links))
+        except TimeoutError:
+            raise Unavailable("a replica did not answer the order to recover") from None
+        return sorted({group for group, _ in stuck})

@@ -1,0 +1,73 @@
+"""Carries a call to a group's leader through an election, or to chosen replicas without waiting long."""
+
+import asyncio
+from time import monotonic
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from msgspec import Raw
+from msgspec.structs import replace
+
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.wire.api import OpenJob
+from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals
+from tallyhouse.wire.link import Link
+
+PATIENCE_S = 0.3  # without a leader, before the client is told to try another node
+RETRY_S = 0.01
+LOCAL_S = 1.0  # for this node's own replica to read its history
+
+
+class Router:
+    def __init__(self, mesh: Mesh) -> None:
+        self.mesh = mesh
+        self._ignored: WeakKeyDictionary[Link, float] = WeakKeyDictionary()  # when it last left us waiting
+
+    async def leader(self, group: int, call: Any, reply: Any = Raw, since: float | None = None) -> Any:
+        """The leader's reply. The call's own times count from `since`, or from now."""
+        now = monotonic()
+        give_up = None if self.mesh.leader(group) else now + PATIENCE_S
+        attempt = call if since is None else _aged(call, now - since)
+        since = since or now
+        while True:
+            try:
+                return await self.mesh.call(group, attempt, reply, give_up - now if give_up else PATIENCE_S)
+            except Unavailable:
+                give_up = give_up or monotonic() + PATIENCE_S
+                if monotonic() + RETRY_S >= give_up:
+                    raise
+            await asyncio.sleep(RETRY_S)
+            now = monotonic()
+            attempt = _aged(call, now - since)
+
+    async def nearest(self, group: int, call: Any) -> Any:
+        """The reply of this node's own replica if it has one to give, or else the leader's."""
+        link = self.mesh.links.get((group, self.mesh.config.name))
+        if link and link is not self.mesh.leader(group):
+            reply = await self.poll(link, call, Raw, LOCAL_S)
+            if reply is not None:
+                return reply
+        return await self.leader(group, call)
+
+    async def poll(self, link: Link, call: Any, reply: Any, wait_s: float) -> Any:
+        """One replica's reply, or None. One that has kept us waiting is skipped until it is heard again."""
+        if link.heard < self._ignored.get(link, 0.0):
+            return None
+        asked = monotonic()
+        try:
+            async with asyncio.timeout(wait_s):
+                return await link.call(call, reply)
+        except TimeoutError:
+            self._ignored[link] = asked
+        except TallyhouseError:
+            pass
+        return None
+
+
+def _aged(call: Any, elapsed: float) -> Any:
+    if isinstance(call, ReadSeals):
+        return replace(call, wait=max(0.0, call.wait - elapsed))
+    if isinstance(call, OpenJob | CreateJob | ChangeJob) and call.start_in:
+        return replace(call, start_in=max(0.0, call.start_in - elapsed))
+    return call

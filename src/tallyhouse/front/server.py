@@ -1,0 +1,100 @@
+"""The front's listener: clients' links, their heartbeats, and the bounds on what they may hold."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable
+from time import monotonic
+from typing import Any
+
+from tallyhouse import limits
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.errors import Unauthorized, Unavailable
+from tallyhouse.front.api import Front
+from tallyhouse.front.steward import tend
+from tallyhouse.model.view import FRONT_PORT, View
+from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall
+from tallyhouse.wire.link import Handler, Link, listen
+
+LINKS = 10_000
+UNREAD_BYTES = 256 * limits.MIB  # replies that wait for all clients together
+UNREAD_S = 30.0  # how long one client's replies may wait without shrinking
+
+
+class Clients(Handler):
+    calls = ApiCall
+    frame_bytes = limits.CALL_BYTES
+
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._links: set[Link] = set()
+        self._busy: set[Link] = set()
+        self._unread: dict[Link, tuple[int, float]] = {}  # bytes, and when they last shrank
+
+    def admit(self, link: Link) -> None:
+        self._front.authorize(link.greeting.token)
+        name = self._front.config.name
+        if link.greeting.to not in ("", name):
+            raise Unavailable(f"this is node {name}, not {link.greeting.to:.80}")
+        if len(self._links) >= LINKS:
+            raise Unavailable(f"node {name} has its limit of {LINKS:,} clients")
+
+    def opened(self, link: Link) -> None:
+        self._links.add(link)
+
+    def closed(self, link: Link) -> None:
+        self._links.discard(link)
+
+    def answer(self, link: Link, call: ApiCall) -> Awaitable[Any]:
+        self._busy.add(link)
+        return self._front.answer(link.greeting.token, call)
+
+    def cut_revoked(self, view: View) -> None:
+        for link in list(self._links):
+            try:
+                self._front.config.authorize(link.greeting.token, view)
+            except Unauthorized as error:
+                link.close(error)
+
+    async def run(self) -> None:
+        swept = monotonic()
+        try:
+            while True:
+                await asyncio.sleep(BUSY_BEAT_S)
+                now, links = monotonic(), self._busy
+                self._busy = {link for link in links if link.open and link.answering}
+                if now - swept >= IDLE_BEAT_S:
+                    swept, links = now, self._links
+                self._cut_stuck(links, now)
+                for link in self._links if swept == now else self._busy:
+                    if link not in self._unread:
+                        link.beat()
+        finally:
+            for link in list(self._links):
+                link.close(Unavailable(f"node {self._front.config.name} is stopping"))
+
+    def _cut_stuck(self, links: set[Link], now: float) -> None:
+        before, self._unread = self._unread, {}
+        for link in links | before.keys():
+            if link.open and (size := link.backlog):
+                last, since = before.get(link, (0, now))
+                self._unread[link] = size, now if size < last else since
+        total = sum(size for size, _ in self._unread.values())
+        for link, (size, since) in sorted(self._unread.items(), key=lambda item: item[1][1]):
+            if total > UNREAD_BYTES or now - since > UNREAD_S:
+                total -= size
+                link.close(Unavailable(f"cut off for not reading: {size:,} bytes of replies were waiting"))
+
+
+async def main(config: NodeConfig, stop: asyncio.Event) -> None:
+    mesh = Mesh(config, "front")
+    front = Front(mesh)
+    clients = Clients(front)
+    mesh.on_view = clients.cut_revoked
+    server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)
+    with contextlib.closing(server):
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(work) for work in (mesh.run(), clients.run(), tend(front.router))]
+            await stop.wait()
+            for task in tasks:
+                task.cancel()

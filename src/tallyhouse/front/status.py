@@ -1,0 +1,82 @@
+"""The cluster's health, put together from whichever replicas answer quickly."""
+
+import asyncio
+
+from tallyhouse.front.live import count_live
+from tallyhouse.front.router import Router
+from tallyhouse.model.view import CATALOG, View
+from tallyhouse.wire.api import CountLive, Live, NodeStatus, Status
+from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
+
+WAIT_S = 0.25
+
+Survey = dict[tuple[int, str], ReplicaStatus]  # by group and node
+
+
+async def survey(router: Router) -> Survey:
+    links = dict(router.mesh.links)
+    polls = (router.poll(link, ReplicaState(), ReplicaStatus, WAIT_S) for link in links.values())
+    return {key: status for key, status in zip(links, await asyncio.gather(*polls), strict=True) if status}
+
+
+def leaders(view: View, replicas: Survey) -> list[str | None]:
+    """By group. Of two that claim to lead, the older has not heard of the election yet."""
+    claims = sorted((s.member.term, *key) for key, s in replicas.items() if s.member.role == "leader")
+    found = {group: node for _, group, node in claims}
+    return [found.get(group) for group in range(len(view.groups))]
+
+
+async def read_status(router: Router) -> Status:
+    replicas = await survey(router)
+    live = await count_live(router, CountLive(detail=True))
+    view, config = router.mesh.view, router.mesh.config
+    led = leaders(view, replicas)
+    nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
+    for node in nodes:
+        node.address = config.address_of(node.name, view)
+        if node.name == config.name and node.state == "unreachable":
+            node.state = "recovering"
+    return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live)
+
+
+def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: Live) -> NodeStatus:
+    held = {group: replicas.get((group, name)) for group in range(len(led)) if name in view.holders(group)}
+    heard = {group: status for group, status in held.items() if status}
+    waiting = [
+        f"{_title(group)}: {why}"
+        for group, status in held.items()
+        if name in view.groups[group] and (why := _obstacle(status))
+    ]
+    if live.count is not None and name not in live.nodes:
+        waiting.append("its gateways are not heard")
+    reached = bool(heard) if held else name in live.nodes
+    return NodeStatus(
+        name=name,
+        address="",
+        state="unreachable" if not reached else "recovering" if waiting else "serving",
+        jobs_led=sum(
+            status.jobs for group, status in heard.items() if group != CATALOG and led[group] == name
+        ),
+        workers=live.nodes.get(name),
+        leaving=view.nodes[name].leaving,
+        waiting=waiting if reached else [],
+        alarms=[
+            f"{_title(group)}: {alarm}"
+            for group, status in heard.items()
+            for alarm in dict.fromkeys((status.member.alarm, status.alarm))
+            if alarm
+        ],
+        replicas=list(heard.values()),
+    )
+
+
+def _obstacle(status: ReplicaStatus | None) -> str:
+    if status is None:
+        return "its replica does not answer"
+    if status.member.waiting or not status.member.voting:
+        return status.member.waiting or "it does not vote yet"
+    return "" if status.whole else "copying history from its peers"
+
+
+def _title(group: int) -> str:
+    return "catalog" if group == CATALOG else f"shard {group}"
