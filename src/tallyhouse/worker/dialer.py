@@ -45,6 +45,9 @@ class Dialer:
 
     __slots__ = ("_failures", "_nodes", "_patience_s", "_random", "_refusers", "_tried", "dial", "profile")
 
+    dial: Dial
+    _patience_s: float
+
     def __init__(self, profile: Mapping[str, str], random: Random, now: float) -> None:
         self.profile = profile  # node names to addresses. It wins: it may name a proxy.
         self._random = random

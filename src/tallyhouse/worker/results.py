@@ -1,6 +1,7 @@
 """A handler's answer as the rows and frames that carry it."""
 
 import struct
+import traceback
 from collections.abc import Iterator
 
 import msgspec
@@ -9,7 +10,7 @@ from tallyhouse import limits
 from tallyhouse.wire import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Abstain, Task
 
 Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
 
@@ -17,6 +18,8 @@ NO_WORD = bytes(8)
 pack_row = struct.Struct("<22sH8s").pack
 ROW_BYTES = wire.ROW.itemsize
 
+_TRACEBACK_FRAMES = 20
+_PIECE_CHARS = 800  # of one message, so that a huge one leaves room for its type and its frames
 _BLOB_HEADER_BYTES = 5
 _VALUES_ROOM_BYTES = limits.WORKER_FRAME_BYTES - 64
 _pack = msgspec.msgpack.Encoder().encode
@@ -31,6 +34,21 @@ def of_value(value: object) -> Result:
     except Exception as error:  # encoding runs the methods of a user's subclasses
         return of_text(wire.ERROR, f"{type(error).__name__}: {error}")
     return result
+
+
+def of_exception(error: BaseException) -> Result:
+    """What a handler raised, as text: the exception itself may hold anything, even a lock."""
+    if isinstance(error, Abstain):
+        return of_text(wire.ABSTAINED, str(error))
+    frames = error.__traceback__ and error.__traceback__.tb_next  # the first frame is the library's
+    pieces = traceback.format_exception(type(error), error, frames, limit=-_TRACEBACK_FRAMES)
+    return of_text(wire.ERROR, "".join(map(_clipped, pieces)).rstrip())
+
+
+def _clipped(piece: str) -> str:
+    if len(piece) <= _PIECE_CHARS:
+        return piece
+    return f"{piece[:_PIECE_CHARS]}... ({len(piece):,} characters)\n"
 
 
 def of_text(kind: int, text: str) -> Result:

@@ -77,6 +77,11 @@ class Task:
         """Seconds to the round's deadline, or 0 past it."""
         return max(0.0, self.deadline - time.monotonic())
 
+    @property
+    def cancelled(self) -> bool:
+        """Whether the result is no longer wanted. A thread cannot be interrupted, but it can poll this."""
+        return self.outcome != 0 and not self.row
+
     def __repr__(self) -> str:
         return f"Task(job={self.job!r}, round={self.round}, seat={self.seat})"
 

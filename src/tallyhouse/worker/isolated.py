@@ -1,0 +1,52 @@
+"""A Python handler as a program for child processes."""
+
+import asyncio
+from io import BufferedReader
+
+import msgspec
+import numpy as np
+
+from tallyhouse.wire.worker import Offer
+from tallyhouse.worker.calls import Handler, call_plain
+from tallyhouse.worker.forker import flush_output
+from tallyhouse.worker.results import Result
+from tallyhouse.worker.task import Task
+
+_tasks = msgspec.msgpack.Decoder(tuple[bytes, Offer, float])
+_results = msgspec.msgpack.Decoder(Result)
+
+
+class Isolated:
+    def __init__(self, handler: Handler) -> None:
+        self._handler = handler
+
+    def main(self, reads: int, writes: int) -> None:
+        np.random.seed()  # `random` does this at a fork by itself; without it all children draw alike
+        runner = asyncio.Runner()
+        with open(reads, "rb") as requests, open(writes, "wb") as replies:
+            while message := _read(requests):
+                result = call_plain(self._handler, runner.run, Task(*_tasks.decode(message)))
+                flush_output()
+                replies.write(_message(result))
+                replies.flush()
+
+    def request(self, task: Task) -> bytes:
+        return _message((task.ticket, task.offer, task.arrived))
+
+    def reply(self, stream: BufferedReader) -> Result:
+        if not (message := _read(stream)):
+            raise EOFError
+        result: Result = _results.decode(message)
+        return result
+
+
+def _message(content: object) -> bytes:
+    body = msgspec.msgpack.encode(content)
+    return len(body).to_bytes(4, "little") + body
+
+
+def _read(stream: BufferedReader) -> bytes:
+    """A whole message, or nothing if the stream ends first."""
+    size = int.from_bytes(stream.read(4), "little")
+    body = stream.read(size)
+    return body if len(body) == size else b""

@@ -1,0 +1,240 @@
+"""One worker's life on the hub's thread: the core, given sockets, timers and runners."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from math import inf
+from random import Random
+from time import monotonic
+
+from tallyhouse.config.profile import ProfileSource, load_profile
+from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
+from tallyhouse.wire.worker import ERROR, Hello, Welcome
+from tallyhouse.worker.core import WorkerCore
+from tallyhouse.worker.dialer import CONNECT_S, Dial, Dialer, Moved, NoWelcome
+from tallyhouse.worker.hub import Hub, log
+from tallyhouse.worker.process import private
+from tallyhouse.worker.results import Result, of_text
+from tallyhouse.worker.runners import Runner
+from tallyhouse.worker.task import Task
+
+DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
+CLOSE_S = 0.2
+COMPLAINT_GAP_S = 10.0
+
+Runners = dict[tuple[str, str | None], Runner]  # by handler and version
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, on_data: Callable[[bytes], None]) -> None:
+        self.data_received = on_data  # type: ignore[method-assign, assignment]
+        self.closed = asyncio.Event()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed.set()
+
+
+class Session:
+    def __init__(
+        self,
+        hub: Hub,
+        source: ProfileSource,
+        hello: Hello,
+        runners: Runners,
+        report: Callable[[list[Task]], None],
+    ) -> None:
+        profile = load_profile(source)
+        self._hub = hub
+        self._loop = hub.io.loop
+        self._source = source
+        self._tls = profile.tls()
+        self._report = report
+        self._runners = {(name, None): runner for (name, _), runner in runners.items()} | runners
+        self._dialer = Dialer(profile.nodes, Random(), monotonic())
+        self._core = WorkerCore(hello, self._welcomed)
+        self._transport: asyncio.Transport | None = None
+        self._connection = Connection(self._receive)
+        self._timer: asyncio.Handle | None = None
+        self._timer_at = inf
+        self._leave_at = inf
+        self._leaving = asyncio.Event()
+        self._complained_at: dict[object, float] = {}
+
+    async def run(self) -> None:
+        """Serve until the drain is over. Raises if the cluster refuses this worker for good."""
+        self._hub.members.add(self)
+        connecting = self._loop.create_task(self._stay_connected())
+        connecting.add_done_callback(lambda _: self.drain(0))
+        try:
+            await self._leaving.wait()
+            await self._wind_down()
+            if connecting.done():
+                connecting.result()
+        finally:
+            connecting.cancel()
+            self._hub.members.discard(self)
+
+    def drain(self, grace_s: float) -> None:
+        now = monotonic()
+        self._leave_at = min(self._leave_at, now + grace_s)
+        self._leaving.set()
+        self._core.drain(now)
+        self._follow()
+
+    def running(self) -> list[Task]:
+        return [task for task in self._core.tasks.values() if not task.row]
+
+    def expire(self) -> None:
+        if self._core.running and (old := self._core.expire(monotonic())):
+            self._ended(old)
+            self._follow()
+
+    async def _wind_down(self) -> None:
+        while (left_s := self._leave_at - monotonic()) > 0:
+            await asyncio.sleep(min(left_s, DRAIN_POLL_S))
+            if not self._core.tasks:
+                break
+        stuck = self.running()
+        for task in stuck:
+            self._core.release(task, Code.CANCELLED, monotonic())
+        self._ended(stuck)
+        if unanswered := len(self._core.tasks):
+            log.warning("worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered)
+        if self._transport is not None:
+            self._transport.write(self._core.flush(monotonic()))
+            self._transport.close()
+            self._transport = None
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._connection.closed.wait(), CLOSE_S)
+
+    async def _stay_connected(self) -> None:
+        dial = self._dialer.dial
+        while True:
+            await asyncio.sleep(max(0.0, dial.at - monotonic()))
+            why = await self._visit(dial)
+            if not isinstance(why, Moved):
+                self._complain("dial", f"is trying another node after {dial.node!r}: {why}")
+                self._reread_addresses()
+            dial = self._dialer.failed(why, monotonic())
+
+    def _reread_addresses(self) -> None:
+        """When all nodes have moved, a new profile file is the only way to find them."""
+        with suppress(TallyhouseError):
+            self._dialer.profile = load_profile(self._source).nodes
+
+    async def _visit(self, dial: Dial) -> TallyhouseError:
+        """Use one connection for as long as it lasts, and say why it ended."""
+        try:
+            transport, give_up_at = await self._open(dial)
+        except ssl.SSLCertVerificationError as error:
+            return Unauthorized(
+                f"the certificate of node {dial.node!r} is not trusted: {error.verify_message}"
+            )
+        except OSError as error:
+            return Unavailable(str(error) or "no answer")
+        except NoWelcome as error:
+            return error
+        try:
+            if not self._connection.closed.is_set():
+                self._transport = transport
+                transport.write(self._core.connect(give_up_at))
+                self._follow()
+            await self._connection.closed.wait()
+        finally:
+            self._transport = None
+            transport.abort()
+        return self._core.disconnect()
+
+    async def _open(self, dial: Dial) -> tuple[asyncio.Transport, float]:
+        sock = await _connect_tcp(self._loop, dial)
+        give_up_at = monotonic() + dial.patience_s
+        self._connection = Connection(self._receive)
+        try:
+            async with asyncio.timeout(dial.patience_s):
+                transport, _ = await self._loop.create_connection(
+                    lambda: self._connection,
+                    sock=sock,
+                    ssl=self._tls,
+                    server_hostname=dial.host if self._tls else None,
+                )
+        except TimeoutError:
+            raise NoWelcome from None
+        return transport, give_up_at
+
+    def _welcomed(self, welcome: Welcome) -> None:
+        self._dialer.welcomed(welcome)
+        log.info("worker %r is connected to node %r", self._core.hello.name, welcome.node)
+
+    def _receive(self, data: bytes) -> None:
+        if self._transport is None:
+            return
+        started, ended = self._core.receive(data, monotonic())
+        for task in started:
+            task.note = runner = self._runners.get((task.offer.handler, task.offer.version))
+            if runner is None:
+                self._finish(task, of_text(ERROR, "this worker does not have that handler"))
+            else:
+                runner.start(task, self._finish)
+        if ended:
+            self._ended(ended)
+        self._follow()
+
+    def _ended(self, tasks: list[Task]) -> None:
+        for task in tasks:
+            if not task.row:
+                task.note.stop(task)
+            elif FIRST_CODE <= task.outcome <= LAST_FAILURE and task.outcome != Code.ABSTAINED:
+                reason = Code(task.outcome).reason
+                advice = "`tallyhouse explain JOB ROUND` has the details"
+                self._complain(reason, f"failed round {task.round} of job {task.job!r}: {reason}; {advice}")
+        self._report(tasks)
+
+    def _finish(self, task: Task, result: Result) -> None:
+        self._core.finish(task, result, monotonic())
+        if self._core.wake_at < self._timer_at:
+            self._follow()
+
+    def _follow(self) -> None:
+        """Do as the core now wants: hang up, or wake sooner."""
+        if self._transport is None:
+            return
+        if self._core.hangup:
+            self._transport.abort()
+            self._transport = None
+        elif self._core.wake_at < self._timer_at:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_at = self._core.wake_at
+            self._timer = self._loop.call_later(self._timer_at - monotonic(), self._wake)
+
+    def _wake(self) -> None:
+        self._timer, self._timer_at = None, inf
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.write(self._core.flush(monotonic()))
+            self._follow()
+
+    def _complain(self, topic: str, text: str) -> None:
+        if monotonic() - self._complained_at.get(topic, -inf) > COMPLAINT_GAP_S:
+            self._complained_at[topic] = monotonic()
+            log.warning("worker %r %s", self._core.hello.name, text)
+
+
+async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
+    """Try each of the host's addresses. A slow name server does not count against the time for that."""
+    failure = OSError(f"{dial.host} has no address")
+    for family, kind, _, _, address in await loop.getaddrinfo(dial.host, dial.port, type=socket.SOCK_STREAM):
+        try:
+            with ExitStack() as unless_connected:
+                sock = unless_connected.enter_context(private(socket.socket(family, kind)))
+                sock.setblocking(False)
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                async with asyncio.timeout(CONNECT_S):
+                    await loop.sock_connect(sock, address)
+                unless_connected.pop_all()
+                return sock
+        except OSError as error:
+            failure = error
+    raise failure

@@ -1,0 +1,222 @@
+"""`Worker`: the class that users see."""
+
+import asyncio
+import inspect
+import os
+import socket
+import threading
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack
+from functools import partial
+from math import inf
+from typing import TypeVar
+
+import uvloop
+
+from tallyhouse import limits
+from tallyhouse.config.profile import ProfileSource, load_profile
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import check_name
+from tallyhouse.wire.frames import PROTOCOL
+from tallyhouse.wire.worker import Hello
+from tallyhouse.worker.calls import Handler, call_plain, is_async
+from tallyhouse.worker.children import Children, Program
+from tallyhouse.worker.command import Command
+from tallyhouse.worker.forker import flush_output
+from tallyhouse.worker.hub import Hub, log
+from tallyhouse.worker.isolated import Isolated
+from tallyhouse.worker.process import on_sigterm
+from tallyhouse.worker.runners import Coroutines, Runner, Threads
+from tallyhouse.worker.session import Runners, Session
+from tallyhouse.worker.task import Outcome, Task
+
+GRACE_S = 8.0  # under the 10 s after which Docker kills; Kubernetes waits 30 s
+EXIT_S = 1.0  # the end of the grace, kept for giving up seats and closing
+
+H = TypeVar("H", bound=Handler)
+StartHook = TypeVar("StartHook", bound=Callable[[], object])
+OutcomeHook = TypeVar("OutcomeHook", bound=Callable[[Outcome], object])
+
+
+class Worker:
+    """Runs handlers for a cluster, and does the heartbeats, reconnecting, resending and draining.
+
+    `slots` is how many tasks run at once. `grace` is the most seconds that a drain may take.
+    """
+
+    def __init__(
+        self,
+        profile: ProfileSource = None,
+        *,
+        name: str | None = None,
+        tags: Iterable[str] = (),
+        zone: str | None = None,
+        slots: int = 32,
+        grace: float = GRACE_S,
+    ) -> None:
+        if isinstance(tags, str):
+            raise Invalid(f"tags must be a list, such as [{tags!r}]")
+        if type(slots) is not int or not 1 <= slots <= limits.SLOTS:
+            raise Invalid(f"slots must be a whole number from 1 to {limits.SLOTS:,}, not {slots!r}")
+        if not isinstance(grace, int | float) or not 0 <= grace < inf:
+            raise Invalid(f"grace must be a number of seconds, not {grace!r}")
+        load_profile(profile)
+        self._profile = profile
+        self.name = None if name is None else _checked("the worker's name", name)
+        self.tags = [_checked("a tag", tag) for tag in tags]
+        self.zone = _checked("the zone", zone) if zone else ""
+        self.slots = slots
+        self.grace = grace
+        limits.check_size("the list of tags", len(self.tags), limits.TAGS, "long")
+        self._handlers: dict[tuple[str, str | None], Callable[[Hub], Runner]] = {}
+        self._start_hooks: list[Callable[[], object]] = []
+        self._outcome_hooks: list[Callable[[Outcome], object]] = []
+        self._hook_tasks: set[asyncio.Future[object]] = set()
+        self._hub: Hub | None = None  # while serving
+        self._session: Session | None = None  # once the start-up hooks are done
+        self._draining = False
+
+    def handler(self, name: str, version: str | None = None, *, isolate: bool = False) -> Callable[[H], H]:
+        """Register an async function, which runs on the event loop, or a plain one, which runs on threads.
+
+        With `isolate`, either kind runs in forked processes, where it may hold the GIL, crash or be killed.
+        """
+        _checked('the name in @worker.handler("name")', name)
+
+        def register(function: H) -> H:
+            if isolate:
+                self._register(name, version, partial(self._in_children, Isolated(function)))
+            elif is_async(function):
+                self._register(name, version, partial(Coroutines, handler=function))
+            else:
+                self._register(name, version, partial(self._on_threads, function))
+            return function
+
+        return register
+
+    def command(self, name: str, argv: Sequence[str], version: str | None = None) -> None:
+        """Register a program that answers each line of JSON on its stdin with one on its stdout."""
+        self._register(_checked("a handler's name", name), version, partial(self._in_children, Command(argv)))
+
+    def on_start(self, hook: StartHook) -> StartHook:
+        """Run `hook`, async or plain, before the worker connects and before isolated handlers are forked."""
+        self._start_hooks.append(hook)
+        return hook
+
+    def on_outcome(self, hook: OutcomeHook) -> OutcomeHook:
+        """Call `hook`, async or plain, on the event loop with each task's `Outcome`."""
+        self._outcome_hooks.append(hook)
+        return hook
+
+    def run(self) -> None:
+        """Serve until drained. After SIGTERM the process ends within the grace, whatever is stuck."""
+        last_resort = threading.Timer(self.grace, _exit_now)
+        last_resort.daemon = True
+
+        def terminate() -> None:
+            self.drain()
+            if last_resort.ident is None:
+                last_resort.start()
+
+        try:
+            with on_sigterm(terminate):
+                uvloop.run(self.serve())
+        finally:
+            last_resort.cancel()
+
+    async def serve(self) -> None:
+        """Serve until drained. Cancelling it sends the results in hand, gives up other seats, and closes."""
+        if not self._handlers:
+            raise Invalid('the worker has no handler: register one with @worker.handler("name")')
+        if self._hub is not None:
+            raise Invalid("this worker is already serving")
+        with on_sigterm(self.drain), Hub.shared() as hub, ExitStack() as cleanup:
+            self._hub = hub
+            cleanup.callback(self._forget)
+            for hook in self._start_hooks:
+                if inspect.isawaitable(started := hook()):
+                    await started
+            runners: Runners = {}
+            for key, build in self._handlers.items():
+                runners[key] = build(hub)
+                cleanup.callback(runners[key].close)
+            self._session = Session(hub, self._profile, self._hello(), runners, partial(self._report, hub))
+            if not self._draining:
+                await _see_through(hub, self._session)
+            if self._hook_tasks:
+                await asyncio.wait(self._hook_tasks, timeout=EXIT_S / 2)
+
+    def drain(self) -> None:
+        """Take no more tasks, finish those in hand, and then let `serve` return. Any thread may call it."""
+        self._draining = True
+        hub, session = self._hub, self._session
+        if hub and session:
+            hub.io.post(session.drain, self.grace - min(EXIT_S, self.grace / 2))
+
+    def _register(self, name: str, version: str | None, build: Callable[[Hub], Runner]) -> None:
+        if version is not None:
+            _checked("a handler's version", version)
+        if self._session is not None:
+            raise Invalid("register handlers before the worker starts serving")
+        if (name, version) in self._handlers:
+            raise Invalid(f"the handler {name!r} is already registered")
+        limits.check_size("the list of handlers", len(self._handlers) + 1, limits.TAGS, "long")
+        self._handlers[name, version] = build
+
+    def _on_threads(self, function: Handler, hub: Hub) -> Runner:
+        return Threads(hub, partial(call_plain, function, hub.app.wait), self.slots)
+
+    def _in_children(self, program: Program, hub: Hub) -> Runner:
+        return Children(hub, program, self.slots)
+
+    def _hello(self) -> Hello:
+        return Hello(
+            protocol=PROTOCOL,
+            token=load_profile(self._profile).token,
+            name=self.name or f"{socket.gethostname()}-{os.getpid()}",
+            handlers=list(self._handlers),
+            tags=self.tags,
+            zone=self.zone,
+            slots=self.slots,
+        )
+
+    def _forget(self) -> None:
+        self._hub = self._session = None
+        self._draining = False
+
+    def _report(self, hub: Hub, tasks: list[Task]) -> None:
+        if self._outcome_hooks:
+            hub.app.post(self._tell, tasks)
+
+    def _tell(self, tasks: list[Task]) -> None:
+        for outcome in map(Outcome.of, tasks):
+            for hook in self._outcome_hooks:
+                try:
+                    told = hook(outcome)
+                except Exception:
+                    log.exception("an on_outcome hook failed")
+                    continue
+                if told is not None and inspect.isawaitable(told):
+                    self._hook_tasks.add(pending := asyncio.ensure_future(told))
+                    pending.add_done_callback(self._hook_tasks.discard)
+
+
+async def _see_through(hub: Hub, session: Session) -> None:
+    done = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(session.run(), hub.io.loop))
+    try:
+        await asyncio.shield(done)
+    except asyncio.CancelledError:
+        hub.io.post(session.drain, 0)
+        await done
+        raise
+
+
+def _checked(what: str, text: str) -> str:
+    check_name(what, text)
+    return text
+
+
+def _exit_now() -> None:
+    log.warning("a handler is still stuck at the end of the grace; exiting without it")
+    flush_output()
+    os._exit(0)
