@@ -1,0 +1,33 @@
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: demo test lint pin
+
+demo: .venv/.runtime
+	$(BIN)/tallyhouse demo
+
+test: lint
+	$(BIN)/pytest -q -n auto --maxprocesses 8
+
+lint: .venv/.dev
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+
+# Pins the newest versions that pyproject.toml allows.
+pin:
+	$(PYTHON) -m venv --clear build/pin
+	build/pin/bin/pip install -q '.[dev]'
+	build/pin/bin/pip freeze --exclude tallyhouse > requirements.txt
+
+$(BIN)/python:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11 or newer is needed: make PYTHON=python3.11")'
+	$(PYTHON) -m venv .venv
+
+.venv/.runtime: pyproject.toml requirements.txt | $(BIN)/python
+	$(BIN)/pip install -q --disable-pip-version-check -c requirements.txt -e .
+	@touch $@
+
+.venv/.dev: .venv/.runtime
+	$(BIN)/pip install -q --disable-pip-version-check -c requirements.txt -e '.[dev]'
+	@touch $@

@@ -1,0 +1,3 @@
+from tallyhouse.cli import main
+
+main(prog_name="tallyhouse")

@@ -1,0 +1,32 @@
+"""The `tallyhouse` command."""
+
+from importlib import import_module
+
+import click
+
+from tallyhouse.cli.common import Commands
+
+# Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
+COMMANDS = {
+    "init": "nodes:init",
+    "serve": "nodes:serve",
+    "up": "nodes:up",
+}
+
+
+class LazyCommands(Commands):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        module, name = COMMANDS[cmd_name].split(":")
+        command: click.Command = getattr(import_module(f"{__name__}.{module}"), name)
+        return command
+
+
+@click.group(cls=LazyCommands, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="tallyhouse")
+def main() -> None:
+    """Fan questions out to unreliable workers, and get the combined answers on time."""

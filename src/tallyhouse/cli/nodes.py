@@ -1,0 +1,115 @@
+"""Commands that make and run nodes. Each imports what it needs, so that `--help` stays quick."""
+
+import os
+import shlex
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import click
+
+from tallyhouse.config.node import load_node
+from tallyhouse.config.profile import up_link
+from tallyhouse.errors import Invalid, Unavailable
+from tallyhouse.model.view import HTTP_PORT
+
+ONE_BLAS_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
+
+shards_option = click.option("--shards", type=int, help="Default: one for each node that holds replicas.")
+gateways_option = click.option("--gateways", type=int, help="Gateway processes on each node. Default: 2.")
+
+
+@click.command()
+@click.argument("dir", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--node", "pairs", metavar="NAME=HOST:PORT", multiple=True, required=True, help="Repeatable.")
+@click.option("--gateway-only", metavar="NAME", multiple=True, help="A node that holds no replicas.")
+@click.option("--tls/--no-tls", default=None, help="Default: on, unless every address is loopback.")
+@shards_option
+@gateways_option
+def init(
+    dir: Path,
+    pairs: tuple[str, ...],
+    gateway_only: tuple[str, ...],
+    tls: bool | None,
+    shards: int | None,
+    gateways: int | None,
+) -> None:
+    """Write a new cluster's node folders and profiles into DIR."""
+    from tallyhouse.config.init import PROFILES, init_cluster
+
+    nodes: dict[str, str] = {}
+    for pair in pairs:
+        name, equals, address = pair.partition("=")
+        if not equals:
+            raise Invalid(f"--node {pair} must be NAME=HOST:PORT")
+        if name in nodes:
+            raise Invalid(f"node {name} is given twice")
+        nodes[name] = address
+    init_cluster(dir, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only)
+    click.echo("Move each node's folder to its machine, and run it there:")
+    for name, address in nodes.items():
+        click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}    # {address}")
+    click.echo(f"Profiles: {', '.join(str(dir / f'{name}.toml') for name in PROFILES)}")
+    click.echo(f"Keep the rest of {dir} private: it holds the cluster's secret and the key of its CA.")
+
+
+@click.command()
+@click.argument("folder", type=click.Path(path_type=Path))
+def serve(folder: Path) -> None:
+    """Run the node in FOLDER until SIGTERM or Ctrl-C."""
+    config = load_node(folder)
+    os.environ.update(ONE_BLAS_THREAD)  # read when NumPy is first imported
+    from tallyhouse.node import supervisor
+
+    supervisor.serve(config)
+
+
+@click.command()
+@click.argument("dir", type=click.Path(file_okay=False, path_type=Path), default=".tallyhouse")
+@click.option("--nodes", type=int, default=3, help="Default: 3.")
+@click.option("--tls", is_flag=True, help="Use TLS although every address is loopback.")
+@shards_option
+@gateways_option
+def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | None) -> None:
+    """Run a whole cluster on this machine until interrupted.
+
+    Its files are in DIR, by default .tallyhouse. A cluster that is already there is resumed with its own
+    settings. While it runs, commands and the library need no profile.
+    """
+    from tallyhouse.node.local import LocalCluster
+
+    for number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(number, signal.default_int_handler)
+    with (
+        suppress(KeyboardInterrupt),
+        LocalCluster(dir, nodes, tls, shards, gateways) as cluster,
+        _advertised(cluster.profile("admin")),
+    ):
+        config = cluster.config(cluster.names[0])
+        host, port = config.listen(HTTP_PORT)
+        click.echo(f"Nodes {', '.join(cluster.names)} are up. Ctrl-C stops them.")
+        click.echo(f"Dashboard: {'https' if config.server_tls() else 'http'}://{host}:{port}/")
+        click.echo(f"Profiles:  {dir}/admin.toml, client.toml and worker.toml")
+        click.echo(f"Logs:      {dir}/*/node.log")
+        while any(map(cluster.running, cluster.names)):
+            time.sleep(0.5)
+        raise Unavailable(f"every node has exited; see {dir}/*/node.log")
+
+
+@contextmanager
+def _advertised(profile: Path) -> Iterator[None]:
+    """Make it the default profile, until a later `up` takes that over."""
+    link = up_link()
+    try:
+        link.parent.mkdir(parents=True, exist_ok=True)
+        link.unlink(missing_ok=True)
+        link.symlink_to(profile)
+    except OSError as error:
+        click.echo(f"Cannot write {link} ({error.strerror}), so set TALLYHOUSE_PROFILE={profile}", err=True)
+    try:
+        yield
+    finally:
+        if link.resolve() == profile.resolve():
+            link.unlink()

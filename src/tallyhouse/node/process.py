@@ -1,0 +1,70 @@
+"""Forks one of a node's processes and gives it the start-up that they all share."""
+
+import asyncio
+import ctypes
+import gc
+import logging
+import os
+import resource
+import signal
+import sys
+from collections.abc import Awaitable, Callable
+
+import uvloop
+
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.errors import TallyhouseError
+from tallyhouse.node.logs import log_as
+
+Main = Callable[[NodeConfig, asyncio.Event], Awaitable[None]]
+
+TITLE = "th-"  # begins each child's name in ps and top
+GC_THRESHOLDS = 50_000, 20, 100  # a collection stalls the loop, and little here makes cycles
+SWITCH_S = 0.001  # the longest that a disk thread may keep the interpreter from the loop
+_PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
+
+log = logging.getLogger(__name__)
+
+
+def fork_process(config: NodeConfig, name: str, main: Main) -> int:
+    """The child's pid. The caller has no threads and no event loop, and has SIGTERM and SIGINT blocked."""
+    parent = os.getpid()
+    gc.freeze()  # the child's collector then leaves the shared pages alone
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        log_as(config.name, name)
+        _tie_to(parent, name)
+        _tune()
+        uvloop.run(_run(config, main))
+        status = 0
+    except TallyhouseError as error:
+        log.error("%s", error)
+    except BaseException:
+        log.exception("crashed")
+    finally:
+        os._exit(status)
+
+
+def _tie_to(parent: int, name: str) -> None:
+    libc = ctypes.CDLL(None)
+    libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    libc.prctl(_PR_SET_NAME, f"{TITLE}{name}".encode())
+    if os.getppid() != parent:
+        raise TallyhouseError("the supervisor died while this process was starting")
+
+
+def _tune() -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    gc.set_threshold(*GC_THRESHOLDS)
+    sys.setswitchinterval(SWITCH_S)
+
+
+async def _run(config: NodeConfig, main: Main) -> None:
+    stop = asyncio.Event()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches everyone; the supervisor orders the stop
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
+    signal.pthread_sigmask(signal.SIG_SETMASK, [])
+    await main(config, stop)

@@ -1,0 +1,119 @@
+"""Runs one node: decides which processes it should have, and the order in which they stop.
+
+The supervisor imports everything once and forks, so a child starts in milliseconds and shares those pages.
+To stay safe to fork it has no threads, sockets or event loop; a child follows the view on its behalf.
+"""
+
+import fcntl
+import logging
+import os
+import signal
+from asyncio import Event
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from time import monotonic, sleep
+
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.front import server as front
+from tallyhouse.gateway import server as gateway
+from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
+from tallyhouse.node import watcher
+from tallyhouse.node.children import Children
+from tallyhouse.node.logs import log_as
+from tallyhouse.node.ports import check_free
+from tallyhouse.node.process import Main
+from tallyhouse.replica import server as replica
+
+STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED}
+STOP_ORDER = "gateway", "replica", "front", "watcher"  # workers move while leaders can still answer them
+LOCK_S = 2.0  # time for the children of a killed supervisor to follow it
+IDLE_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+def serve(config: NodeConfig) -> None:
+    """Returns once SIGTERM or SIGINT has stopped the node."""
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
+    log_as(config.name, "supervisor")
+    with _locked(config):
+        _prepare(config)
+        children, wanted = Children(config), _wanted(config)
+        log.info("serving on %s:%d", *config.listen(FRONT_PORT), extra={"tls": bool(config.server_tls())})
+        while True:
+            children.converge(wanted)
+            received = _wait(children)
+            if received in STOP_SIGNALS:
+                break
+            if received == watcher.VIEW_SAVED:
+                wanted = _wanted(config)
+        _stop(children, wanted)
+
+
+def _groups(config: NodeConfig) -> list[int]:
+    view = config.view()
+    return [group for group in range(len(view.groups)) if config.name in view.holders(group)]
+
+
+def _wanted(config: NodeConfig) -> dict[str, Main]:
+    def numbered(main: Callable[[NodeConfig, Event, int], Awaitable[None]], number: int) -> Main:
+        return lambda config, stop: main(config, stop, number)
+
+    return {
+        **{f"replica-{group}": numbered(replica.main, group) for group in _groups(config)},
+        **{f"gateway-{index}": numbered(gateway.main, index) for index in range(config.gateways)},
+        "front": front.main,
+        "watcher": watcher.main,
+    }
+
+
+def _wait(children: Children) -> int | None:
+    info = signal.sigtimedwait(SIGNALS, min(max(children.due - monotonic(), 0), IDLE_S))
+    return info.si_signo if info else None
+
+
+def _stop(children: Children, wanted: dict[str, Main]) -> None:
+    log.info("stopping; Ctrl-C stops at once")
+    for kind in STOP_ORDER:
+        wanted = {name: main for name, main in wanted.items() if not name.startswith(kind)}
+        children.converge(wanted)
+        while children.names - wanted.keys():
+            if _wait(children) == signal.SIGINT:
+                return
+            children.converge(wanted)
+    log.info("stopped")
+
+
+def _prepare(config: NodeConfig) -> None:
+    """Fail now, in one clear line, on what would otherwise be a child's crash loop."""
+    for folder in config.data, config.marks:
+        try:
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        except OSError as error:
+            raise Invalid(f"cannot create {folder}: {error.strerror}") from None
+        if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
+            raise Invalid(f"this user cannot write to {folder}")
+    for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, *(REPLICA_PORT + group for group in _groups(config)):
+        check_free(*config.listen(offset))
+
+
+@contextmanager
+def _locked(config: NodeConfig) -> Iterator[None]:
+    """Children inherit the lock, so it is free only when the last of them has gone."""
+    folder = os.open(config.folder, os.O_RDONLY)
+    deadline = monotonic() + LOCK_S
+    try:
+        while True:
+            try:
+                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if monotonic() > deadline:
+                    raise Conflict(f"another process is already serving {config.folder}") from None
+                sleep(0.01)
+        yield
+    finally:
+        os.close(folder)
