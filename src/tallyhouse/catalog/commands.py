@@ -46,6 +46,14 @@ class Weigh(Call, kw_only=True):
     load: int
 
 
+class ClaimFounding(Call, kw_only=True):
+    """list[str]: a new shard's founders, for the first nonce of each of them. For anyone else, empty."""
+
+    group: int
+    node: str
+    nonce: bytes
+
+
 class Adopt(Call, kw_only=True):
     """None. Takes the view if there is none yet, or if a forced recovery has left an older one."""
 
@@ -59,6 +67,24 @@ class Reshape(Call, kw_only=True):
     view: View
 
 
+class ClaimFounding(Call, kw_only=True):
+    """list[str]: a new shard's first members, or none if this node must join it as an empty replica."""
+
+    group: int
+    node: str
+    nonce: bytes  # the same in each retry, and new in each process
+
+
 Command = (
-    OpenJob | Mark | Weigh | Adopt | Reshape | AddNode | RemoveNode | IssueToken | ListTokens | RevokeToken
+    OpenJob
+    | Mark
+    | Weigh
+    | Adopt
+    | Reshape
+    | ClaimFounding
+    | AddNode
+    | RemoveNode
+    | IssueToken
+    | ListTokens
+    | RevokeToken
 )

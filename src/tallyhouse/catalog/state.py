@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.catalog import layout
-from tallyhouse.catalog.commands import Adopt, Command, Listing, Mark, Reshape, Weigh
+from tallyhouse.catalog.commands import Adopt, ClaimFounding, Command, Listing, Mark, Reshape, Weigh
 from tallyhouse.errors import Conflict, NotFound, Overloaded
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo, View
@@ -30,6 +30,7 @@ class Stored(Struct):
     last_job: int = 0
     jobs: dict[str, Listing] = {}
     tokens: dict[str, TokenInfo] = {}
+    founders: dict[int, dict[str, bytes]] = {}  # by shard and node: the nonce that claimed it, if any
 
 
 class Catalog:
@@ -57,6 +58,8 @@ class Catalog:
                 stored.tokens = {token.id: token for token in command.tokens} | stored.tokens
             case Reshape() if command.view.version == view.version + 1:
                 stored.view = command.view
+            case ClaimFounding():
+                return self._claim(command)
             case AddNode():
                 stored.view = layout.add(view, command.name, NodeInfo(command.address, command.replicas))
                 return stored.view
@@ -109,6 +112,16 @@ class Catalog:
             case ("made", "creating") | ("deleting", _):
                 job = self.stored.jobs[job.name] = replace(job, state=mark.event, first=None)
         return job
+
+    def _claim(self, claim: ClaimFounding) -> list[str]:
+        view = self.stored.view
+        if claim.group not in view.founding:
+            return []
+        founders = self.stored.founders.setdefault(claim.group, dict.fromkeys(view.groups[claim.group], b""))
+        if founders.get(claim.node) not in (b"", claim.nonce):
+            return []
+        founders[claim.node] = claim.nonce
+        return list(founders)
 
     def _issue(self, token: TokenInfo) -> None:
         tokens = self.stored.tokens

@@ -1,0 +1,202 @@
+"""An operator's commands: status, tokens, nodes and forced recovery."""
+
+import secrets
+import shlex
+import shutil
+import time
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+from msgspec.structs import replace
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from tallyhouse.cli.common import echo_json, json_option, profile_option
+from tallyhouse.client.sync import connect
+from tallyhouse.config.init import PROFILES, init_node
+from tallyhouse.config.profile import ProfileSource, load_profile, write_profile
+from tallyhouse.errors import Conflict, Invalid, Unavailable
+from tallyhouse.model.view import View
+from tallyhouse.wire import api
+from tallyhouse.wire.calls import Call
+
+TIMEOUT_S = 10.0
+POLL_S = 0.5
+
+node_option = click.option("--node", "through", metavar="NAME", help="Ask this node alone.")
+dir_type = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+def _call(profile: ProfileSource, call: Call, reply: Any = type(None), through: str | None = None) -> Any:
+    try:
+        with connect(profile, node=through, timeout=TIMEOUT_S) as client:
+            return client.call(call, reply)
+    except TimeoutError as error:
+        raise Unavailable(str(error)) from None
+
+
+def _table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = Table(*heads, box=None, pad_edge=False)
+    for row in rows:
+        table.add_row(*(Text("-" if cell is None else str(cell)) for cell in row))
+    Console().print(table)
+
+
+@click.command()
+@profile_option
+@node_option
+@json_option
+def status(profile: str | None, through: str | None, as_json: bool) -> None:
+    """Show each node's state, what it waits for, and the live count."""
+    seen: api.Status = _call(profile, api.ReadStatus(), api.Status, through)
+    if as_json:
+        return echo_json(seen)
+    click.echo(f"Cluster {seen.cluster}, as node {seen.node} sees it")
+    _table(
+        ["node", "address", "state", "workers", "replicas", "leads", "jobs led"],
+        [_node_row(node, seen.leaders) for node in seen.nodes],
+    )
+    live = seen.live
+    count = "unknown" if live.count is None else f"{live.count:,}, as of {live.age:.1f} s ago"
+    click.echo(f"Live workers: {count}")
+    if leaderless := [str(group or "catalog") for group, leader in enumerate(seen.leaders) if leader is None]:
+        click.echo(f"No leader: {', '.join(leaderless)}")
+    for node in seen.nodes:
+        for kind, lines in ("waits", node.waiting), ("ALARM", node.alarms):
+            for line in lines:
+                click.echo(f"{node.name} {kind}: {line}")
+    if live.benched:
+        _table(["benched worker", "cause"], live.benched)
+    return None
+
+
+def _node_row(node: api.NodeStatus, leaders: list[str | None]) -> list[object]:
+    led = " ".join(str(group or "catalog") for group, leader in enumerate(leaders) if leader == node.name)
+    state = f"{node.state}, leaving" if node.leaving else node.state
+    return [node.name, node.address, state, node.workers, len(node.replicas), led or None, node.jobs_led]
+
+
+@click.command()
+@click.option("--accept-data-loss", is_flag=True, help="Required.")
+@profile_option
+@node_option
+def recover(accept_data_loss: bool, profile: str | None, through: str | None) -> None:
+    """Make each group that has no leader go on from the replicas within reach.
+
+    Seals and receipts that only the missing replicas held are lost, and their round numbers are used again.
+    Bring back every node that can be brought back first, and keep the rest switched off.
+    """
+    if not accept_data_loss:
+        raise Invalid("this can lose confirmed seals and receipts; to go on, add --accept-data-loss")
+    groups: list[int] = _call(profile, api.Recover(), list[int], through)
+    if groups:
+        click.echo(f"Recovering groups {', '.join(map(str, groups))}. Follow it with `tallyhouse status`.")
+    else:
+        click.echo("No group within reach is without a leader, so nothing was done.")
+
+
+@click.group()
+def token() -> None:
+    """Issue, list and revoke tokens."""
+
+
+@token.command("issue")
+@click.argument("role", type=click.Choice(get_args(api.Role)))
+@click.option("--id", "token_id", help="What to list and revoke it by. Default: random.")
+@click.option("--note", default="", help="Who or what it is for.")
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write a whole profile here.")
+@profile_option
+def issue(role: api.Role, token_id: str | None, note: str, out: Path | None, profile: str | None) -> None:
+    """Print a new token, or write a profile that holds it."""
+    if out and (out.exists() or not out.parent.is_dir()):
+        raise Invalid(f"{out} must be a new file in a folder that exists")
+    admin, token_id = load_profile(profile), token_id or secrets.token_hex(6)
+    text: str = _call(admin, api.IssueToken(id=token_id, role=role, note=note), str)
+    if out:
+        write_profile(out, replace(admin, token=text))
+    click.echo(f"Wrote {out}, with the {role} token {token_id}." if out else text)
+
+
+@token.command("list")
+@profile_option
+@json_option
+def list_tokens(profile: str | None, as_json: bool) -> None:
+    """List the tokens' ids and roles."""
+    tokens: list[api.TokenInfo] = _call(profile, api.ListTokens(), list[api.TokenInfo])
+    if as_json:
+        echo_json(tokens)
+    else:
+        rows = [(each.id, each.role, "revoked" if each.revoked else "valid", each.note) for each in tokens]
+        _table(["id", "role", "state", "note"], rows)
+
+
+@token.command()
+@click.argument("id")
+@profile_option
+def revoke(id: str, profile: str | None) -> None:
+    """Refuse a token from now on, and cut the connections that use it."""
+    _call(profile, api.RevokeToken(id=id))
+    click.echo(f"Revoked {id}.")
+
+
+@click.group()
+def node() -> None:
+    """Add a node to a running cluster, or remove one."""
+
+
+@node.command()
+@click.argument("dir", type=dir_type)
+@click.argument("pair", metavar="NAME=HOST:PORT")
+@click.option("--gateway-only", is_flag=True, help="It takes workers and clients, and holds no replicas.")
+@click.option("--gateways", type=int, help="Gateway processes on it. Default: 2.")
+def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
+    """Add a node to the cluster that `init` wrote into DIR, and write its folder there.
+
+    Once the node runs, workers and replicas spread onto it, and a new shard takes new jobs.
+    """
+    name, equals, address = pair.partition("=")
+    if not equals:
+        raise Invalid(f"{pair} must be NAME=HOST:PORT")
+    admin = load_profile(dir / "admin.toml")
+    info: api.ClusterInfo = _call(admin, api.DescribeCluster(), api.ClusterInfo)
+    view = View(0, info.nodes, info.groups)
+    folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only)
+    try:
+        _call(admin, api.AddNode(name=name, address=address, replicas=not gateway_only))
+    except BaseException:
+        shutil.rmtree(folder)  # so that the command can be run again
+        raise
+    _edit_profiles(dir, lambda nodes: nodes | {name: address})
+    click.echo(f"Added {name}. Move its folder to its machine, and run it there:")
+    click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}")
+
+
+@node.command()
+@click.argument("dir", type=dir_type)
+@click.argument("name")
+@click.option("--wait/--no-wait", default=True, help="Default: return when the node can be switched off.")
+def remove(dir: Path, name: str, wait: bool) -> None:
+    """Move a node's workers and replicas to the others, and drop it. It may be dead already.
+
+    DIR is the folder that `init` wrote. The profiles in it stop listing the node.
+    """
+    admin = load_profile(dir / "admin.toml")
+    if admin.nodes.keys() == {name}:
+        raise Conflict(f"{dir / 'admin.toml'} lists no other node to talk to")
+    _call(admin, api.RemoveNode(name=name))
+    _edit_profiles(dir, lambda nodes: {other: at for other, at in nodes.items() if other != name})
+    click.echo(f"Node {name} is leaving. If it runs, keep it running until `tallyhouse status` drops it.")
+    if wait:
+        while name in _call(dir / "admin.toml", api.DescribeCluster(), api.ClusterInfo).nodes:
+            time.sleep(POLL_S)
+        click.echo(f"Node {name} has left, and can be switched off.")
+
+
+def _edit_profiles(dir: Path, edit: Callable[[dict[str, str]], dict[str, str]]) -> None:
+    for path in (dir / f"{name}.toml" for name in PROFILES):
+        if path.exists():
+            profile = load_profile(path)
+            write_profile(path, replace(profile, nodes=edit(profile.nodes) or profile.nodes))
