@@ -23,8 +23,10 @@ def check_address(what: str, address: str) -> None:
         raise Invalid(f"{what} is {address!r}; it must be HOST:PORT, with a port from 1 to {LAST_PORT}")
 
 
-def check_apart(nodes: Mapping[str, str]) -> None:
-    """Refuse nodes on one host whose blocks of ports overlap."""
+def check_layout(nodes: Mapping[str, str]) -> None:
+    """Check each node, and refuse two on one host whose blocks of ports overlap."""
+    for name, address in nodes.items():
+        check_node(name, address)
     places = {name: endpoint(address, 0) for name, address in nodes.items()}
     for (a, (host_a, port_a)), (b, (host_b, port_b)) in combinations(places.items(), 2):
         if host_a == host_b and abs(port_a - port_b) < PORTS:

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tallyhouse.config import tokens
-from tallyhouse.config.addresses import check_apart, check_node, uses_tls
+from tallyhouse.config.addresses import check_layout, uses_tls
 from tallyhouse.config.certs import Pair, make_ca, make_node_cert
 from tallyhouse.config.files import read_text, write_file, write_toml
 from tallyhouse.config.node import (
@@ -42,6 +42,7 @@ def init_cluster(
 ) -> None:
     """`nodes` maps names to HOST:PORT. Everything is checked before anything is written."""
     root = Path(dir)
+    check_layout(nodes)
     groups = found_groups([name for name in nodes if name not in gateway_only], shards)
     settings = NodeSettings(
         name=groups[0][0],
@@ -52,7 +53,6 @@ def init_cluster(
         groups=groups,
         nodes=dict(nodes),
     )
-    check_apart(nodes)
     secret, ca = secrets.token_bytes(SECRET_BYTES), make_ca(settings.cluster)
     with _creating(root, [SECRET_FILE, CA_CERT, CA_KEY, *nodes, *(f"{name}.toml" for name in PROFILES)]):
         write_file(root / SECRET_FILE, f"{secret.hex()}\n")
@@ -83,10 +83,9 @@ def init_node(
     """The folder of a node that joins the cluster made in `dir`. It founds nothing."""
     root = Path(dir)
     admin = load_profile(root / "admin.toml")
-    check_node(name, address)
     nodes = {other: admin.nodes.get(other, info.address) for other, info in view.nodes.items()}
     nodes[name] = address
-    check_apart(nodes)
+    check_layout(nodes)
     if uses_tls(admin.force_tls, nodes.values()) and admin.tls() is None:
         raise Invalid(f"{address} is not loopback, and this cluster has no TLS; set `tls` on every node")
     bare = [other for other, info in view.nodes.items() if not info.replicas and other != name]

@@ -1,0 +1,68 @@
+import asyncio
+import ssl
+
+import pytest
+import uvloop
+
+from tallyhouse.config import certs, tls
+from tallyhouse.config.init import init_cluster
+from tallyhouse.config.node import load_node
+from tallyhouse.config.profile import load_profile
+
+
+def make(folder):
+    init_cluster(folder, {"a": "a.test:7000"})
+    return load_node(folder / "a"), load_profile(folder / "client.toml")
+
+
+def install(config, pair):
+    (config.folder / "node.pem").write_text(pair.cert)
+    (config.folder / "node.key").write_text(pair.key)
+
+
+def shake(server, client, host):
+    """The certificate that a loopback listener shows to a client that believes it is `host`."""
+
+    async def run():
+        loop = asyncio.get_running_loop()
+        async with await loop.create_server(asyncio.Protocol, "127.0.0.1", 0, ssl=server) as listener:
+            where = listener.sockets[0].getsockname()
+            link, _ = await loop.create_connection(asyncio.Protocol, *where, ssl=client, server_hostname=host)
+            cert = link.get_extra_info("ssl_object").getpeercert(True)
+            link.close()
+            return ssl.DER_cert_to_PEM_cert(cert)
+
+    return uvloop.run(run())
+
+
+def test_a_generated_certificate_survives_a_move_but_not_another_cluster(tmp_path):
+    config, profile = make(tmp_path / "ours")
+    assert shake(config.server_tls(), profile.tls(), "moved.test")
+    assert shake(config.server_tls(), config.client_tls(), "127.0.0.9")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        shake(make(tmp_path / "theirs")[0].server_tls(), profile.tls(), "a.test")
+
+
+def test_an_operators_ca_verifies_host_names(tmp_path, monkeypatch):
+    config, _ = make(tmp_path)
+    monkeypatch.setattr(certs, "PRIVATE_CA", "Some company")
+    ca = certs.make_ca("root")
+    install(config, certs.make_node_cert(ca, "a", "a.test"))
+    (config.folder / "ca.pem").write_text(ca.cert)
+    config = load_node(config.folder)
+    assert shake(config.server_tls(), config.client_tls(), "a.test")
+    with pytest.raises(ssl.SSLCertVerificationError, match="mismatch"):
+        shake(config.server_tls(), config.client_tls(), "moved.test")
+
+
+@pytest.mark.parametrize("host", ["a.test", "127.0.0.1"])
+def test_an_old_listener_shows_a_renewed_certificate_once_it_is_whole(tmp_path, monkeypatch, host):
+    monkeypatch.setattr(tls, "RECHECK_S", 0)
+    config, profile = make(tmp_path)
+    listener, old = config.server_tls(), (config.folder / "node.pem").read_text()
+    ca = certs.Pair((tmp_path / "ca.pem").read_text(), (tmp_path / "ca.key").read_text())
+    new = certs.make_node_cert(ca, "a", "a.test")
+    (config.folder / "node.pem").write_text(new.cert)
+    assert shake(listener, profile.tls(), host) == old
+    install(config, new)
+    assert shake(listener, profile.tls(), host) == new.cert
