@@ -46,12 +46,10 @@ class Weigh(Call, kw_only=True):
     load: int
 
 
-class ClaimFounding(Call, kw_only=True):
-    """list[str]: a new shard's founders, for the first nonce of each of them. For anyone else, empty."""
+class Relist(Call, kw_only=True):
+    """None. Jobs found in a shard after a forced recovery, which may have lost their names and ids."""
 
-    group: int
-    node: str
-    nonce: bytes
+    jobs: list[Listing]
 
 
 class Adopt(Call, kw_only=True):
@@ -79,6 +77,7 @@ Command = (
     OpenJob
     | Mark
     | Weigh
+    | Relist
     | Adopt
     | Reshape
     | ClaimFounding

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.catalog import layout
-from tallyhouse.catalog.commands import Adopt, ClaimFounding, Command, Listing, Mark, Reshape, Weigh
+from tallyhouse.catalog.commands import Adopt, ClaimFounding, Command, Listing, Mark, Relist, Reshape, Weigh
 from tallyhouse.errors import Conflict, NotFound, Overloaded
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo, View
@@ -26,6 +26,8 @@ def load_of(spec: JobSpec) -> int:
 
 
 class Stored(Struct):
+    """Only `jobs` and `tokens` change in place, so a shallow copy of those two makes a snapshot."""
+
     view: View = View(-1, {}, [])
     last_job: int = 0
     jobs: dict[str, Listing] = {}
@@ -53,6 +55,11 @@ class Catalog:
                 if job := self._find(command.name, command.job):
                     self._loads[job.shard] += command.load - job.load
                     stored.jobs[job.name] = replace(job, load=command.load)
+            case Relist():
+                for job in command.jobs:
+                    stored.last_job = max(stored.last_job, job.id)
+                    if stored.jobs.setdefault(job.name, job) is job:
+                        self._tally(job, 1)
             case Adopt() if command.view.version > view.version:
                 stored.view = command.view
                 stored.tokens = {token.id: token for token in command.tokens} | stored.tokens
@@ -62,7 +69,6 @@ class Catalog:
                 return self._claim(command)
             case AddNode():
                 stored.view = layout.add(view, command.name, NodeInfo(command.address, command.replicas))
-                return stored.view
             case RemoveNode():
                 stored.view = layout.remove(view, command.name)
             case IssueToken():
@@ -117,10 +123,10 @@ class Catalog:
         view = self.stored.view
         if claim.group not in view.founding:
             return []
-        founders = self.stored.founders.setdefault(claim.group, dict.fromkeys(view.groups[claim.group], b""))
+        founders = self.stored.founders.get(claim.group) or dict.fromkeys(view.groups[claim.group], b"")
         if founders.get(claim.node) not in (b"", claim.nonce):
             return []
-        founders[claim.node] = claim.nonce
+        self.stored.founders = self.stored.founders | {claim.group: founders | {claim.node: claim.nonce}}
         return list(founders)
 
     def _issue(self, token: TokenInfo) -> None:

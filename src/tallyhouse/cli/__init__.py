@@ -9,7 +9,11 @@ from tallyhouse.cli.common import Commands
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
     "init": "nodes:init",
+    "node": "admin:node",
+    "recover": "admin:recover",
     "serve": "nodes:serve",
+    "status": "admin:status",
+    "token": "admin:token",
     "up": "nodes:up",
 }
 

@@ -6,6 +6,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+from types import NoneType
 from typing import Any, get_args
 
 import click
@@ -30,7 +31,7 @@ node_option = click.option("--node", "through", metavar="NAME", help="Ask this n
 dir_type = click.Path(exists=True, file_okay=False, path_type=Path)
 
 
-def _call(profile: ProfileSource, call: Call, reply: Any = type(None), through: str | None = None) -> Any:
+def _call(profile: ProfileSource, call: Call, reply: Any = NoneType, through: str | None = None) -> Any:
     try:
         with connect(profile, node=through, timeout=TIMEOUT_S) as client:
             return client.call(call, reply)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from types import NoneType
 from typing import Any
 
 from tallyhouse import limits
@@ -15,13 +16,13 @@ from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import read_status, survey
-from tallyhouse.model.view import CATALOG, View
+from tallyhouse.model.view import CATALOG
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import ChangeJob, ForceRecover, Submit
 
 CALLS = 15_000  # in flight; under what a replica takes from one link
 INPUT_BYTES = 64 * limits.MIB  # in flight
-RECOVER_S = 5.0
+RECOVER_S = 3.0
 
 
 def role_for(call: api.ApiCall) -> str:
@@ -85,7 +86,7 @@ class Front:
         return await self.router.leader(shard, call)
 
     async def _answer(self, caller: Token, call: api.ApiCall) -> Any:
-        config = self.config
+        config, view = self.config, self.mesh.view
         match call:
             case api.OpenJob():
                 return await self._jobs.open(call)
@@ -96,7 +97,9 @@ class Front:
             case api.CountLive():
                 return await count_live(self.router, call)
             case api.DescribeCluster():
-                return api.ClusterInfo(id=config.cluster, node=config.name, nodes=self.mesh.view.nodes)
+                return api.ClusterInfo(
+                    id=config.cluster, node=config.name, nodes=view.nodes, groups=view.groups
+                )
             case api.ReadStatus():
                 return await read_status(self.router)
             case api.IssueToken():
@@ -107,11 +110,11 @@ class Front:
                 raise Conflict("a token cannot revoke itself; issue another admin token, and use that one")
             case api.AddNode():
                 check_node(call.name, call.address)
-                known = {name: config.address_of(name, self.mesh.view) for name in self.mesh.view.nodes}
+                known = {name: config.address_of(name, view) for name in view.nodes}
                 check_apart(known | {call.name: call.address})
-                return await self.router.leader(CATALOG, call, View)
+                return await self.router.leader(CATALOG, call, NoneType)
             case api.RevokeToken() | api.RemoveNode():
-                return await self.router.leader(CATALOG, call, type(None))
+                return await self.router.leader(CATALOG, call, NoneType)
             case api.Recover():
                 return await self._recover()
 
@@ -132,4 +135,7 @@ class Front:
                 await asyncio.gather(*(link.call(ForceRecover()) for link in links))
         except TimeoutError:
             raise Unavailable("a replica did not answer the order to recover") from None
-        return sorted({group for group, _ in stuck})
+        groups = sorted({group for group, _ in stuck})
+        if CATALOG in groups:
+            await self._jobs.relist(RECOVER_S)
+        return groups

@@ -8,7 +8,7 @@ from time import monotonic
 from msgspec.structs import fields
 
 from tallyhouse import limits
-from tallyhouse.catalog.commands import Listing, Mark, Weigh
+from tallyhouse.catalog.commands import Listing, Mark, Relist, Weigh
 from tallyhouse.catalog.state import load_of
 from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from tallyhouse.front.router import Router
@@ -44,9 +44,8 @@ class Jobs:
             raise Invalid("delete a job with DeleteJob, which also frees its name")
         info: JobInfo = await self._router.leader(shard, call, JobInfo)
         if call.spec or call.state == "closed":
-            load = 0 if info.state == "closed" else load_of(info.spec)
             with contextlib.suppress(Unavailable):  # it only tunes placement
-                await self._router.leader(CATALOG, Weigh(name=info.name, job=info.id, load=load))
+                await self._router.leader(CATALOG, Weigh(name=info.name, job=info.id, load=_load(info)))
         return info
 
     async def delete(self, name: str, id: int) -> None:
@@ -58,6 +57,25 @@ class Jobs:
         shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]
         lists = await asyncio.gather(*(self._router.leader(s, ListJobs(), list[JobInfo]) for s in shards))
         return sorted((job for jobs in lists for job in jobs), key=lambda job: job.name)
+
+    async def relist(self, wait_s: float) -> None:
+        """Tell the catalog of the jobs in each shard that finds a leader in time."""
+        shards = range(1, len(self._router.mesh.view.groups))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                await asyncio.gather(*map(self._relist, shards))
+
+    async def _relist(self, shard: int) -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                jobs = [
+                    Listing(
+                        name=job.name, id=job.id, shard=shard, spec=job.spec, load=_load(job), state="made"
+                    )
+                    for job in await self._router.leader(shard, ListJobs(), list[JobInfo])
+                ]
+                await self._router.leader(CATALOG, Relist(jobs=jobs))
+                return
 
     async def _reach(self, job: Listing, call: OpenJob, since: float) -> JobInfo | None:
         """The job as its shard has it, or None if it is deleted or about to be."""
@@ -97,6 +115,10 @@ class Jobs:
     async def _mark(self, mark: Mark) -> Listing | None:
         job: Listing | None = await self._router.leader(CATALOG, mark, Listing | None)
         return job
+
+
+def _load(job: JobInfo) -> int:
+    return 0 if job.state == "closed" else load_of(job.spec)
 
 
 def _difference(call: OpenJob, spec: JobSpec) -> str:

@@ -85,6 +85,7 @@ class ClusterInfo(Struct, kw_only=True):
     id: str
     node: str  # the one that answered
     nodes: dict[str, NodeInfo]
+    groups: list[list[str]] = []  # by group number: the nodes that should hold its replicas
 
 
 class ReadStatus(Call, kw_only=True):
@@ -137,7 +138,7 @@ class RevokeToken(Call, kw_only=True):
 
 
 class AddNode(Call, kw_only=True):
-    """model.view.View, with the node in it. Replicas move to it once it runs."""
+    """None. Replicas move to the node once it runs."""
 
     name: str
     address: str
