@@ -9,7 +9,7 @@ from typing import Any
 from tallyhouse import limits
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config import tokens
-from tallyhouse.config.addresses import check_apart, check_node
+from tallyhouse.config.addresses import check_layout
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.front.jobs import Jobs
@@ -109,9 +109,8 @@ class Front:
             case api.RevokeToken() if call.id == caller.id:
                 raise Conflict("a token cannot revoke itself; issue another admin token, and use that one")
             case api.AddNode():
-                check_node(call.name, call.address)
                 known = {name: config.address_of(name, view) for name in view.nodes}
-                check_apart(known | {call.name: call.address})
+                check_layout(known | {call.name: call.address})
                 return await self.router.leader(CATALOG, call, NoneType)
             case api.RevokeToken() | api.RemoveNode():
                 return await self.router.leader(CATALOG, call, NoneType)

@@ -1,0 +1,103 @@
+import math
+
+import numpy as np
+import pytest
+
+from tallyhouse.liveness.count import LiveCount
+from tallyhouse.wire.api import CountLive
+from tallyhouse.wire.mesh import Census
+
+A, B = ("a", 0), ("b", 0)
+
+
+def census(ids, pools=(), **fields):
+    fields = {"zones": {}, "benched": [], "counters": {}} | fields
+    return Census(np.array(ids, "<u8").tobytes(), 0.02, pools=list(pools), **fields)
+
+
+class Replica:
+    """Steps of 50 ms, in which each gateway given sends its census every fourth."""
+
+    def __init__(self):
+        self.count, self.step, self.now, self.contact = LiveCount(0.0), 0, 0.0, 0.0
+
+    def run(self, seconds, gateways, in_touch=True):
+        counts = []
+        for _ in range(round(seconds * 20)):
+            self.step += 1
+            self.now += 0.05
+            self.contact = self.now if in_touch else self.contact
+            for gateway, sent in gateways.items() if self.step % 4 == 0 else ():
+                self.count.hear(gateway, sent, self.now)
+            counts.append(self.read().live.count)
+        return counts
+
+    def read(self, **query):
+        self.count.tick(self.now, self.now - self.contact)
+        return self.count.read(CountLive(**query), {"a", "b"}, self.now)
+
+
+BOTH = {A: census([1, 2, 3]), B: census([3, 4])}
+
+
+@pytest.fixture
+def replica():
+    replica = Replica()
+    assert set(replica.run(1, BOTH)) == {None, 4}
+    return replica
+
+
+def test_a_worker_that_moved_counts_once(replica):
+    assert set(replica.run(2, BOTH)) == {4}
+    assert replica.read().whole
+
+
+def test_a_silent_gateway_ages_the_count_and_then_leaves_it(replica):
+    assert set(replica.run(0.5, {A: BOTH[A]})) == {4}
+    assert 0.5 < replica.read().live.age < 0.6
+    assert replica.run(0.1, {A: BOTH[A]})[-1] == 3
+    assert not replica.read().whole
+
+
+@pytest.mark.parametrize("phase", range(4))
+def test_a_replica_that_is_cut_off_never_reports_its_own_workers_as_the_fleet(replica, phase):
+    replica.run(phase * 0.05, BOTH)
+    counts = replica.run(3, {A: BOTH[A]}, in_touch=False)
+    assert set(counts) == {4, None}
+    assert set(counts[14:]) == {None}
+    assert set(replica.run(0.3, {A: BOTH[A]}) + replica.run(1, BOTH)) == {None, 4}
+
+
+def test_an_election_leaves_no_gap(replica):
+    assert set(replica.run(0.6, BOTH, in_touch=False) + replica.run(1, BOTH)) == {4}
+
+
+def test_a_census_that_waited_out_a_stall_is_not_passed_off_as_new(replica):
+    replica.now += 10
+    replica.contact = replica.now
+    replica.count.hear(A, BOTH[A], replica.now)
+    assert replica.read().live.count is None
+    assert set(replica.run(1, {A: census([1]), B: census([])})) == {None, 1}
+
+
+def test_a_replica_that_has_never_heard_a_majority_does_not_know():
+    count = LiveCount(0.0)
+    for tenth in range(20):
+        count.tick(tenth / 10, math.inf)
+    assert count.read(CountLive(), set(), 1.9).live.count is None
+    assert count.by_node(1.9) == {}
+
+
+def test_filters_and_detail(replica):
+    judges, plain = ([("grade", "v7")], ["judge", "gpu"], 2), ([("grade", None), ("sum", None)], [], 1)
+    first = census([1, 2, 3], [judges, plain], zones={"z": (3, 1)}, counters={"lost": 2})
+    second = census([4, 5], [judges], zones={"z": (2, 0)}, counters={"lost": 1}, benched=[("w", "fails")])
+    replica.run(1, {A: first, B: second})
+    assert replica.read(handler="grade").live.count == 5
+    assert replica.read(handler="grade", version="v7", tags=("judge",)).live.count == 4
+    assert replica.read(handler="sum", version="v7").live.count == 0
+    live = replica.read(detail=True).live
+    assert (live.zones, live.nodes, live.counters) == ({"z": (5, 1)}, {"a": 3, "b": 2}, {"lost": 3})
+    assert live.benched == [("w", "fails")]
+    replica.run(1, {A: first, B: census([1, 2], [judges])})
+    assert replica.read(tags=("judge",)).live.count == 2
