@@ -36,6 +36,7 @@ class Election:
         self._tuning = tuning
         self._random = random
         self._forced_until = -math.inf
+        self._gave_way = False
         self.postpone(None, now)
 
     @property
@@ -71,8 +72,8 @@ class Election:
         theirs, mine = (request.last_term, request.last_index), (self._log.last_term, self._log.last)
         if request.trial:
             granted = theirs >= mine and request.term >= state.term and not loyal
-            if granted and node < self._placement.me and now >= self._forced_until:
-                self.trial = None  # of two that stand at once, one gives way
+            if granted and node < self._placement.me and self.membership.holds(node, request.identity):
+                self._gave_way = True  # of two that stand at once, or they would split the vote
             elif theirs < mine and not loyal and not self.trial and not self.ballot:
                 self.stand_at = min(self.stand_at, now)
         else:
@@ -96,7 +97,7 @@ class Election:
             return won
         if now >= self.stand_at:
             self._time_out(fit, now)
-        if self.trial and self.trial.winner(patient):
+        if fit and self.trial and not self._gave_way and self.trial.winner(patient):
             self.stand(now)
         return None
 
@@ -112,10 +113,10 @@ class Election:
 
     def _time_out(self, fit: bool, now: float) -> None:
         trial, forced = self.trial, now < self._forced_until
-        self.trial = None
+        self.trial, self._gave_way = None, False
         if trial:
             self.obstacle = trial.obstacle()
-        if trial and trial.forced and trial.unopposed:
+        if fit and trial and trial.forced and trial.unopposed:
             self.stand(now, forced_among=list(trial.granted))
             return
         wait_s = self._tuning.force_ballot_s if forced else self._tuning.retry_s

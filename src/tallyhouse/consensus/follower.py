@@ -22,12 +22,21 @@ class Follower:
         self._log = log
         self._verified = 0  # the log is known to be the leader's up to here
         self._reported = 0
+        self._goal = math.inf  # the leader's commit, when it was first known to be the current leader
         self._sent_at = -math.inf
         self._reply_due = False
         self._rewind_to: int | None = None
 
-    def append(self, message: Append) -> None:
+    @property
+    def caught_up(self) -> bool:
+        """Whether it holds all that had been committed when this process started."""
         log = self._log
+        return log.commit >= max(self._goal, log.membership_index) and log.term(log.commit) == self._term
+
+    def append(self, message: Append, uptime_s: float) -> None:
+        log = self._log
+        if message.contact_age < uptime_s:
+            self._goal = min(self._goal, message.commit)
         self._sent_at = message.sent_at
         self._rewind_to = None
         self._reply_due |= not message.entries  # entries are answered when they are synced

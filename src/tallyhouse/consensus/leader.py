@@ -29,7 +29,7 @@ class Leader:
     ) -> None:
         self.replication = Replication(term, log, machine, output, tuning)
         self.serving = False  # the service has been told to lead
-        self.contact_at = now
+        self.contact_at = -math.inf  # when it last sent something that a quorum answered
         self.membership = won
         self._term = term
         self._placement = placement

@@ -7,7 +7,7 @@ from random import Random
 from tallyhouse.consensus.disk import Job, Output, Result, Save, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.follower import Follower
-from tallyhouse.consensus.leader import Leader
+from tallyhouse.consensus.leader import CAUGHT_UP_ENTRIES, Leader
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.membership import VACANT, Membership
@@ -65,7 +65,7 @@ class Member:
         self._installing: Save | None = None
         self._damage = stored.damage
         self._contact_at = -math.inf
-        self._stepped_at = now
+        self._started_at = self._stepped_at = now
         self._load(stored, founders, random, now)
 
     def _load(self, stored: Stored, founders: Sequence[str], random: Random, now: float) -> None:
@@ -92,7 +92,7 @@ class Member:
         elif isinstance(message, Vote):
             self._election.count(node, message)
         elif isinstance(message, Force):
-            self._election.force(now)
+            self._force(now)
         elif isinstance(message, Appended | ChunkReceived):
             self._from_follower(node, message, now)
         elif message.term == self._term:
@@ -126,7 +126,7 @@ class Member:
 
     def force_recover(self, now: float) -> None:
         """Go on from the best log within reach. It does nothing to a group that has a leader."""
-        self._election.force(now)
+        self._force(now)
         others = [node for node in self._election.membership.seats if node != self._placement.me]
         self._output.sends += [(node, Force(self._term)) for node in others]
 
@@ -140,7 +140,8 @@ class Member:
             self._follow(now)
         if self._leader:
             self._leader.step(now)
-        if self._writer.state.lost and self._is_voting():
+            self._contact_at = max(self._contact_at, self._leader.contact_at)
+        if self._writer.state.lost and self._is_repaired():
             self._writer.change(lost=False)
         self._start_jobs(now)
         due_at = self._leader.wake_at() if self._leader else self._election.stand_at
@@ -163,7 +164,7 @@ class Member:
             applied=self._machine.applied,
             waiting=self._waiting(leader),
             alarm=self._writer.alarm(now) or self._machine.error or damage,
-            contact_age=now - (self._leader.contact_at if self._leader else self._contact_at),
+            contact_age=now - self._contact_at,
         )
 
     @property
@@ -177,6 +178,11 @@ class Member:
     def _is_voting(self) -> bool:
         return self._election.membership.holds(self._placement.me, self._identity)
 
+    def _is_repaired(self) -> bool:
+        """Seated, or caught up past the point where the lost identity left its seat."""
+        unseated = not self._election.membership.seats.get(self._placement.me)
+        return self._is_voting() or bool(unseated and self._follower and self._follower.caught_up)
+
     def _has_leader(self, now: float) -> bool:
         heard_at = self._follower.heard_at if self._follower else -math.inf
         return self._leader is not None or now - heard_at < self._tuning.loyalty_s
@@ -189,10 +195,13 @@ class Member:
             return self._election.obstacle or "waiting for an election"
         return "" if self._is_voting() else f"catching up from {leader} before it votes"
 
+    def _force(self, now: float) -> None:
+        if not self._has_leader(now):
+            self._election.force(now)
+
     def _abandon_term(self, now: float) -> None:
         leader, self._leader, self._follower = self._leader, None, None
         if leader:
-            self._contact_at = leader.contact_at
             self._election.postpone(None, now)
             if leader.serving:
                 self._machine.service.follow(now)
@@ -204,7 +213,7 @@ class Member:
         self._election.postpone(node, now)
         if isinstance(message, Append):
             self._contact_at = max(self._contact_at, now - message.contact_age)
-            follower.append(message)
+            follower.append(message, now - self._started_at)
         elif isinstance(message, Chunk):
             if reply := follower.chunk(message):
                 self._output.sends.append((node, reply))
@@ -225,7 +234,7 @@ class Member:
     def _follow(self, now: float) -> None:
         may_lead, term = self._may_lead(now), self._term
         if follower := self._follower:
-            fit = may_lead and self._machine.backlog <= self._tuning.apply_entries
+            fit = may_lead and not self._writer.state.lost and self._machine.backlog <= CAUGHT_UP_ENTRIES
             if reply := follower.reply(self._identity, fit):
                 self._output.sends.append((follower.leader, reply))
         self._machine.apply(now)

@@ -15,10 +15,11 @@ from tallyhouse.consensus.disk import Job, Read, Result, Write
 from tallyhouse.consensus.member import Member
 from tallyhouse.consensus.messages import Message
 from tallyhouse.consensus.service import MemberStatus, Service
-from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.folder import DiskFolder, MemoryFolder
 from tallyhouse.storage.store import Store
 
 TIMER_RESOLUTION_S = 0.001  # a loop may round a shorter wait down to none, and spin
+STOP_WAIT_S = 2.0  # for a disk thread; a stalled disk must not keep the process alive
 
 
 class Host:
@@ -43,14 +44,13 @@ class Host:
         self._after_step = after_step
         folder = data / f"group-{group}"
         folder.mkdir(parents=True, exist_ok=True)
-        marks.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._data = DiskFolder(data)
         self._data.sync()
         self._lock = _lock(folder)
         token = data / f"found-{group}"
         self._token = token.name if token.exists() else None
         founders = token.read_text().split() if self._token else []
-        self._store = Store(DiskFolder(folder), DiskFolder(marks), cluster, group, me)
+        self._store = Store(DiskFolder(folder), MemoryFolder(marks), cluster, group, me)
         stored = self._store.open()
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
         # The member has at most one job of each kind in flight, which bounds these queues.
@@ -76,8 +76,9 @@ class Host:
             for jobs in queues:
                 jobs.put(None)
             for thread in threads:
-                await asyncio.to_thread(thread.join)
-            os.close(self._lock)
+                await asyncio.to_thread(thread.join, STOP_WAIT_S)
+            if not any(thread.is_alive() for thread in threads):
+                os.close(self._lock)
 
     def receive(self, node: str, message: Message) -> None:
         self._guard(self._member.receive, node, message, time.monotonic())

@@ -68,3 +68,14 @@ class DiskFolder:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+class MemoryFolder(DiskFolder):
+    """A folder in shared memory, made on demand because the system's cleaners may remove it at any time."""
+
+    def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
+        try:
+            super().write(name, offset, parts)
+        except FileNotFoundError:
+            os.makedirs(self._prefix, mode=0o700, exist_ok=True)
+            super().write(name, offset, parts)

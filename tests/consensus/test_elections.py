@@ -1,0 +1,131 @@
+from dataclasses import replace
+
+import pytest
+
+from tallyhouse.consensus.messages import Append
+from tests.sim.group import SMALL, Group
+
+
+def test_an_empty_folder_never_founds_a_group():
+    group = Group()
+    for replica in group.replicas.values():
+        replica.founders = ()
+    assert not group.start().commits(5)
+    assert "old, empty or damaged" in group.a.status().waiting
+
+
+def test_founding_waits_for_every_founder_and_says_so():
+    group = Group().start("ab")
+    assert not group.commits(2)
+    assert group.a.status().waiting.startswith("waiting for c")
+    group.start("c").settle(0.5)
+
+
+@pytest.mark.parametrize("number", range(4))
+def test_groups_spread_their_leaders(number):
+    group = Group(number=number, seed=number).start().settle()
+    group.run(0.2)
+    assert group.leader.name == "abc"[number % 3]
+
+
+@pytest.mark.parametrize("nodes", ["abc", "abcde"])
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("resets", "within_s"), [(True, 0.035), (False, 0.16)])
+def test_failover_takes_one_election(nodes, seed, resets, within_s):
+    group = Group(nodes, seed).start().settle()
+    group.run(0.3)
+    term = group.a.status().term
+    group.a.kill(resets)
+    assert group.until(lambda: group.leader) < within_s
+    assert group.leader.status().term == term + 1
+
+
+def undisturbed(fault):
+    group = Group().start().settle()
+    group.run(0.3)
+    terms = list(group.terms)
+    fault(group)
+    group.run(2)
+    group.network.heal()
+    group.settle()
+    return group.terms == terms
+
+
+def test_one_reset_link_does_not_depose_the_leader():
+    def fault(group):
+        group.network.reset("a", "b")
+        group.network.partition("a", "b")
+
+    assert undisturbed(fault)
+
+
+def test_a_follower_back_from_isolation_does_not_depose_the_leader():
+    assert undisturbed(lambda group: group.network.partition("b", "ac"))
+
+
+def test_a_stall_of_every_process_causes_no_election():
+    assert undisturbed(lambda group: [replica.pause(1) for replica in group.up])
+
+
+def test_a_leader_that_hears_nobody_steps_down():
+    group = Group().start().settle()
+    group.run(0.3)
+    group.network.partition("bc", "a", one_way=True)
+    assert group.until(lambda: group.leader not in (None, group.a)) < 0.5
+    assert group.a.status().role != "leader"
+    assert group.a.status().contact_age > 0.3
+    assert group.leader.status().contact_age < 0.05
+
+
+def test_leadership_returns_once_the_preferred_node_is_steady():
+    group = Group().start().settle()
+    group.run(0.3)
+    group.a.kill()
+    group.run(1)
+    group.a.start()
+    assert 5 < group.until(lambda: group.leader is group.a, 10) < 5.5
+
+
+def test_hand_over_is_quick_and_final():
+    group = Group().start().settle()
+    group.run(0.3)
+    group.a.member.hand_over()
+    assert group.until(lambda: group.leader not in (None, group.a)) < 0.02
+    group.run(10)
+    assert group.leader is not group.a
+
+
+def test_a_leader_whose_disk_stalls_goes_on_committing_and_hands_over():
+    group = Group().start().settle()
+    group.run(0.3)
+    group.a.sync_s = 30
+    assert all(group.commits(0.07) for _ in range(20))
+    assert group.leader is not group.a
+    assert group.a.status().alarm == "the disk has stalled"
+
+
+def test_a_group_whose_disks_are_all_slow_still_elects_and_commits():
+    group = Group().start().settle()
+    group.run(0.3)
+    for replica in group.up:
+        replica.sync_s = 0.5
+    group.a.kill()
+    assert group.commits(6)
+
+
+def test_beats_go_on_while_a_snapshot_is_sent():
+    group = Group(tuning=replace(SMALL, chunk_bytes=10, chunks_in_flight=2)).start().settle()
+    group.c.kill()
+    group.run(5)
+    group.network.delay_s, beats = 0.02, []
+
+    def watch(sender, receiver, message):
+        if receiver == "c" and isinstance(message, Append):
+            beats.append(group.clock.now)
+
+    group.network.watch = watch
+    group.c.start()
+    restores = group.c.service.restores
+    took_s = group.until(lambda: group.c.service.restores > restores)
+    assert took_s > 1 and len(beats) >= took_s / 0.031
+    group.settle()

@@ -1,0 +1,173 @@
+import pytest
+
+from tallyhouse.consensus.ballot import FORCE_COMMAND
+from tests.sim.group import Group
+
+
+def only_a_and_b_hold_entries_and_both_die():
+    group = Group().start().settle()
+    group.run(0.3)
+    old_image = group.b.disk.image()
+    group.network.partition("c", "ab")
+    group.run(0.5)
+    group.a.kill()
+    group.b.kill()
+    group.network.heal()
+    return group, old_image
+
+
+def test_with_its_own_disk_b_goes_on_with_c():
+    group, _ = only_a_and_b_hold_entries_and_both_die()
+    assert group.start("b").commits(0.3)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "own"])
+@pytest.mark.parametrize("a_reboots", [False, True])
+@pytest.mark.parametrize("b_reboots", [False, True])
+def test_unless_b_can_prove_its_disk_nothing_goes_on_until_a_returns(disk, a_reboots, b_reboots):
+    group, old_image = only_a_and_b_hold_entries_and_both_die()
+    if b_reboots or disk == "own":
+        group.b.lose_power()
+    if disk != "own":
+        group.b.disk.roll_back(old_image if disk == "old" else {})
+    if a_reboots:
+        group.a.lose_power()
+    group.start("b").run(10)
+    assert not group.leader and not group.b.status().voting
+    assert group.c.status().waiting.startswith("waiting for a")
+    group.start("a").settle(2)
+
+
+def test_a_power_cut_to_all_needs_everyone_and_no_operator():
+    group = Group("abcde").start().settle()
+    for replica in group.up:
+        replica.lose_power()
+    assert not group.start("abcd").commits(5)
+    group.start("e").settle(0.3)
+
+
+def test_a_replica_on_a_restored_founding_folder_cannot_fork_the_group():
+    group, _ = only_a_and_b_hold_entries_and_both_die()
+    group.b.lose_power()
+    group.b.disk.roll_back({})
+    group.b.founders = group.nodes
+    assert not group.start("b").commits(5)
+    group.start("a").settle()
+
+
+def test_a_repair_does_not_shrink_the_quorum():
+    group = Group("abcde").start().settle()
+    group.run(0.3)
+    for replica in (group.d, group.e):
+        replica.lose_power()
+        replica.start()
+    group.until(lambda: group.a.member._log.membership.seats["d"] == 0)
+    group.network.partition("ab", "cde")
+    group.run(0.01)
+    assert not group.commits(3)
+
+
+def test_replicas_can_be_wiped_one_after_another():
+    group = Group().start().settle()
+    group.run(3)
+    for replica in group.up:
+        replica.kill()
+        replica.disk.roll_back({})
+        replica.start()
+        assert not replica.status().voting
+        group.settle(1)
+
+
+def test_a_majority_of_wiped_disks_stops_the_group_until_it_is_forced():
+    group = Group().start().settle()
+    for replica in (group.a, group.b):
+        replica.kill()
+        replica.disk.roll_back({})
+    group.start().run(5)
+    assert not group.leader
+    for replica in group.up:
+        assert "disks of a, b" in replica.status().waiting and FORCE_COMMAND in replica.status().waiting
+    kept = group.c.service.count
+    group.a.member.force_recover(group.a.now)
+    group.forced = True
+    group.until(lambda: group.leader)
+    assert group.leader is group.c and group.c.service.count >= kept > 0
+    group.settle()
+
+
+@pytest.mark.parametrize("away_s", [0.3, 5])
+def test_replicas_that_return_after_a_forced_recovery_take_the_new_history(away_s):
+    group = Group().start().settle()
+    group.network.partition("c", "ab")
+    group.run(away_s)
+    group.a.kill()
+    group.b.lose_power()
+    group.network.heal()
+    group.c.member.force_recover(group.c.now)
+    group.forced = True
+    group.until(lambda: group.leader)
+    assert group.terms[-1] > max(group.terms[:-1])
+    group.run(0.1)
+    group.start().settle(10)
+    group.period_s = 0
+    group.run(0.5)
+    assert len({(replica.service.count, replica.service.checksum) for replica in group.up}) == 1
+
+
+def test_force_does_nothing_to_a_healthy_group():
+    group = Group().start().settle()
+    group.run(0.3)
+    terms = list(group.terms)
+    group.b.member.force_recover(group.b.now)
+    group.run(6)
+    assert group.terms == terms
+
+
+def test_one_full_disk_raises_an_alarm_and_heals():
+    group = Group().start().settle()
+    group.run(0.3)
+    group.a.disk.full = True
+    assert all(group.commits(0.07) for _ in range(50))
+    assert "No space left" in group.a.status().alarm
+    group.a.disk.full = False
+    group.settle()
+
+
+def test_nothing_commits_while_all_disks_are_full():
+    group = Group().start().settle()
+    group.run(0.3)
+    for replica in group.up:
+        replica.disk.full = True
+    group.run(0.01)
+    assert not group.commits(5)
+    for replica in group.up:
+        replica.disk.full = False
+    group.settle(1)
+
+
+def test_a_snapshot_that_cannot_be_stored_cuts_nothing():
+    def no_space():
+        raise OSError(28, "No space left on device")
+
+    group = Group().start().settle()
+    group.b.service.snapshot = lambda: no_space
+    group.run(5)
+    assert "cannot store a snapshot" in group.b.status().alarm
+    assert "log-0000000000000001" in group.b.disk.files
+    del group.b.service.snapshot
+    group.settle().run(2)
+    assert "log-0000000000000001" not in group.b.disk.files
+
+
+@pytest.mark.parametrize("name", ["snapshot", "log"])
+def test_a_leader_replaces_damage_that_it_finds_while_serving_a_follower(name):
+    group = Group().start().settle()
+    group.run(3 if name == "snapshot" else 0.1)
+    group.c.kill()
+    group.run(5 if name == "snapshot" else 0.5)
+    group.period_s = 0
+    group.run(0.1)
+    for file in group.a.disk.names():
+        if file.startswith(name):
+            group.a.disk.files[file][:] = bytes(len(group.a.disk.files[file]))
+    group.start("c").until(lambda: group.c.service.count == group.a.service.count)
