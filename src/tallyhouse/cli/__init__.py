@@ -8,13 +8,18 @@ from tallyhouse.cli.common import Commands
 
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
+    "explain": "seals:explain",
     "init": "nodes:init",
+    "job": "jobs:job",
     "node": "admin:node",
     "recover": "admin:recover",
     "serve": "nodes:serve",
     "status": "admin:status",
+    "submit": "submit:submit",
     "token": "admin:token",
     "up": "nodes:up",
+    "worker": "worker:worker",
+    "verify": "seals:verify",
 }
 
 

@@ -1,0 +1,200 @@
+// A worker with no dependencies, written from docs/protocol.md. Its handler counts the words of a text.
+//
+//     node examples/worker.js cluster/worker.toml [NAME]
+"use strict";
+const fs = require("fs"), net = require("net"), tls = require("tls");
+
+const handlers = {
+  async words(input) {
+    return input.text.split(/\s+/).filter(Boolean).length;
+  },
+};
+
+const HELLO = 1, BEAT = 2, NUMBERS = 3, VALUES = 4, DRAIN = 5;
+const WELCOME = 16, REJECT = 17, TASKS = 18, OUTCOMES = 19, MOVE = 20;
+const FLOAT = 1, ERROR = 4, HELD = 6, RELEASED = 7;
+const FIRST_CODE = 0xffffff00, CANCELLED = FIRST_CODE + 65;
+const BEAT_MS = 250, SILENT_MS = 1500, GRACE_MS = 7000;
+
+// As much MessagePack as this worker needs.
+
+function pack(value) {
+  const head = (tag, number) => Buffer.from([tag, number >>> 24, number >>> 16, number >>> 8, number]);
+  if (value === null) return Buffer.from([0xc0]);
+  if (typeof value === "number") return head(0xce, value);
+  if (typeof value === "string") return Buffer.concat([head(0xdb, Buffer.byteLength(value)), Buffer.from(value)]);
+  if (Buffer.isBuffer(value)) return Buffer.concat([head(0xc6, value.length), value]);
+  if (Array.isArray(value)) return Buffer.concat([head(0xdd, value.length), ...value.map(pack)]);
+  return Buffer.concat([head(0xdf, Object.keys(value).length), ...Object.entries(value).flat().map(pack)]);
+}
+
+function unpack(data) {
+  let at = 0;
+  const take = (size) => data.subarray(at, (at += size));
+  const uint = (size) => (size === 8 ? Number(take(8).readBigUInt64BE()) : take(size).readUIntBE(0, size));
+  const int = (size) => (size === 8 ? Number(take(8).readBigInt64BE()) : take(size).readIntBE(0, size));
+  const list = (length) => Array.from({ length }, next);
+  const map = (length) => Object.fromEntries(Array.from({ length }, () => list(2)));
+  function next() {
+    const tag = uint(1);
+    if (tag < 0x80) return tag;
+    if (tag < 0x90) return map(tag - 0x80);
+    if (tag < 0xa0) return list(tag - 0x90);
+    if (tag < 0xc0) return take(tag - 0xa0).toString();
+    if (tag >= 0xe0) return tag - 0x100;
+    if (tag === 0xc0) return null;
+    if (tag === 0xc2 || tag === 0xc3) return tag === 0xc3;
+    if (tag >= 0xc4 && tag <= 0xc6) return take(uint(1 << (tag - 0xc4)));
+    if (tag === 0xcb) return take(8).readDoubleBE();
+    if (tag >= 0xcc && tag <= 0xcf) return uint(1 << (tag - 0xcc));
+    if (tag >= 0xd0 && tag <= 0xd3) return int(1 << (tag - 0xd0));
+    if (tag >= 0xd9 && tag <= 0xdb) return take(uint(1 << (tag - 0xd9))).toString();
+    if (tag === 0xdc || tag === 0xdd) return list(uint(2 << (tag - 0xdc)));
+    if (tag === 0xde || tag === 0xdf) return map(uint(2 << (tag - 0xde)));
+    throw new Error("this worker does not read arrays or other extension types");
+  }
+  return next();
+}
+
+// The profile, as `tallyhouse init` writes it.
+
+const profile = fs.readFileSync(process.argv[2], "utf8");
+const token = profile.match(/^token = "(.*)"/m)[1];
+const ca = profile.match(/-----BEGIN CERTIFICATE-----[^"]*/)?.[0];
+const listed = Object.fromEntries(
+  [...profile.split("[nodes]")[1].matchAll(/^([\w-]+) = "(.*)"/gm)].map((match) => match.slice(1)),
+);
+const loopback = Object.values(listed).every((address) => /^(127\.|localhost:|\[::1\])/.test(address));
+const secure = /^tls = true/m.test(profile) || (!/^tls = false/m.test(profile) && !loopback);
+
+// The worker.
+
+const tasks = new Map(); // by job and origin: {ticket, deadline, frame}, from the offer to the outcome
+const refusers = new Set();
+let nodes = listed, node, socket, beat, identity = Buffer.alloc(0);
+let welcomed = false, draining = false, done = 0;
+
+const keyOf = (ticket) => ticket.toString("hex", 0, 8);
+
+function send(type, payload = Buffer.alloc(0)) {
+  if (!welcomed && type !== HELLO) return;
+  const header = Buffer.alloc(8);
+  header.writeUInt32LE(payload.length, 0);
+  header.writeUInt16LE(type, 4);
+  header.writeUInt16LE(done & 0xffff, 6);
+  socket.write(Buffer.concat([header, payload]));
+  clearTimeout(beat);
+  beat = setTimeout(send, BEAT_MS, BEAT);
+}
+
+function row(ticket, kind, word = 0) {
+  const rest = Buffer.alloc(10);
+  rest.writeUInt16LE(kind, 0);
+  if (kind === FLOAT) rest.writeDoubleLE(word, 2);
+  else rest.writeBigUInt64LE(BigInt(word), 2);
+  return Buffer.concat([ticket, rest]);
+}
+
+async function onTask(ticket, [, handler, , input, remainingMs]) {
+  const held = tasks.get(keyOf(ticket));
+  if (held || draining) {
+    done++;
+    if (!held?.ticket.equals(ticket)) send(NUMBERS, row(ticket, RELEASED));
+    return;
+  }
+  const task = { ticket: Buffer.from(ticket), deadline: performance.now() + remainingMs };
+  tasks.set(keyOf(ticket), task);
+  try {
+    task.frame = [NUMBERS, row(task.ticket, FLOAT, await handlers[handler](unpack(input)))];
+  } catch (error) {
+    task.frame = [VALUES, pack([row(task.ticket, ERROR), [Buffer.from(String(error).slice(0, 500))]])];
+  }
+  if (tasks.get(keyOf(task.ticket)) !== task) return; // it was cancelled
+  done++;
+  send(...task.frame);
+}
+
+function onOutcome(outcome) {
+  const task = tasks.get(keyOf(outcome)), number = outcome.readUInt32LE(12);
+  if (!task?.ticket.subarray(0, 12).equals(outcome.subarray(0, 12))) return;
+  if (Boolean(task.frame) === (number === CANCELLED)) return;
+  if (!task.frame) done++;
+  tasks.delete(keyOf(outcome));
+  const origin = outcome.readUInt32LE(4);
+  console.log(JSON.stringify(number < FIRST_CODE ? { origin, round: number } : { origin, code: number - FIRST_CODE }));
+}
+
+function onWelcome(welcome) {
+  identity = Buffer.from(welcome.identity);
+  nodes = { ...welcome.nodes, ...listed };
+  refusers.clear();
+  if (welcomed) return;
+  welcomed = true;
+  send(draining ? DRAIN : BEAT);
+  for (const task of [...tasks.values()].sort((a, b) => b.deadline - a.deadline)) {
+    const leftMs = Math.max(0, Math.floor(task.deadline - performance.now()));
+    send(...(task.frame ?? [NUMBERS, row(task.ticket, HELD, leftMs)]));
+  }
+}
+
+function onReject({ error, message }) {
+  console.error(`node ${node}: ${message}`);
+  if (error !== "Overloaded" && error !== "Unavailable") refusers.add(node);
+  if (2 * refusers.size > Object.keys(nodes).length) process.exit(1);
+}
+
+function connect(wanted) {
+  const names = Object.keys(nodes);
+  const choices = [names.filter((name) => wanted.includes(name)), names.filter((name) => name !== node), names]
+    .find((list) => list.length);
+  node = choices[Math.floor(Math.random() * choices.length)];
+  const [, host, port] = nodes[node].match(/^\[?(.*?)\]?:(\d+)$/);
+  const where = { host, port: Number(port) + 2 };
+  // The cluster's private CA signs only its nodes, so the chain is checked and the host name is not.
+  socket = secure ? tls.connect({ ...where, ca, checkServerIdentity() {} }) : net.connect(where);
+  socket.setNoDelay(true);
+
+  let rest = Buffer.alloc(0), moveTo = [];
+  const silence = setTimeout(() => socket.destroy(), SILENT_MS);
+  socket.on("error", (error) => console.error(`node ${node}: ${error.message}`));
+  socket.on("close", () => {
+    welcomed = false;
+    clearTimeout(silence);
+    setTimeout(connect, Math.random() * 300, moveTo);
+  });
+  socket.on("data", (data) => {
+    silence.refresh();
+    rest = Buffer.concat([rest, data]);
+    while (rest.length >= 8 && rest.length >= 8 + rest.readUInt32LE(0)) {
+      const type = rest.readUInt16LE(4), count = rest.readUInt16LE(6);
+      const payload = rest.subarray(8, 8 + rest.readUInt32LE(0));
+      rest = rest.subarray(8 + payload.length);
+      if (type === WELCOME) onWelcome(unpack(payload));
+      if (type === TASKS) unpack(payload.subarray(22 * count)).forEach((offer, i) => onTask(payload.subarray(22 * i, 22 * i + 22), offer));
+      if (type === OUTCOMES) for (let at = 0; at < payload.length; at += 16) onOutcome(payload.subarray(at, at + 16));
+      if (type === REJECT) onReject(unpack(payload));
+      if (type === MOVE) moveTo = unpack(payload);
+      if (type === REJECT || type === MOVE) socket.destroy();
+    }
+  });
+
+  done = 0;
+  send(HELLO, pack({
+    protocol: 1,
+    token,
+    name: process.argv[3] ?? `js-${process.pid}`,
+    handlers: Object.keys(handlers).map((name) => [name, null]),
+    slots: 32,
+    busy: [...tasks.values()].filter((task) => !task.frame).length,
+    identity,
+  }));
+}
+
+process.on("SIGTERM", () => {
+  draining = true;
+  send(DRAIN);
+  const end = performance.now() + GRACE_MS;
+  setInterval(() => tasks.size && performance.now() < end || process.exit(0), 50);
+});
+
+connect([]);

@@ -1,0 +1,56 @@
+"""Ways to have workers running while a test does something else."""
+
+import asyncio
+import subprocess
+import sys
+import textwrap
+import threading
+import time
+from contextlib import contextmanager
+
+
+def eventually(condition, timeout=10):
+    end = time.monotonic() + timeout
+    while not (found := condition()):
+        assert time.monotonic() < end, "the condition never held"
+        time.sleep(0.01)
+    return found
+
+
+@contextmanager
+def serving(*workers):
+    """All on one event loop, in another thread. They are cancelled at the end."""
+    loop = asyncio.new_event_loop()
+    served = [loop.create_task(worker.serve()) for worker in workers]
+    thread = threading.Thread(target=loop.run_until_complete, args=[asyncio.wait(served)], daemon=True)
+    thread.start()
+    try:
+        yield served
+    finally:
+        for task in served:
+            loop.call_soon_threadsafe(task.cancel)
+        thread.join(10)
+        loop.close()
+
+
+@contextmanager
+def running(*command):
+    process = subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    )
+    with process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def script(profile, body, options="", prefix=()):
+    """A worker in a process of its own, which prints each outcome as `state round reason`."""
+    source = (
+        "import asyncio, ctypes, os, sys, time, tallyhouse as th\n"
+        f"worker = th.Worker(sys.argv[1], {options})\n"
+        "worker.on_outcome(lambda o: print(o.state, o.round, o.reason, flush=True))\n"
+        f"{textwrap.dedent(body)}\nworker.run()"
+    )
+    return running(*prefix, sys.executable, "-c", source, profile)

@@ -1,0 +1,250 @@
+"""A real Worker on real sockets, against a gateway that the test drives."""
+
+import asyncio
+import os
+import signal
+import sys
+import threading
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import tallyhouse as th
+from tallyhouse.config.profile import write_profile
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire import values
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import frame
+from tests.worker.hosts import eventually, script, serving
+from tests.worker.scripted import Gateway, outcomes, pack, tasks
+
+
+@pytest.fixture
+def gateway():
+    gateway = Gateway()
+    yield gateway
+    gateway.close()
+
+
+@pytest.fixture
+def profile(gateway, tmp_path):
+    write_profile(tmp_path / "worker.toml", gateway.profile)
+    return tmp_path / "worker.toml"
+
+
+def worker_of(gateway, handler, isolate=False, **options):
+    worker = th.Worker(gateway.profile, **options)
+    worker.handler("h", isolate=isolate)(handler)
+    return worker
+
+
+def gone(pid):
+    try:
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def plain(task):
+    if task.input == "abstain":
+        raise th.Abstain("not my field")
+    return [task.input, task.job, task.round, task.seat, task.seed, 1 < task.remaining <= 2]
+
+
+async def awaited(task):
+    await asyncio.sleep(0)
+    return plain(task)
+
+
+@pytest.mark.parametrize("isolate", [False, True])
+@pytest.mark.parametrize("handler", [plain, awaited, lambda task: awaited(task)])
+def test_every_kind_of_handler_sees_the_same_task(gateway, handler, isolate):
+    worker, told = worker_of(gateway, handler, isolate), []
+    worker.on_outcome(lambda _: 1 / 0)
+    worker.on_outcome(told.append)
+    with serving(worker):
+        gateway.accept()
+        assert values.decode(gateway.ask(3, b"x")[1]) == [b"x", "job", 3, 0, 731142923, True]
+        assert gateway.ask(4, "abstain") == (wire.ABSTAINED, b"not my field")
+        eventually(lambda: len(told) == 2)
+    assert told[0] == th.Outcome("job", 3, 0, "counted", 3)
+
+
+def test_heartbeats_go_on_while_an_async_handler_blocks_the_loop(gateway, caplog):
+    async def blocker(task):
+        time.sleep(2.2)
+        return 1
+
+    with serving(worker_of(gateway, blocker)):
+        gateway.accept()
+        gateway.send(tasks(1))
+        beats = 0
+        while gateway.frame()[0] == wire.BEAT:
+            beats += 1
+    assert beats >= 7
+    assert "event loop has been blocked" in caplog.text
+    assert "in blocker" in caplog.text
+
+
+def test_cancelled_and_expired_tasks_are_stopped(gateway):
+    stopped, told = [], []
+
+    async def forever(task):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            stopped.append(task.round)
+
+    worker = worker_of(gateway, forever)
+    worker.on_outcome(lambda outcome: told.append(outcome.reason))
+    with serving(worker):
+        gateway.accept()
+        gateway.send(tasks(1, expires_ms=100) + tasks(2))
+        assert gateway.row() == (1, wire.RELEASED, 0)
+        gateway.send(outcomes(Code.CANCELLED, 2))
+        eventually(lambda: stopped == [1, 2])
+    assert told == ["too_old", "cancelled"]
+
+
+def test_stuck_threads_never_exceed_the_slots_and_say_so(gateway):
+    free, entered = threading.Event(), []
+    with serving(worker_of(gateway, lambda task: entered.append(task) or free.wait(), slots=1)):
+        gateway.accept()
+        gateway.send(tasks(1))
+        eventually(lambda: entered)
+        gateway.send(outcomes(Code.CANCELLED, 1) + tasks(2) + outcomes(Code.CANCELLED, 2))
+        assert b"stuck" in gateway.ask(3)[1]
+        assert [task.cancelled for task in entered] == [True]
+        free.set()
+
+
+def test_an_isolated_handler_inherits_start_up_state_and_survives_crashes(gateway):
+    loaded = []
+
+    def handler(task):
+        if task.input == "crash":
+            os.kill(os.getpid(), signal.SIGKILL)
+        time.sleep(task.input or 0)
+        return [*loaded, os.getpid(), np.random.random()]
+
+    worker = worker_of(gateway, handler, isolate=True)
+    worker.on_start(lambda: loaded.append("model"))
+    with serving(worker):
+        gateway.accept()
+        model, first, draw = values.decode(gateway.ask(1)[1])
+        assert (model, first != os.getpid()) == ("model", True)
+        assert b"died of signal 9" in gateway.ask(2, "crash")[1]
+        _, second, other_draw = values.decode(gateway.ask(3)[1])
+        assert draw != other_draw
+        gateway.send(tasks(4, input=60))
+        time.sleep(0.3)
+        gateway.send(outcomes(Code.CANCELLED, 4))
+        eventually(lambda: gone(second))
+        third = values.decode(gateway.ask(5)[1])[1]
+    assert gone(third)
+
+
+def test_a_command_that_misbehaves_costs_one_task(gateway):
+    program = "import sys, json\nfor line in sys.stdin: exec(json.loads(line)['input']); sys.stdout.flush()"
+    worker = th.Worker(gateway.profile)
+    worker.command("h", [sys.executable, "-c", program])
+    with serving(worker):
+        gateway.accept()
+        assert b"it wrote 'hello\\n'; expected" in gateway.ask(1, "print('hello')")[1]
+        assert b"exited with code 3" in gateway.ask(2, "sys.exit(3)")[1]
+        assert b"over the limit" in gateway.ask(3, "print('x' * 9_000_000)")[1]
+        assert gateway.ask(4, """print('{"error": "no"}')""") == (wire.ERROR, b"no")
+        assert gateway.ask(5, """print('{"abstain": "pass"}')""") == (wire.ABSTAINED, b"pass")
+        assert gateway.ask(6, """print('{"value": 2.5}')""") == (values.FLOAT, 2.5)
+
+
+def test_a_result_is_resent_after_a_reset_and_after_silence(gateway):
+    with serving(worker_of(gateway, lambda task: 5)):
+        assert gateway.accept().identity == b""
+        gateway.send(tasks(1))
+        assert gateway.row() == (1, values.INT, 5)
+        assert gateway.accept().identity == b"me"
+        assert gateway.row() == (1, values.INT, 5)
+        gateway.beating = False
+        with pytest.raises((EOFError, ConnectionError)):
+            gateway.row()
+        gateway.accept()
+        assert gateway.row() == (1, values.INT, 5)
+
+
+def test_overload_is_a_retry_and_a_bad_token_is_not(gateway):
+    with serving(worker_of(gateway, plain)) as (served,):
+        for error in ("Overloaded", "Unauthorized"):
+            gateway.accept(frame(wire.REJECT, pack(wire.Reject(error=error, message="said the node"))))
+        eventually(served.done)
+    with pytest.raises(th.Unauthorized, match="said the node"):
+        served.result()
+
+
+def test_cancelling_serve_gives_up_seats_and_leaves_no_thread(gateway):
+    before, entered = set(threading.enumerate()), threading.Event()
+
+    async def forever(task):
+        entered.set()
+        await asyncio.Event().wait()
+
+    with serving(worker_of(gateway, forever)) as (served,):
+        gateway.accept()
+        gateway.send(tasks(1))
+        entered.wait(5)
+    assert served.cancelled()
+    assert gateway.row() == (1, wire.RELEASED, 0)
+    assert set(threading.enumerate()) <= before
+
+
+def test_a_handlers_fork_takes_neither_the_connection_nor_sigterm(gateway, profile):
+    body = """
+        @worker.handler("h")
+        def fork(task):
+            if pid := os.fork():
+                if task.input == "terminate":
+                    time.sleep(0.2)
+                    os.kill(pid, 15)
+                return pid if task.input == "stay" else os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+            time.sleep(0 if task.input == "exit" else 20)
+            sys.exit(4)
+    """
+    with script(profile, body) as process:
+        gateway.accept()
+        assert gateway.ask(1, "terminate")[1] == -15
+        assert gateway.ask(2, "exit")[1] == 4
+        orphan = gateway.ask(3, "stay")[1]
+        process.kill()
+        try:
+            with pytest.raises((EOFError, ConnectionError)):
+                gateway.row()
+        finally:
+            os.kill(orphan, signal.SIGKILL)
+
+
+def test_isolated_children_die_with_a_killed_worker(gateway, profile):
+    with script(profile, "worker.handler('h', isolate=True)(lambda task: time.sleep(60))") as process:
+        gateway.accept()
+        gateway.send(tasks(1))
+        family = eventually(lambda: len(found := psutil.Process(process.pid).children(True)) == 2 and found)
+        process.kill()
+        eventually(lambda: all(gone(child.pid) for child in family))
+
+
+def test_sigterm_ends_a_worker_whose_loop_is_blocked_for_good(gateway, profile):
+    body = "@worker.handler('h')\nasync def stuck(task): print(flush=True); time.sleep(60)"
+    with script(profile, body, "grace=1") as process:
+        gateway.accept()
+        gateway.send(tasks(1))
+        process.stdout.readline()
+        process.terminate()
+        assert gateway.row() == (1, wire.RELEASED, 0)
+        assert process.wait(3) == 0
+
+
+@pytest.mark.parametrize("options", [{"tags": "judge"}, {"slots": 0}, {"name": ""}, {"grace": -1}])
+def test_bad_settings_are_refused_at_once(gateway, options):
+    with pytest.raises(th.Invalid):
+        th.Worker(gateway.profile, **options)
