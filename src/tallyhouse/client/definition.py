@@ -44,12 +44,9 @@ def make_spec(definition: Mapping[str, Any]) -> JobSpec:
     if missing := [name for name in missing if name not in definition]:
         raise Invalid(f"the job's definition lacks {', '.join(missing)}; to attach, give only its name")
     try:
-        spec = msgspec.convert(plain({**definition, "aggregate": coerce(definition["aggregate"])}), JobSpec)
+        return msgspec.convert(plain({**definition, "aggregate": coerce(definition["aggregate"])}), JobSpec)
     except ValueError as error:
         raise Invalid(f"bad job definition: {error}") from None
-    if spec.close == "decided" and not spec.aggregate.votes:
-        raise Invalid('close="decided" needs a Vote in the aggregate')
-    return spec
 
 
 def plain(settings: Mapping[str, Any]) -> dict[str, Any]:

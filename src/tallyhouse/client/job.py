@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, encode_input, plain, seconds_until
-from tallyhouse.client.seal import BaseSeal, Contributor, contributors_of
+from tallyhouse.client.seal import BaseSeal, Contributor, contributors_of, kept_values
 from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
 from tallyhouse.errors import Invalid, JobClosed, NotFound
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
@@ -213,6 +213,13 @@ class Seal(BaseSeal):
         """Everyone whose result is in the value, by origin and then seat."""
         return contributors_of(await self._job.detail(self.round))
 
+    async def values(self) -> list[Any]:
+        """What each contributor sent, in the same order, if the job has `keep_values`."""
+        kept = (await self._job.detail(self.round, names=False, values=True)).values
+        if kept is None and self.fresh + self.late:
+            raise NotFound(f"round {self.round} kept no values; give its job keep_values=True")
+        return [] if kept is None else kept_values(kept)
+
     async def rows(self) -> NDArray[np.void]:
-        """The same as an array of origin, seat and worker id, which is far cheaper than with names."""
+        """The contributors as an array of origin, seat and worker id: far cheaper than with names."""
         return (await self._job.detail(self.round, names=False)).rows()

@@ -3,9 +3,13 @@
 from functools import cached_property
 from typing import Any, NamedTuple
 
+import numpy as np
+
+from tallyhouse.client.explain import Explanation, causes, explain
 from tallyhouse.errors import ShortRound
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.seal import Detail, SealRecord, Status
+from tallyhouse.model.seal import Detail, KeptValues, SealRecord, Status
+from tallyhouse.wire.values import BLOB, FLOAT, decode
 
 
 class Contributor(NamedTuple):
@@ -18,6 +22,15 @@ def contributors_of(detail: Detail) -> list[Contributor]:
     rows = detail.rows()
     workers = map(detail.names.__getitem__, rows["worker"].tolist())
     return list(map(Contributor, workers, rows["origin"].tolist(), rows["seat"].tolist()))
+
+
+def kept_values(kept: KeptValues) -> list[Any]:
+    blobs = iter(kept.blobs)
+    floats, ints = np.frombuffer(kept.words, "<f8").tolist(), np.frombuffer(kept.words, "<i8").tolist()
+    return [
+        decode(next(blobs)) if kind == BLOB else as_float if kind == FLOAT else as_int
+        for kind, as_float, as_int in zip(kept.kinds, floats, ints, strict=True)
+    ]
 
 
 class BaseSeal:
@@ -42,7 +55,8 @@ class BaseSeal:
         if self.status == "short":
             raise ShortRound(
                 f"round {self.round} of {self.job!r} is short: {self.fresh} fresh results, under its floor "
-                f"of {self.floor}. See seal.explain(), or take seal.unchecked_value"
+                f"of {self.floor}. {' '.join(causes(self.record, self._spec)[:1])} "
+                "See seal.explain(), or take seal.unchecked_value"
             )
         return self.unchecked_value
 
@@ -51,6 +65,10 @@ class BaseSeal:
         """The combined result whatever the status, or None for an empty round."""
         result = self.record.result
         return None if result is None else self._spec.aggregate.read(result, self.record.names)
+
+    def explain(self) -> Explanation:
+        """What became of every seat. Print it, or read its fields."""
+        return explain(self.record, self._spec)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, BaseSeal) and self.record == other.record

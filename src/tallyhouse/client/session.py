@@ -81,8 +81,6 @@ class Client:
         defines = definition or input is not None or paused or start_at is not None
         spec = make_spec(definition) if defines else None
         standing = None if input is None else encode_input(input)
-        if spec and spec.every is None and standing is not None:
-            raise Invalid("a standing input needs every=; without it, use submit or map")
 
         def call() -> OpenJob:
             start_in = 0.0 if start_at is None else seconds_until(start_at)

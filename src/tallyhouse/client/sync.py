@@ -176,5 +176,8 @@ class Seal(BaseSeal):
     def contributors(self) -> list[Contributor]:
         return self._loop.run(self._seal.contributors())
 
+    def values(self) -> list[Any]:
+        return self._loop.run(self._seal.values())
+
     def rows(self) -> NDArray[np.void]:
         return self._loop.run(self._seal.rows())

@@ -1,0 +1,91 @@
+"""A job's definition as command-line options."""
+
+import ast
+from collections.abc import Callable
+from typing import Any, TypeVar, get_args
+
+import click
+import msgspec
+
+from tallyhouse.aggregates import Aggregate, Fields, coerce
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import JobSpec
+from tallyhouse.wire import values
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+_KINDS = {kind.__name__: kind for kind in get_args(Aggregate) if kind is not Fields}
+_HELP = {
+    "fanout": "Workers to ask in each round.",
+    "deadline": "Seconds from a round's start to its seal, at most.",
+    "version": "Only workers whose handler has this version.",
+    "quorum": "Share of the live seats that closes a round.",
+    "floor": "Share of the fan-out under which a round is short.",
+    "every": "Start a round every so many seconds.",
+    "late": "Which rounds late work may join.",
+    "late_window": "Seconds past its round's deadline that late work is taken.",
+    "late_share": "Late work in a round, as a share of the fan-out.",
+    "close": "What closes a round.",
+    "grace": "Seconds that a round stays open once it has its quorum.",
+    "keep": "Seconds to keep seals. Default: until the job is deleted.",
+    "keep_contributors": "Seconds to keep contributor lists.",
+}
+
+
+def settings_options(command: F) -> F:
+    """An option for each setting that can be changed, which is None unless it is given."""
+    click.option("--input", "input_", metavar="JSON", help="A periodic job's standing input.")(command)
+    click.option("--keep-values/--no-keep-values", default=None, help="Keep each single value.")(command)
+    click.option("--needs", metavar="TAG", multiple=True, help="A tag that workers need. Repeatable.")(
+        command
+    )
+    for field in reversed(msgspec.structs.fields(JobSpec)):
+        if field.name in _HELP:
+            default = "" if field.required or field.default is None else f" Default: {field.default}."
+            kind, *others = get_args(field.type) or [field.type]
+            click.option(
+                "--" + field.name.replace("_", "-"),
+                type=click.Choice([kind, *others]) if isinstance(kind, str) else kind,
+                help=_HELP[field.name] + default,
+            )(command)
+    return command
+
+
+def given(options: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if value not in (None, ())}
+
+
+def parse_input(text: str) -> Any:
+    try:
+        return values.from_json(msgspec.json.decode(text))
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise Invalid(f"""--input must be JSON, such as '{{"n": 1}}' or '"text"': {error}""") from None
+
+
+def parse_aggregate(text: str) -> Aggregate:
+    """As it is written in Python. Only literals are read; nothing is run."""
+    try:
+        return coerce(_build(ast.parse(text.strip(), mode="eval").body))
+    except (SyntaxError, ValueError, TypeError, RecursionError) as error:
+        raise Invalid(
+            f"""bad --aggregate: {error}. Write it as in Python: 'Stats(lo=0, hi=10)' or '{{"n": Sum()}}'"""
+        ) from None
+
+
+def _build(node: ast.expr) -> Any:
+    match node:
+        case ast.Dict():
+            return {ast.literal_eval(k or v): _build(v) for k, v in zip(node.keys, node.values, strict=True)}
+        case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)):
+            named = {str(each.arg): ast.literal_eval(each.value) for each in node.keywords}
+            return _kind(name)(*map(ast.literal_eval, node.args), **named)
+        case ast.Name(id=name):
+            return _kind(name)()
+    raise ValueError(f"{ast.unparse(node)} is not an aggregate")
+
+
+def _kind(name: str) -> Any:
+    for known, kind in _KINDS.items():
+        if known.lower() == name.lower().replace("_", ""):
+            return kind
+    raise ValueError(f"{name} is not one of {', '.join(_KINDS)}")

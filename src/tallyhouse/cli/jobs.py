@@ -1,0 +1,156 @@
+"""`tallyhouse job ...`: make, inspect and change jobs."""
+
+from typing import Any
+
+import click
+import msgspec
+
+from tallyhouse.cli.common import echo_json, json_option, profile_option
+from tallyhouse.cli.connect import attach, connected
+from tallyhouse.cli.definition import given, parse_aggregate, parse_input, settings_options
+from tallyhouse.cli.seals import export, watch
+from tallyhouse.client.sync import Job
+from tallyhouse.client.text import columns
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import JobInfo
+
+name_argument = click.argument("name")
+
+
+@click.group(commands=[export, watch])
+def job() -> None:
+    """Create, list, watch, export and change jobs."""
+
+
+@job.command()
+@name_argument
+@click.option("--handler", required=True, help="The workers' handler to call.")
+@click.option("--aggregate", required=True, help="""As in Python: 'Stats(lo=0, hi=10)', '{"n": Sum()}'.""")
+@settings_options
+@click.option("--paused", is_flag=True, help="Open no round until `job resume`.")
+@profile_option
+@json_option
+def create(
+    name: str, aggregate: str, input_: str | None, profile: str | None, as_json: bool, **options: Any
+) -> None:
+    """Create a job. It needs --fanout and --deadline. Repeating the same command changes nothing."""
+    for required in ("fanout", "deadline"):
+        if options[required] is None:
+            raise click.UsageError(f"Missing option '--{required}'.")
+    definition: dict[str, Any] = given(options) | {"aggregate": parse_aggregate(aggregate)}
+    standing = None if input_ is None else parse_input(input_)
+    with connected(profile) as client:
+        _report(client.job(name, input=standing, **definition), as_json)
+
+
+@job.command("list")
+@profile_option
+@json_option
+def list_jobs(profile: str | None, as_json: bool) -> None:
+    """List every job."""
+    with connected(profile) as client:
+        jobs = client.jobs()
+    if as_json:
+        echo_json(jobs)
+    elif jobs:
+        click.echo(_table(jobs))
+    else:
+        click.echo("There are no jobs. Make one with `tallyhouse job create`.")
+
+
+@job.command()
+@name_argument
+@profile_option
+@json_option
+def show(name: str, profile: str | None, as_json: bool) -> None:
+    """Show a job's counts and its whole definition."""
+    with connected(profile) as client:
+        info = attach(client, name).info()
+    if as_json:
+        echo_json(info)
+    else:
+        settings = [(field, repr(value)) for field, value in msgspec.structs.asdict(info.spec).items()]
+        click.echo(f"{_table([info])}\n\n{columns(settings)}")
+
+
+@job.command()
+@name_argument
+@settings_options
+@profile_option
+@json_option
+def update(name: str, input_: str | None, profile: str | None, as_json: bool, **options: Any) -> None:
+    """Change settings or the standing input, from the next round that opens."""
+    settings = given(options)
+    if not settings and input_ is None:
+        raise Invalid("nothing to change: give a setting such as --deadline 30")
+    standing = None if input_ is None else parse_input(input_)
+    with connected(profile) as client:
+        found = attach(client, name)
+        if settings:
+            found.update(**settings)
+        if input_ is not None:
+            found.set_input(standing)
+        _report(found, as_json)
+
+
+def _add_action(action: str, text: str) -> None:
+    @job.command(action, help=text)
+    @name_argument
+    @profile_option
+    @json_option
+    def command(name: str, profile: str | None, as_json: bool) -> None:
+        with connected(profile) as client:
+            found = attach(client, name)
+            getattr(found, action)()
+            _report(found, as_json)
+
+
+_add_action("pause", "Open no more rounds until `job resume`.")
+_add_action("resume", "Let a paused job open rounds again.")
+_add_action("close", "End a job for good. Open rounds finish, queued inputs are dropped, and seals stay.")
+
+
+@job.command()
+@name_argument
+@click.option("--yes", "-y", is_flag=True, help="Do not ask first.")
+@profile_option
+@json_option
+def delete(name: str, yes: bool, profile: str | None, as_json: bool) -> None:
+    """Delete a job and all its seals."""
+    with connected(profile) as client:
+        found = attach(client, name)
+        if not yes:
+            click.confirm(f"Delete {name!r} and all its seals? (--yes skips this)", abort=True, err=True)
+        found.delete()
+    if as_json:
+        echo_json({"name": name, "id": found.id, "state": "deleted"})
+    else:
+        click.echo(f"Deleted {name!r}.")
+
+
+def _report(found: Job, as_json: bool) -> None:
+    if as_json:
+        echo_json(found.info())
+    else:
+        click.echo(_table([found.info()]))
+
+
+def _table(jobs: list[JobInfo]) -> str:
+    rows = [
+        {
+            "job": info.name,
+            "state": info.state + (f" ({info.blocked})" if info.blocked else ""),
+            "handler": info.spec.handler,
+            "fanout": info.spec.fanout,
+            "deadline": f"{info.spec.deadline:g} s",
+            "every": "-" if info.spec.every is None else f"{info.spec.every:g} s",
+            "queued": info.submitted - info.opened,
+            "open": info.opened - info.sealed,
+            "sealed": info.sealed,
+            "partial": info.partial,
+            "short": info.short,
+            "skipped": info.skipped,
+        }
+        for info in jobs
+    ]
+    return columns([list(rows[0]), *(list(row.values()) for row in rows)])

@@ -1,0 +1,126 @@
+"""Commands that read seals: `job watch`, `job export`, `explain` and `verify`."""
+
+from collections import Counter
+from itertools import islice
+from pathlib import Path
+
+import click
+import msgspec
+
+from tallyhouse.cli.common import echo_json, json_option, profile_option
+from tallyhouse.cli.connect import attach, connected
+from tallyhouse.cli.inputs import file_argument, json_lines
+from tallyhouse.client import export as exports
+from tallyhouse.client.sync import Job, Seal
+from tallyhouse.client.text import counted, printable
+from tallyhouse.errors import Expired, Invalid
+from tallyhouse.model.seal import Detail
+
+VALUE_CHARS = 100
+HEADING = f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  {'key':<16}  value"
+
+count_option = click.option("--count", type=click.IntRange(1), help="Stop after this many seals.")
+
+
+def seal_line(seal: Seal, job: Job, as_json: bool) -> str:
+    """A line of JSON, or one to go under HEADING."""
+    fields = exports.summary(seal.record, job.spec.aggregate)
+    if as_json:
+        return msgspec.json.encode(fields).decode()
+    value = "-" if seal.status == "short" else msgspec.json.encode(fields["value"]).decode()
+    value = value if len(value) <= VALUE_CHARS else value[: VALUE_CHARS - 3] + "..."
+    return printable(
+        f"{seal.round:>7}  {seal.status:<8}  {f'{seal.fresh}/{seal.record.fanout}':>11}  {seal.late:>5}  "
+        f"{seal.record.elapsed:>7.3f}  {seal.key or '-':<16}  {value}"
+    )
+
+
+@click.command()
+@click.argument("name")
+@click.option("--after", type=click.IntRange(0), help="Start after this round. Default: with the next seal.")
+@count_option
+@profile_option
+@json_option
+def watch(name: str, after: int | None, count: int | None, profile: str | None, as_json: bool) -> None:
+    """Print each seal as it comes, until the job is closed."""
+    with connected(profile) as client:
+        job = attach(client, name)
+        seals = job.seals(job.info().sealed if after is None else after)
+        if not as_json:
+            click.echo(HEADING)
+        for seal in islice(seals, count):
+            click.echo(seal_line(seal, job, as_json))
+
+
+@click.command()
+@click.argument("name")
+@click.option("--after", type=click.IntRange(0), default=0, help="Start after this round.")
+@count_option
+@click.option("--contributors/--no-contributors", default=True, help="With any kept values. Default: yes.")
+@profile_option
+@click.option("--json", is_flag=True, hidden=True, expose_value=False)
+def export(name: str, after: int, count: int | None, contributors: bool, profile: str | None) -> None:
+    """Print the seals so far as JSON Lines, which `tallyhouse verify` can check."""
+    with connected(profile) as client:
+        job = attach(client, name)
+        last = job.info().sealed
+        try:
+            for seal in islice(job.seals(after, follow=False), min(count or last, max(0, last - after))):
+                detail = _detail(job, seal.round) if contributors else None
+                echo_json(exports.export(client.cluster, seal.record, job.spec.aggregate, detail))
+        except Expired as error:
+            raise Expired(f"{error}. Start later with --after") from None
+
+
+def _detail(job: Job, round: int) -> Detail | None:
+    """Contributor lists are kept for less time than seals."""
+    try:
+        return job.detail(round, values=True)
+    except Expired:
+        return None
+
+
+@click.command()
+@click.argument("name", metavar="JOB")
+@click.argument("round", type=click.IntRange(1))
+@profile_option
+@json_option
+def explain(name: str, round: int, profile: str | None, as_json: bool) -> None:
+    """Account for every seat of a sealed round."""
+    with connected(profile) as client:
+        explanation = attach(client, name).seal(round, timeout=0).explain()
+    if as_json:
+        echo_json(explanation)
+    else:
+        click.echo(str(explanation))
+
+
+@click.command()
+@file_argument
+@json_option
+def verify(file: Path, as_json: bool) -> None:
+    """Check exported rounds, with no cluster.
+
+    It checks each digest and contributor hash, and recomputes the result where values were kept.
+    """
+    passed: Counter[str] = Counter()
+    failures = []
+    for number, line in json_lines(file):
+        try:
+            passed.update(exports.verify(line))
+        except Invalid as error:
+            failures.append({"line": number, "error": str(error)})
+    if not passed and not failures:
+        raise Invalid(f"{file} has no rounds; make it with `tallyhouse job export`")
+    if as_json:
+        checks = {check: passed[check] for check in ("digest", "contributors", "result")}
+        echo_json({"ok": not failures, "passed": checks, "failures": failures})
+    else:
+        for failure in failures:
+            click.echo(printable(f"FAILED line {failure['line']}: {failure['error']}"))
+        click.echo(
+            f"{counted(passed['digest'], 'round')} verified and {len(failures):,} failed. Contributors were "
+            f"checked in {passed['contributors']:,}, and the result recomputed in {passed['result']:,}."
+        )
+    if failures:
+        raise SystemExit(1)

@@ -1,0 +1,105 @@
+"""A sealed round as JSON, with all that is needed to check it away from the cluster."""
+
+import base64
+import hashlib
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec import UNSET, Struct
+from numpy.typing import NDArray
+
+from tallyhouse.aggregates import Aggregate, Values
+from tallyhouse.client.seal import contributors_of, kept_values
+from tallyhouse.errors import Invalid
+from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, SealRecord, digest_of
+from tallyhouse.wire import values
+
+
+class _Contribution(Struct):
+    worker: str
+    id: str  # in hex, as many JSON readers round 64-bit numbers
+    origin: int
+    seat: int
+    value: Any = UNSET
+
+
+class _Evidence(Struct):
+    cluster: str
+    aggregate: Aggregate
+    record: bytes
+    contributors: list[_Contribution] | None = None
+
+
+def summary(seal: SealRecord, aggregate: Aggregate) -> dict[str, Any]:
+    """A short round's `value` is null, so that a script cannot use it by accident."""
+    value = None if seal.result is None else values.to_json(aggregate.read(seal.result, seal.names))
+    shown = {"value": None, "unchecked_value": value} if seal.status == "short" else {"value": value}
+    head = {name: getattr(seal, name) for name in ("job", "round", "key", "status")}
+    counts = {name: getattr(seal, name) for name in ("fresh", "late", "quorum", "floor", "fanout")}
+    return {**head, **shown, **counts, "digest": seal.digest.hex()}
+
+
+def export(cluster: str, seal: SealRecord, aggregate: Aggregate, detail: Detail | None) -> dict[str, Any]:
+    """For msgspec's JSON encoder."""
+    record = base64.b64encode(msgspec.msgpack.encode(seal)).decode()
+    line = {**summary(seal, aggregate), "cluster": cluster, "aggregate": aggregate, "record": record}
+    if detail is not None:
+        ids = detail.rows()["worker"].tolist()
+        kept = [UNSET] * len(ids) if detail.values is None else values.to_json(kept_values(detail.values))
+        line["contributors"] = [
+            _Contribution(worker, f"{id:016x}", origin, seat, value)
+            for (worker, origin, seat), id, value in zip(contributors_of(detail), ids, kept, strict=True)
+        ]
+    return line
+
+
+def verify(line: Any) -> list[str]:
+    """What could be checked in one exported round. Raises Invalid at the first check that fails."""
+    try:
+        evidence = msgspec.convert(line, _Evidence)
+        seal = msgspec.msgpack.decode(evidence.record, type=SealRecord)
+        return _verify(line, evidence, seal)
+    except Invalid:
+        raise
+    except (msgspec.DecodeError, ValueError, TypeError, LookupError, ArithmeticError) as error:
+        raise Invalid(f"not a round as `tallyhouse job export` writes it: {error}") from None
+
+
+def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list[str]:
+    aggregate, contributors = evidence.aggregate, evidence.contributors
+    _check(digest_of(evidence.cluster, seal) == seal.digest, "the record does not have its digest")
+    _check(sum(getattr(seal, state) for state in SEAT_STATES) == seal.fanout, "the seats do not add up")
+    shown = summary(seal, aggregate)
+    for name, value in shown.items():
+        _check(line.get(name) == value, f"`{name}` differs from the sealed record")
+    if contributors is None:
+        return ["digest"]
+    rows = np.array([(each.origin, each.seat, int(each.id, 16)) for each in contributors], CONTRIBUTOR)
+    _check(
+        hashlib.sha256(rows.tobytes()).digest() == seal.contributors,
+        "the contributors do not have their hash",
+    )
+    if all(each.value is UNSET for each in contributors):
+        return ["digest", "contributors"]
+    result = aggregate.combine(_columns(rows, contributors), seal.fanout - seal.fresh)
+    again = summary(msgspec.structs.replace(seal, result=result), aggregate)
+    _check(again == shown, "the contributors' values do not combine to the sealed result")
+    return ["digest", "contributors", "result"]
+
+
+def _columns(rows: NDArray[np.void], contributors: list[_Contribution]) -> Values:
+    kinds, words, blobs = zip(*(values.split(values.from_json(c.value)) for c in contributors), strict=True)
+    return Values(
+        kind=np.array(kinds, np.uint8),
+        word=np.frombuffer(b"".join(words), "<u8"),
+        worker=rows["worker"],
+        origin=rows["origin"],
+        seat=rows["seat"],
+        blobs=[blob for blob in blobs if blob is not None],
+    )
+
+
+def _check(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise Invalid(otherwise)
