@@ -1,19 +1,18 @@
 """Runs each task in a child process, which takes one task at a time and is kept for the next."""
 
+import asyncio
 import os
-import select
 import signal
-import threading
-from contextlib import suppress
-from io import BufferedReader, FileIO
+from contextlib import ExitStack, suppress
+from io import FileIO
 from typing import Protocol
 
 from tallyhouse.wire.worker import ERROR
-from tallyhouse.worker.forker import Forker, kill
+from tallyhouse.worker.calls import Finish
+from tallyhouse.worker.forker import Forker
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
 from tallyhouse.worker.results import Result, of_text
-from tallyhouse.worker.runners import Threads
 from tallyhouse.worker.task import Task
 
 
@@ -22,103 +21,121 @@ class Program(Protocol):
 
     def main(self, reads: int, writes: int) -> None: ...
     def request(self, task: Task) -> bytes: ...
-    def reply(self, stream: BufferedReader) -> Result:
-        """Raises EOFError if the child has gone, and ValueError if it is out of step."""
+    def reply(self, output: bytearray) -> Result | None:
+        """Take a whole reply off the front of `output`. ValueError if the child is out of step."""
 
 
-class Child:
-    def __init__(self, forker: Forker) -> None:
-        (their_reads, writes), (reads, their_writes) = os.pipe(), os.pipe()
-        self.requests = private(FileIO(writes, "w"))
-        self.replies: BufferedReader = BufferedReader(private(FileIO(reads, "r")))
+class Child(asyncio.Protocol):
+    """One process. Anything unexpected ends it, so a reply is never taken for another task's."""
+
+    def __init__(self, program: Program, idle: list["Child"]) -> None:
+        self._program = program
+        self._idle = idle
+        self._work: tuple[Task, Finish] | None = None
+        self._requests: asyncio.WriteTransport | None = None
+        self._output = bytearray()
+        self._over = asyncio.Event()
+
+    def give(self, task: Task, finish: Finish) -> None:
+        self._work = task, finish
+        self._send()
+
+    def works_on(self, task: Task) -> bool:
+        return self._work is not None and self._work[0] is task
+
+    def end(self) -> None:
+        self._over.set()
+        with suppress(ValueError):
+            self._idle.remove(self)
+
+    async def live(self, forker: Forker) -> None:
         try:
-            self.pid = forker.spawn(their_reads, their_writes)
-        finally:
-            os.close(their_reads)
-            os.close(their_writes)
+            with ExitStack() as pipes:
+                pid = await self._start(forker, pipes)
+                self._send()
+                await self._over.wait()
+                self._fail(_fate(await asyncio.to_thread(forker.reap, pid)))
+        except OSError as error:
+            self._fail(f"failed: {error}")
 
-    def send(self, data: bytes) -> None:
-        rest = memoryview(data)
-        with suppress(BrokenPipeError):  # reading the reply finds out why
-            while rest:
-                rest = rest[self.requests.write(rest) :]
+    def data_received(self, data: bytes) -> None:
+        if self._work is None or self._over.is_set():
+            self.end()
+            return
+        self._output += data
+        try:
+            result = self._program.reply(self._output)
+        except ValueError as error:
+            self._fail(f"failed: {error}")
+            return
+        if result is not None:
+            self._finish(result)
+            self._idle.append(self)
+            if self._output:
+                self.end()
 
-    def is_quiet(self) -> bool:
-        """An idle child that has exited, or has written something, is of no more use."""
-        poll = select.poll()
-        poll.register(self.replies, select.POLLIN)
-        return not poll.poll(0)
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.end()
 
-    def close(self) -> None:
-        self.requests.close()
-        self.replies.close()
+    async def _start(self, forker: Forker, pipes: ExitStack) -> int:
+        loop = asyncio.get_running_loop()
+        with ExitStack() as theirs:
+            their_reads, writes = os.pipe()
+            theirs.callback(os.close, their_reads)
+            requests, _ = await loop.connect_write_pipe(asyncio.Protocol, private(FileIO(writes, "w")))
+            pipes.callback(requests.abort)
+            reads, their_writes = os.pipe()
+            theirs.callback(os.close, their_writes)
+            replies, _ = await loop.connect_read_pipe(lambda: self, private(FileIO(reads, "r")))
+            pipes.callback(replies.close)
+            pid = await asyncio.to_thread(forker.spawn, their_reads, their_writes)
+        self._requests = requests
+        return pid
+
+    def _send(self) -> None:
+        if self._work and self._requests and not self._requests.is_closing():
+            try:
+                self._requests.write(self._program.request(self._work[0]))
+            except ValueError as error:
+                self._fail(f"could not be given its input: {error}")
+
+    def _fail(self, what: str) -> None:
+        self._finish(of_text(ERROR, f"the handler's process {what}"))
+        self.end()
+
+    def _finish(self, result: Result) -> None:
+        if self._work:
+            (task, finish), self._work = self._work, None
+            finish(task, result)
 
 
-class Children(Threads):
-    """A thread waits on each busy child. Stopping a task kills its child, and a crash costs one task."""
+class Children:
+    """Stopping a task kills its child, and a crash costs one task. The worker's slots bound their number."""
 
-    def __init__(self, hub: Hub, program: Program, slots: int) -> None:
-        super().__init__(hub, self._run, slots)
+    def __init__(self, hub: Hub, program: Program) -> None:
+        self._hub = hub
         self._program = program
         self._forker = Forker(program.main)
-        self._lock = threading.Lock()
         self._idle: list[Child] = []
-        self._working: dict[Task, Child] = {}
+        self._lives: dict[asyncio.Task[None], Child] = {}
+
+    def start(self, task: Task, finish: Finish) -> None:
+        (self._idle.pop() if self._idle else self._new_child()).give(task, finish)
 
     def stop(self, task: Task) -> None:
-        with self._lock:
-            if child := self._working.pop(task, None):
-                kill(child.pid)
+        for child in self._lives.values():
+            if child.works_on(task):
+                child.end()
 
     def close(self) -> None:
-        super().close()
         self._forker.close()
-        while child := self._take_idle():
-            child.close()
 
-    def _run(self, task: Task) -> Result:
-        try:
-            request = self._program.request(task)
-            return self._exchange(self._ready_child(), task, request)
-        except (OSError, ValueError) as error:
-            return of_text(ERROR, f"the handler's process failed: {error}")
-
-    def _exchange(self, child: Child, task: Task, request: bytes) -> Result:
-        with self._lock:
-            self._working[task] = child
-        if task.cancelled:  # too early for `stop` to have found the child
-            self.stop(task)
-        try:
-            child.send(request)
-            result = self._program.reply(child.replies)
-        except EOFError:
-            return of_text(ERROR, f"the handler's process {_fate(self._discard(child, task))}")
-        except ValueError:
-            self._discard(child, task)
-            raise
-        with self._lock:
-            if self._working.pop(task, None):
-                self._idle.append(child)
-                return result
-        self._discard(child, task)
-        return result
-
-    def _ready_child(self) -> Child:
-        while child := self._take_idle():
-            if child.is_quiet():
-                return child
-            child.close()
-            self._forker.reap(child.pid)
-        return Child(self._forker)
-
-    def _take_idle(self) -> Child | None:
-        with self._lock:
-            return self._idle.pop() if self._idle else None
-
-    def _discard(self, child: Child, task: Task) -> int:
-        self.stop(task)
-        child.close()
-        return self._forker.reap(child.pid)
+    def _new_child(self) -> Child:
+        child = Child(self._program, self._idle)
+        life = self._hub.io.loop.create_task(child.live(self._forker))
+        self._lives[life] = child
+        life.add_done_callback(self._lives.pop)
+        return child
 
 
 def _fate(code: int) -> str:

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 from collections.abc import Sequence
-from io import BufferedReader
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid
@@ -37,12 +36,14 @@ class Command:
         fields = {name: getattr(task, name) for name in ("job", "round", "seat", "seed", "remaining")}
         return json.dumps({**fields, "input": values.to_json(task.input)}).encode() + b"\n"
 
-    def reply(self, stream: BufferedReader) -> Result:
-        line = stream.readline(LINE_BYTES + 1)
-        if not line:
-            raise EOFError
-        if len(line) > LINE_BYTES:
+    def reply(self, output: bytearray) -> Result | None:
+        end = output.find(b"\n") + 1
+        if (end or len(output)) > LINE_BYTES:
             raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
+        if not end:
+            return None
+        line = bytes(output[:end])
+        del output[:end]
         match _parse(line):
             case {"error": error} if error is not None:
                 return of_text(ERROR, str(error))

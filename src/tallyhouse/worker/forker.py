@@ -58,7 +58,7 @@ class Forker:
         return int(_NUMBER.unpack(reply)[0])
 
 
-def kill(pid: int) -> None:
+def _kill(pid: int) -> None:
     with suppress(ProcessLookupError):
         os.killpg(pid, signal.SIGKILL)
 
@@ -105,7 +105,7 @@ def _serve(link: socket.socket, main: ChildMain) -> None:
             else:
                 link.send(_NUMBER.pack(_spawn(link, main, request[1], children)))
     for pid in children:
-        kill(pid)
+        _kill(pid)
     for pid in children:
         os.waitpid(pid, 0)
 
@@ -130,5 +130,5 @@ def _spawn(link: socket.socket, main: ChildMain, descriptors: list[int], childre
 
 
 def _reap(pid: int) -> int:
-    kill(pid)
+    _kill(pid)
     return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])

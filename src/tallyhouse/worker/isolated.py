@@ -1,7 +1,6 @@
 """A Python handler as a program for child processes."""
 
 import asyncio
-from io import BufferedReader
 
 import msgspec
 import numpy as np
@@ -24,8 +23,9 @@ class Isolated:
         np.random.seed()  # `random` does this at a fork by itself; without it all children draw alike
         runner = asyncio.Runner()
         with open(reads, "rb") as requests, open(writes, "wb") as replies:
-            while message := _read(requests):
-                result = call_plain(self._handler, runner.run, Task(*_tasks.decode(message)))
+            while size := int.from_bytes(requests.read(4), "little"):
+                task = Task(*_tasks.decode(requests.read(size)))
+                result = call_plain(self._handler, runner.run, task)
                 flush_output()
                 replies.write(_message(result))
                 replies.flush()
@@ -33,20 +33,15 @@ class Isolated:
     def request(self, task: Task) -> bytes:
         return _message((task.ticket, task.offer, task.arrived))
 
-    def reply(self, stream: BufferedReader) -> Result:
-        if not (message := _read(stream)):
-            raise EOFError
-        result: Result = _results.decode(message)
+    def reply(self, output: bytearray) -> Result | None:
+        end = 4 + int.from_bytes(output[:4], "little")
+        if len(output) < end:
+            return None
+        result: Result = _results.decode(output[4:end])
+        del output[:end]
         return result
 
 
 def _message(content: object) -> bytes:
     body = msgspec.msgpack.encode(content)
     return len(body).to_bytes(4, "little") + body
-
-
-def _read(stream: BufferedReader) -> bytes:
-    """A whole message, or nothing if the stream ends first."""
-    size = int.from_bytes(stream.read(4), "little")
-    body = stream.read(size)
-    return body if len(body) == size else b""

@@ -2,12 +2,11 @@
 
 import asyncio
 import threading
-from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Protocol
 
 from tallyhouse.wire.worker import ERROR
-from tallyhouse.worker.calls import Finish, Handler, call_async
+from tallyhouse.worker.calls import Finish, Handler, call_async, call_plain
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.results import Result, of_text
 from tallyhouse.worker.task import Task
@@ -50,11 +49,11 @@ class Coroutines:
 
 
 class Threads:
-    """Blocking work, on up to `slots` threads. They are daemons, so a stuck one cannot hold up the exit."""
+    """A plain handler, on up to `slots` threads. They are daemons, so a stuck one cannot hold up the exit."""
 
-    def __init__(self, hub: Hub, work: Callable[[Task], Result], slots: int) -> None:
+    def __init__(self, hub: Hub, handler: Handler, slots: int) -> None:
         self._hub = hub
-        self._work = work
+        self._handler = handler
         self._slots = slots
         self._queue: SimpleQueue[tuple[Task, Finish] | None] = SimpleQueue()
         self._threads = 0
@@ -87,7 +86,8 @@ class Threads:
     def _main(self) -> None:
         while item := self._queue.get():
             task, finish = item
-            self._hub.io.post(self._done, task, finish, None if task.outcome else self._work(task))
+            result = None if task.cancelled else call_plain(self._handler, self._hub.app.wait, task)
+            self._hub.io.post(self._done, task, finish, result)
 
     def _done(self, task: Task, finish: Finish, result: Result | None) -> None:
         self._busy -= 1

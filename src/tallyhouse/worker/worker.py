@@ -19,8 +19,8 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.worker import Hello
-from tallyhouse.worker.calls import Handler, call_plain, is_async
-from tallyhouse.worker.children import Children, Program
+from tallyhouse.worker.calls import Handler, is_async
+from tallyhouse.worker.children import Children
 from tallyhouse.worker.command import Command
 from tallyhouse.worker.forker import flush_output
 from tallyhouse.worker.hub import Hub, log
@@ -85,18 +85,18 @@ class Worker:
 
         def register(function: H) -> H:
             if isolate:
-                self._register(name, version, partial(self._in_children, Isolated(function)))
+                self._register(name, version, partial(Children, program=Isolated(function)))
             elif is_async(function):
                 self._register(name, version, partial(Coroutines, handler=function))
             else:
-                self._register(name, version, partial(self._on_threads, function))
+                self._register(name, version, partial(Threads, handler=function, slots=self.slots))
             return function
 
         return register
 
     def command(self, name: str, argv: Sequence[str], version: str | None = None) -> None:
         """Register a program that answers each line of JSON on its stdin with one on its stdout."""
-        self._register(_checked("a handler's name", name), version, partial(self._in_children, Command(argv)))
+        self._register(_checked("a handler's name", name), version, partial(Children, program=Command(argv)))
 
     def on_start(self, hook: StartHook) -> StartHook:
         """Run `hook`, async or plain, before the worker connects and before isolated handlers are forked."""
@@ -162,12 +162,6 @@ class Worker:
             raise Invalid(f"the handler {name!r} is already registered")
         limits.check_size("the list of handlers", len(self._handlers) + 1, limits.TAGS, "long")
         self._handlers[name, version] = build
-
-    def _on_threads(self, function: Handler, hub: Hub) -> Runner:
-        return Threads(hub, partial(call_plain, function, hub.app.wait), self.slots)
-
-    def _in_children(self, program: Program, hub: Hub) -> Runner:
-        return Children(hub, program, self.slots)
 
     def _hello(self) -> Hello:
         return Hello(
