@@ -62,6 +62,12 @@ class Mesh(Handler):
             for task in self._dialers.values():
                 task.cancel()
 
+    def learn(self, view: View) -> None:
+        if view.version > self.view.version:
+            self.view = view
+            self._redial()
+            self.on_view(view)
+
     def leader(self, group: int) -> Link | None:
         """The link to the group's leader, if it has been heard lately."""
         _, link = self._leaders.get(group, (0, None))
@@ -98,10 +104,7 @@ class Mesh(Handler):
     def notice(self, link: Link, message: Lead | NewView | Update | Crowd) -> None:
         group = link.greeting.group
         if isinstance(message, NewView):
-            if message.view.version > self.view.version:
-                self.view = message.view
-                self._redial()
-                self.on_view(self.view)
+            self.learn(message.view)
         elif not isinstance(message, Lead):
             self.on_notice(group, link, message)
         elif not message.leading:

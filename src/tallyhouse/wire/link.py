@@ -68,7 +68,7 @@ class Link(asyncio.Protocol):
         loop = asyncio.get_running_loop()
         self.handler = handler
         self.open = False
-        self.heard = monotonic()
+        self.heard = self.sent = monotonic()
         self.settled = asyncio.Event()  # it has opened, or ended
         self.ended: asyncio.Future[TallyhouseError] = loop.create_future()
         self._dials = greeting is not None
@@ -201,6 +201,7 @@ class Link(asyncio.Protocol):
         if self.backlog > self.handler.backlog_bytes:
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
+            self.sent = monotonic()
             self._transport.write(frame(kind, encode(message)))
 
     def _end(self, error: TallyhouseError) -> None:

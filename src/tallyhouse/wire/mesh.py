@@ -7,12 +7,16 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.view import View
 
 # A round's key is its job's id above its number. A blob row's word indexes the message's blobs.
-RESULT = np.dtype([("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u4"), ("kind", "<u4")])
+# `slot` is the gateway's own number for the connection.
+RESULT = np.dtype(
+    [("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u4"), ("kind", "<u2"), ("slot", "<u2")]
+)
 CLAIM = np.dtype([("key", "<u8"), ("seat", "<u4"), ("zone", "<u2"), ("state", "<u2")])
 OWED, SILENT, VACANT = range(3)  # a claim's states
 
 LEAD_BEAT_S = 0.04  # how often a leader and a gateway hear from each other, at least
 LEAD_SILENT_S = 0.2  # after which either gives the other up
+RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
 
 
 def round_key(job: int, number: int) -> int:
@@ -51,6 +55,7 @@ class Ask(Struct, array_like=True):
     need: Need
     job: str
     input: bytes
+    start: float  # offer no sooner
     remaining: float
     hold: float
     expires: float
@@ -69,19 +74,20 @@ class Sealed(Struct, array_like=True):
 class Update(Notice):
     """From a shard's leader to a gateway. A session lasts while neither gives the other up."""
 
-    session: int
+    session: tuple[int, int]  # the term, and a number that rises within it
     start: list[int] | None = None  # starts the session: the open rounds. Resend results, claim seats afresh.
     needs: list[Need] | None = None  # what to report supply for, when that changes
     outcomes: list[bytes] = []  # 32 bits for each result, for each Report that had any, in order
     asks: list[Ask] = []
     sealed: list[Sealed] = []
-    wake: list[int] = []  # jobs whose waiting results should be sent again
+    opened: list[int] = []  # rounds; their jobs' waiting results should be sent again
+    ended: list[int] = []  # jobs; likewise
 
 
 class Report(Notice):
     """From a gateway to a shard's leader."""
 
-    session: int
+    session: tuple[int, int]  # the term, and a number that rises within it
     stamp: float  # the gateway's own clock
     results: bytes = b""
     blobs: list[bytes] = []

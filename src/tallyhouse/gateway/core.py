@@ -1,0 +1,240 @@
+"""A gateway without its sockets: bytes, updates and the time go in; writes and reports come out."""
+
+import math
+import random
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
+from tallyhouse.gateway.dispatch import Dispatch
+from tallyhouse.gateway.door import Door
+from tallyhouse.gateway.intake import ROW_BYTES, ROWS_BYTES, Intake
+from tallyhouse.gateway.lane import Lane
+from tallyhouse.gateway.mail import Mail
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.model.job import Need
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire.batches import take_results
+from tallyhouse.wire.frames import HEADER
+from tallyhouse.wire.mesh import RESULT, Census, Report, Update
+from tallyhouse.wire.values import BLOB, FLOAT, INT
+from tallyhouse.wire.worker import ABSTAINED, BEAT, ERROR, HELD, NUMBERS, RELEASED, ROW, UNANSWERED_ROWS
+
+Column = NDArray[Any]
+
+SLOTS = 1 << 16
+JUDGE_S = 0.02
+UPKEEP_S = 0.1
+HELD_BYTES = 512 * limits.MIB  # of results that await outcomes
+
+_WITH_BLOB, _WITHOUT = np.zeros((2, 1 << 16), bool)
+_WITH_BLOB[[BLOB, ERROR, ABSTAINED]] = _WITHOUT[[FLOAT, INT, HELD, RELEASED]] = True
+
+
+class Gateway:
+    """A slot is the owner's number for a connection, from 1 to under `slots`. It may be used again.
+
+    After each `step` the owner takes `mail.writes`, then `door.drops`.
+    """
+
+    def __init__(
+        self,
+        node: str,
+        secret: bytes,
+        authorize: Callable[[str], object],
+        rng: random.Random,
+        slots: int = SLOTS,
+    ) -> None:
+        self.roster = Roster(slots)
+        self.mail = Mail(self.roster)
+        self._tickets = Tickets(secret, rng)
+        self.door = Door(node, self.roster, self.mail, self._tickets, authorize, rng)
+        self.lanes: dict[int, Lane] = {}
+        self._dispatch = Dispatch(self.roster, self.mail, self._tickets)
+        self._intake = Intake()
+        self._hellos: list[tuple[int, int, bytes]] = []
+        self._supply: dict[Need, tuple[int, int]] = {}
+        self._held_bytes = 0
+        self._judged = self._kept = self._counted = -math.inf
+
+    @property
+    def open_rounds(self) -> int:
+        return sum(len(lane.holdings.open) for lane in self.lanes.values())
+
+    @property
+    def wake_at(self) -> float:
+        """When to step next if nothing arrives. A time past means as soon as is convenient."""
+        if self.door.gone or any(lane.busy for lane in self.lanes.values()):
+            return -math.inf
+        return min(self._dispatch.wake_at, self._judged + JUDGE_S)
+
+    def lane(self, shard: int) -> Lane:
+        if shard not in self.lanes:
+            self.lanes[shard] = Lane(self.roster, self.mail)
+        return self.lanes[shard]
+
+    def receive(self, reads: Iterable[tuple[int, bytes]]) -> None:
+        """Bytes from workers. Nearly always they are one whole frame, which this loop is written for."""
+        intake, plain, unpack = self._intake, self.door.plain, HEADER.unpack_from
+        counted, done = intake.counted.append, intake.done.append
+        number_slot, numbers = intake.number_slots.append, intake.numbers.append
+        for slot, data in reads:
+            length = len(data) - 8
+            if slot in plain and 0 <= length <= ROWS_BYTES:
+                size, kind, count = unpack(data)
+                if size == length and (kind == BEAT or (kind == NUMBERS and not size % ROW_BYTES)):
+                    counted(slot)
+                    done(count)
+                    if kind == NUMBERS:
+                        number_slot(slot)
+                        numbers(data[8:])
+                    continue
+            self._split(slot, data)
+
+    def update(self, shard: int, update: Update, now: float) -> None:
+        lane = self.lane(shard)
+        if lane.update(update, now):
+            if update.needs is not None:
+                self._counted = -math.inf
+            self._dispatch.add(shard, lane.holdings, update.asks, now)
+
+    def lose(self, shard: int) -> None:
+        """The link that the shard's session came over has closed."""
+        self.lane(shard).session = None
+
+    def step(self, now: float) -> list[tuple[int, Report]]:
+        """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
+        self._absorb(now)
+        if now - self._kept >= UPKEEP_S:
+            self._kept = now
+            self.door.upkeep(now)
+            self._held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
+        self._settle_liveness(now)
+        self._greet(now)
+        self._dispatch.run(now)
+        self.mail.flush(now)
+        needs = sum(len(lane.needs) for lane in self.lanes.values())
+        if now - self._counted >= min(2 * JUDGE_S, 2e-6 * (self.roster.top + 20) * needs):
+            self._counted = now
+            every = list(dict.fromkeys(need for lane in self.lanes.values() for need in lane.needs))
+            self._supply = self.roster.supply(every, now)
+        reports = ((s, lane.report(self._supply, not self.door.shut, now)) for s, lane in self.lanes.items())
+        return [(shard, report) for shard, report in reports if report]
+
+    def census(self, now: float) -> Census:
+        counters = {**self.door.counters, "tasks": self._dispatch.tasks}
+        return self.roster.census(max(0.0, now - self._judged), counters)
+
+    def _split(self, slot: int, data: bytes) -> None:
+        door = self.door
+        splitter = door.splitters.get(slot)
+        if splitter is None:
+            return
+        try:
+            frames = splitter.feed(data)
+            if slot not in self.roster.hellos:
+                self._hellos += [(slot, kind, payload) for kind, _, payload in frames[:2]]
+                return
+            if (
+                self._held_bytes > HELD_BYTES
+                and sum(len(payload) for *_, payload in frames) > ROWS_BYTES // 64
+            ):
+                raise Overloaded("the gateway holds too many results that await outcomes")
+            self._held_bytes += len(data)
+            self._intake.heard.append(slot)
+            for kind, count, payload in frames:
+                self._intake.frame(slot, kind, count, payload)
+            (door.plain.discard if splitter.rest else door.plain.add)(slot)
+        except TallyhouseError as error:
+            door.reject(slot, error)
+
+    def _greet(self, now: float) -> None:
+        """Last in a step, so that nothing of a slot's earlier worker is left when a new one takes it."""
+        hellos, self._hellos = self._hellos, []
+        for slot, kind, payload in hellos:
+            try:
+                if slot in self.roster.hellos:
+                    raise ProtocolError("a worker must wait for its welcome")
+                if slot in self.door.splitters:
+                    self.door.greet(slot, kind, payload, now)
+                    for lane in self.lanes.values():
+                        lane.joined(slot)
+            except TallyhouseError as error:
+                self.door.reject(slot, error)
+        if self.door.gone:
+            self._settle_liveness(now)
+
+    def _absorb(self, now: float) -> None:
+        intake, roster = self._intake, self.roster
+        if not intake.counted and not intake.heard:
+            return
+        self._intake = Intake()
+        slots = np.array(intake.counted + intake.heard, int)
+        roster.done[slots[: len(intake.done)]] = intake.done
+        roster.detector.hear(slots, now)
+        roster.ready[slots] = roster.worker[slots] != 0
+        if intake.draining:
+            roster.leaving[intake.draining] = True
+        if intake.numbers or intake.values:
+            self._take_rows(intake)
+
+    def _take_rows(self, intake: Intake) -> None:
+        roster, chunks = self.roster, intake.numbers + intake.values
+        rows = np.frombuffer(b"".join(chunks), ROW)
+        counts = np.fromiter(map(len, chunks), int, len(chunks)) // ROW_BYTES
+        slots = np.repeat(np.array(intake.number_slots + intake.value_slots), counts)
+        results = np.empty(len(rows), RESULT)
+        results["key"] = rows["job"].astype("u8") << 32 | rows["origin"]
+        results["word"], results["seat"], results["slot"] = rows["word"], rows["seat"], slots
+        kind = results["kind"] = rows["kind"].copy()
+        workers = results["worker"] = roster.worker[slots]
+        good = _WITHOUT[kind]
+        if blobs := len(intake.blobs):
+            results["word"][-blobs:] = np.arange(blobs)
+            good[-blobs:] = _WITH_BLOB[kind[-blobs:]]
+        if not good.all():
+            for slot in set(slots[~good].tolist()):
+                self.door.reject(slot, ProtocolError("a row's kind does not belong in its frame"))
+        good &= workers != 0
+        offered = self._tickets.macs(rows, workers) == rows["mac"]
+        if not offered.all():
+            forged = np.flatnonzero(good & ~offered & (kind < HELD))
+            self.mail.post(slots[forged], results["key"][forged], rows["seat"][forged], Code.NOT_OFFERED)
+        shards = rows["shard"] * (good & offered)
+        notes = kind >= HELD
+        np.add.at(roster.unanswered, slots[(shards != 0) & ~notes], 1)
+        any_notes = notes.any()
+        for shard in (np.flatnonzero(np.bincount(shards)[1:]) + 1).tolist():
+            lane, mine = self.lane(shard), shards == shard
+            if any_notes:
+                for code, note in (HELD, lane.holdings.add), (RELEASED, lane.holdings.release):
+                    if len(picked := np.flatnonzero(mine & (kind == code))):
+                        note(results["key"][picked], results["seat"][picked], slots[picked])
+                mine &= ~notes
+            lane.add(take_results((results, intake.blobs), np.flatnonzero(mine)))
+        for slot in set(slots[roster.unanswered[slots] > 2 * UNANSWERED_ROWS].tolist()):
+            self.door.reject(slot, Overloaded("too many of this worker's results await outcomes"))
+
+    def _settle_liveness(self, now: float) -> None:
+        """Tell the shards of seats whose workers went silent, came back or left."""
+        roster, top = self.roster, self.roster.top
+        if not self.door.gone and now - self._judged < JUDGE_S:
+            return
+        changed, gone = np.zeros((2, top), bool)
+        if now - self._judged >= JUDGE_S:
+            self._judged = now
+            live = roster.detector.judge(roster.ready[:top], roster.live[:top], now)
+            changed = live != roster.live[:top]
+            roster.live[:top] = live
+        if self.door.gone:
+            changed[self.door.gone] = gone[self.door.gone] = True
+            self.door.gone = []
+            self.mail.discard(gone)
+        if changed.any():
+            for lane in self.lanes.values():
+                lane.holdings.changed(changed, gone)

@@ -1,0 +1,148 @@
+"""Turns shards' asks into tasks. Rounds that start together share a stretch of the ring, and so frames."""
+
+import math
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+from msgspec import Raw
+from msgspec.msgpack import encode
+from numpy.typing import NDArray
+
+from tallyhouse.gateway.holdings import Holdings
+from tallyhouse.gateway.mail import Mail
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.model.job import Need
+from tallyhouse.wire.frames import HEADER
+from tallyhouse.wire.mesh import Ask
+from tallyhouse.wire.worker import TASKS, TICKET, TICKET_BYTES, Offer
+
+Column = NDArray[Any]
+
+STACK = 8  # tasks in a frame; more would pile aligned jobs onto a few workers
+STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
+SHARED_BYTES = 4 << 10  # offers larger than this are written from one buffer, not copied for each worker
+GAP_S = 0.02  # between dispatches, at most
+FRAME_S = 0.00008  # and for each frame of the last, so that a quiet gateway dispatches at once
+FRAMES = 3000  # in one dispatch, so that results are read in between
+
+
+@dataclass(slots=True)
+class _Asked:
+    shard: int
+    holdings: Holdings
+    ask: Ask
+    at: float
+
+
+class Dispatch:
+    def __init__(self, roster: Roster, mail: Mail, tickets: Tickets) -> None:
+        self.tasks = 0
+        self._roster, self._mail, self._tickets = roster, mail, tickets
+        self._queue: list[_Asked] = []
+        self._next = -math.inf
+
+    @property
+    def wake_at(self) -> float:
+        return max(self._next, min((item.at + item.ask.start for item in self._queue), default=math.inf))
+
+    def add(self, shard: int, holdings: Holdings, asks: list[Ask], now: float) -> None:
+        self._queue += [_Asked(shard, holdings, ask, now) for ask in asks]
+
+    def run(self, now: float) -> None:
+        if now < self.wake_at:
+            return
+        queue, self._queue = self._queue, []
+        stacks: list[list[_Asked]] = []
+        filling: dict[Need, list[_Asked]] = {}
+        for item in queue:
+            if item.at + item.ask.start > now:
+                self._queue.append(item)
+            elif item.ask.key in item.holdings.open:
+                stack = filling.get(item.ask.need)
+                if not stack or len(stack) == STACK or _input_bytes([*stack, item]) > STACK_BYTES:
+                    stacks.append(stack := [])
+                    filling[item.ask.need] = stack
+                stack.append(item)
+        frames = 0
+        while stacks and frames < FRAMES:
+            frames += self._offer(stacks.pop(0), now)
+        self._queue[:0] = [item for stack in stacks for item in stack]
+        self._next = now if stacks else now + min(GAP_S, frames * FRAME_S)
+
+    def _offer(self, stack: list[_Asked], now: float) -> int:
+        roster, need = self._roster, stack[0].ask.need
+        turns = roster.next_in_ring(need, now)
+        picks, seats, furthest = [], [], -1
+        for item in stack:
+            wanted = np.frombuffer(item.ask.seats, "<u4")
+            places = self._pick(item, wanted, turns)
+            slots = turns[places]
+            roster.give(slots, now)
+            item.holdings.add(np.full(len(slots), item.ask.key, "u8"), wanted[: len(slots)], slots)
+            if len(slots) < len(wanted):
+                item.holdings.vacant(item.ask.key, wanted[len(slots) :])
+            furthest = max(furthest, int(places[-1])) if len(places) else furthest
+            picks.append(slots)
+            seats.append(wanted[: len(slots)])
+        if furthest < 0:
+            return 0
+        roster.pass_turn(need, turns[furthest])
+        return self._write(stack, picks, seats, now)
+
+    def _pick(self, item: _Asked, seats: Column, turns: Column) -> Column:
+        """The places in `turns` of the first workers that may take these seats."""
+        roster, stamp = self._roster, item.ask.stamp
+        seated = item.holdings.reassign(item.ask.key, seats) if stamp is None else ()
+        for some in turns[: len(seats) + 16], turns:
+            able = roster.free(some)
+            able &= ~np.isin(some, seated) if stamp is None else roster.returned[some] < stamp
+            places = np.flatnonzero(able)[: len(seats)]
+            if len(places) == len(seats):
+                break
+        return places
+
+    def _write(self, stack: list[_Asked], picks: list[Column], seats: list[Column], now: float) -> int:
+        slots = np.concatenate(picks)
+        order = np.argsort(slots.astype("u2"), kind="stable")
+        slots, which = slots[order], np.repeat(np.arange(len(stack)), [len(pick) for pick in picks])[order]
+        keys = np.array([item.ask.key for item in stack], "u8")[which]
+        tickets = np.empty(len(slots), TICKET)
+        tickets["job"], tickets["origin"], tickets["seat"] = keys >> 32, keys, np.concatenate(seats)[order]
+        tickets["shard"] = np.array([item.shard for item in stack])[which]
+        tickets["mac"] = self._tickets.macs(tickets, self._roster.worker[slots])
+        self.tasks += len(slots)
+
+        starts = np.flatnonzero(np.concatenate(([True], slots[1:] != slots[:-1], [True])))
+        workers, sets = slots[starts[:-1]], np.add.reduceat(1 << which, starts[:-1]).tolist()
+        offers = [_encode_offer(item, now) for item in stack]
+        shapes = {
+            bits: _shape([offer for k, offer in enumerate(offers) if bits >> k & 1]) for bits in set(sets)
+        }
+        data, outcomes, writes = tickets.tobytes(), self._mail.collect(workers, now).get, self._mail.writes
+        spans = pairwise((starts * TICKET_BYTES).tolist())
+        for slot, bits, (start, stop) in zip(workers.tolist(), sets, spans, strict=True):
+            header, copied, shared = shapes[bits]
+            writes.append((slot, b"".join((outcomes(slot, b""), header, data[start:stop], copied))))
+            if shared:
+                writes.append((slot, shared))
+        return len(workers)
+
+
+def _input_bytes(stack: list[_Asked]) -> int:
+    return sum(len(item.ask.input) for item in stack)
+
+
+def _encode_offer(item: _Asked, now: float) -> Raw:
+    ask = item.ask
+    times = (max(0, int((t + item.at - now) * 1000)) for t in (ask.remaining, ask.hold, ask.expires))
+    return Raw(encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, *times)))
+
+
+def _shape(offers: list[Raw]) -> tuple[bytes, bytes, bytes]:
+    """A frame's header, and what follows its tickets: either to be copied, or to be shared."""
+    tail = encode(offers)
+    header = HEADER.pack(len(offers) * TICKET_BYTES + len(tail), TASKS, len(offers))
+    return (header, b"", tail) if len(tail) > SHARED_BYTES else (header, tail, b"")

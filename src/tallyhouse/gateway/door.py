@@ -1,0 +1,162 @@
+"""Who comes and goes: greeting workers, sending them elsewhere, and dropping them."""
+
+import random
+from collections import defaultdict
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.msgpack import Decoder, encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.gateway.mail import Mail
+from tallyhouse.gateway.roster import Roster, check_hello
+from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.wire.frames import Splitter, check_protocol, decode, frame
+from tallyhouse.wire.worker import HELLO, MOVE, REJECT, WELCOME, Hello, Reject, Welcome
+
+HELLO_S = 5.0
+SILENT_S = 15.0  # after which a connection is closed
+UNEVEN = 1.05  # a node with more than this times its share of workers gives some up
+UNEVEN_LEAST = 20
+BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
+EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
+
+_hello = Decoder(Hello)
+
+
+class Door:
+    def __init__(
+        self,
+        node: str,
+        roster: Roster,
+        mail: Mail,
+        tickets: Tickets,
+        authorize: Callable[[str], object],
+        rng: random.Random,
+    ) -> None:
+        self.splitters: dict[int, Splitter] = {}  # of every connection
+        self.plain: set[int] = set()  # workers whose next bytes start a frame
+        self.drops: list[int] = []  # slots to close once their writes are tried; the owner takes them
+        self.gone: list[int] = []  # workers that left since the last step
+        self.shut = ""  # why no worker is let in
+        self.counters: dict[str, float] = defaultdict(float)
+        self._node, self._roster, self._mail, self._tickets = node, roster, mail, tickets
+        self._authorize, self._rng = authorize, rng
+        self._nodes: dict[str, str] = {}
+        self._strangers: dict[int, float] = {}  # when each connected, until it says hello
+        self._identities: dict[int, bytes] = {}
+        self._moved: set[int] = set()
+        self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
+        self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
+        self._rate = self._owed = self._looked = 0.0
+
+    def connect(self, slot: int, now: float) -> None:
+        self.splitters[slot], self._strangers[slot] = Splitter(limits.HELLO_BYTES), now
+
+    def greet(self, slot: int, kind: int, payload: bytes, now: float) -> None:
+        if kind != HELLO:
+            raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
+        check_protocol(payload)
+        hello = decode(_hello, payload)
+        self._authorize(hello.token)
+        check_hello(hello)
+        if self.shut:
+            raise Unavailable(self.shut)
+        identity = hello.identity or self._tickets.new_identity()
+        worker = self._tickets.worker_of(identity)
+        if (old := self._roster.slot_of.get(worker)) is not None:
+            self._moved.add(old)
+            self.reject(old, Overloaded("this worker has connected again"))
+        del self._strangers[slot]
+        self.splitters[slot].limit = limits.WORKER_FRAME_BYTES
+        self._identities[slot] = identity
+        self._roster.join(slot, worker, hello, now)
+        self._welcome(slot, now)
+        self.counters["reconnected" if hello.identity else "joined"] += 1
+
+    def reject(self, slot: int, error: TallyhouseError) -> None:
+        if slot in self.splitters:
+            reject = Reject(error=type(error).__name__, message=str(error))
+            self._mail.writes.append((slot, frame(REJECT, encode(reject))))
+            self.counters["rejected"] += 1
+            self.close(slot)
+            self.drops.append(slot)
+
+    def close(self, slot: int) -> None:
+        if self.splitters.pop(slot, None) is None or self._strangers.pop(slot, None) is not None:
+            return
+        fate = "moved" if slot in self._moved else "drained" if self._roster.leaving[slot] else "lost"
+        self.counters[fate] += 1
+        self._moved.discard(slot)
+        self.plain.discard(slot)
+        del self._identities[slot]
+        self._roster.leave(slot)
+        self.gone.append(slot)
+
+    def set_nodes(self, nodes: dict[str, str]) -> None:
+        """Also drops workers whose tokens are no longer good."""
+        if nodes != self._nodes:
+            self._nodes, self._unwelcomed = nodes, list(self._identities)
+        refusals = {}
+        for token in {hello.token for hello in self._roster.hellos.values()}:
+            try:
+                self._authorize(token)
+            except TallyhouseError as error:
+                refusals[token] = error
+        for slot, hello in list(self._roster.hellos.items()) if refusals else ():
+            if hello.token in refusals:
+                self.reject(slot, refusals[hello.token])
+
+    def balance(self, crowd: dict[str, int]) -> None:
+        """Move this node's excess to the nodes that have less than their share."""
+        if self.shut:
+            return
+        mean, own = sum(crowd.values()) / len(crowd), crowd.get(self._node, 0)
+        self._targets = {node: mean - count for node, count in crowd.items() if count < mean}
+        emptiest = min(crowd.values())
+        uneven = own > mean and own - emptiest > max(UNEVEN_LEAST, (UNEVEN - 1) * 2 * mean)
+        live = int(np.count_nonzero(self._roster.live))
+        self._rate = min(BALANCE_SHARE, (own - mean) / own / 2) * live if uneven else 0.0
+
+    def close_up(self, reason: str, at_once: bool) -> None:
+        """Send every worker elsewhere. An empty reason opens the door again."""
+        if reason != self.shut:
+            self.shut, self._targets = reason, {}
+            workers = len(self._identities)
+            self._rate = 0.0 if not reason else 20.0 * workers if at_once else max(200.0, workers / EMPTY_S)
+
+    def upkeep(self, now: float) -> None:
+        roster = self._roster
+        self._owed = min(self._owed + self._rate * (now - self._looked), max(1.0, self._rate / 4))
+        self._looked = now
+        if self._owed >= 1:
+            staying = np.flatnonzero(roster.worker[: roster.top] != 0)
+            staying = staying[roster.live[staying] & ~roster.leaving[staying] | bool(self.shut)]
+            for slot in self._rng.sample(staying.tolist(), min(len(staying), int(self._owed))):
+                self._move(slot, now)
+            self._owed %= 1
+        for slot in self._unwelcomed[-200:]:
+            if slot in self._identities:
+                self._welcome(slot, now)
+        del self._unwelcomed[-200:]
+        silent = (roster.detector.heard[: roster.top] < now - SILENT_S) & (roster.worker[: roster.top] != 0)
+        late = [slot for slot, since in self._strangers.items() if now - since > HELLO_S]
+        for slot in (*late, *np.flatnonzero(silent).tolist()[:200]):
+            self.reject(slot, Unavailable("nothing was heard for too long"))
+
+    def _move(self, slot: int, now: float) -> None:
+        targets = (
+            self._rng.choices(list(self._targets), list(self._targets.values())) if self._targets else []
+        )
+        self._mail.send(slot, frame(MOVE, encode(targets)), now)
+        self._roster.leaving[slot] = True
+        self._moved.add(slot)
+        if self.shut:
+            self.close(slot)
+            self.drops.append(slot)
+
+    def _welcome(self, slot: int, now: float) -> None:
+        worker = int(self._roster.worker[slot])
+        welcome = Welcome(identity=self._identities[slot], worker=worker, node=self._node, nodes=self._nodes)
+        self._mail.send(slot, frame(WELCOME, encode(welcome)), now)

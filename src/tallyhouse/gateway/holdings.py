@@ -1,0 +1,111 @@
+"""Which of a gateway's workers hold which seats in one shard's open rounds."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.wire.mesh import CLAIM, OWED, SILENT, VACANT
+
+Column = NDArray[Any]
+Rows = tuple[Column, Column, Column]  # round keys, seats and slots
+
+_NONE: Rows = np.zeros(0, "u8"), np.zeros(0, "u4"), np.zeros(0, "i8")
+
+
+class Holdings:
+    """Each change is also noted as a claim, for the shard's leader."""
+
+    def __init__(self, roster: Roster) -> None:
+        self.open: set[int] = set()
+        self._roster = roster
+        self._parts: list[Rows] = [_NONE]
+        self._claims: list[bytes] = []
+
+    @property
+    def has_claims(self) -> bool:
+        return bool(self._claims)
+
+    def take_claims(self) -> bytes:
+        claims, self._claims = self._claims, []
+        return b"".join(claims)
+
+    def add(self, keys: Column, seats: Column, slots: Column) -> None:
+        self._parts.append((keys, seats, slots))
+        self._claim(keys, seats, slots, np.where(self._roster.live[slots], OWED, SILENT))
+
+    def vacant(self, key: int, seats: Column) -> None:
+        self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), VACANT)
+
+    def release(self, keys: Column, seats: Column, slots: Column) -> None:
+        held, _ = self.find(keys, seats)
+        all_keys, all_seats, all_slots = self._rows()
+        held = held[np.isin(all_slots[held], slots)]
+        self._claim(all_keys[held], all_seats[held], all_slots[held], SILENT)
+        all_slots[held] = 0
+
+    def reassign(self, key: int, seats: Column) -> Column:
+        """Forget who held these seats. Returns the slots of all who have had a seat in the round."""
+        keys, held_seats, slots = self._rows()
+        rows = np.flatnonzero(keys == key)
+        holders = slots[rows]
+        slots[rows[np.isin(held_seats[rows], seats)]] = 0
+        return holders
+
+    def changed(self, changed: Column, gone: Column) -> None:
+        """Both are masks by slot: of workers whose liveness changed, and of those that have left."""
+        keys, seats, slots = self._rows()
+        hit = np.flatnonzero(changed[slots])
+        if len(hit):
+            who = slots[hit]
+            self._claim(keys[hit], seats[hit], who, np.where(self._roster.live[who], OWED, SILENT))
+            slots[hit[gone[who]]] = 0
+
+    def restart(self, open_rounds: list[int]) -> None:
+        """Claim everything afresh, for a new session."""
+        self.open = set(open_rounds)
+        self.tidy()
+        rows, self._parts, self._claims = self._rows(), [], []
+        self.add(*rows)
+
+    def tidy(self) -> None:
+        keys, _, slots = rows = self._rows()
+        keep = np.flatnonzero(among(keys, np.array(sorted(self.open), "u8")) & (slots != 0))
+        self._parts = [(rows[0][keep], rows[1][keep], rows[2][keep])]
+
+    def find(self, keys: Column, seats: Column) -> tuple[Column, Column]:
+        """Our rows for any of these seats, and which of the seats each one is."""
+        all_keys, all_seats, slots = self._rows()
+        likely = np.zeros(1 << 16, bool)
+        likely[seats] = True
+        rows = np.flatnonzero(likely[all_seats] & (slots != 0))
+        rounds, number = np.unique(keys, return_inverse=True)
+        rows = rows[among(all_keys[rows], rounds)]
+        wanted, ours = number << 16 | seats, np.searchsorted(rounds, all_keys[rows]) << 16 | all_seats[rows]
+        order = np.argsort(wanted)
+        found = among(ours, wanted[order])
+        return rows[found], order[np.searchsorted(wanted[order], ours[found])]
+
+    def slots_at(self, rows: Column) -> Column:
+        return self._rows()[2][rows]
+
+    def _rows(self) -> Rows:
+        if len(self._parts) > 1:
+            keys, seats, slots = map(np.concatenate, zip(*self._parts, strict=True))
+            self._parts = [(keys, seats, slots)]
+        return self._parts[0]
+
+    def _claim(self, keys: Column, seats: Column, slots: Column, state: Column | int) -> None:
+        if len(keys):
+            claims = np.empty(len(keys), CLAIM)
+            claims["key"], claims["seat"], claims["state"] = keys, seats, state
+            claims["zone"] = self._roster.zone[slots]
+            self._claims.append(claims.tobytes())
+
+
+def among(values: Column, ordered: Column) -> Column:
+    if not len(ordered):
+        return np.zeros(len(values), bool)
+    found: Column = ordered.take(np.searchsorted(ordered, values), mode="clip") == values
+    return found

@@ -1,0 +1,222 @@
+"""A gateway's traffic with one shard: results on their way to an outcome, and the reports that carry them."""
+
+import math
+from collections import deque
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse import limits
+from tallyhouse.gateway.holdings import Holdings, among
+from tallyhouse.gateway.mail import Mail
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.model.job import Need
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
+from tallyhouse.wire.mesh import LEAD_BEAT_S, RETELL_S, Report, Sealed, Update
+from tallyhouse.wire.values import BLOB
+
+Column = NDArray[Any]
+
+FRESH_ROWS = 8192  # in one report
+LATE_ROWS = 768  # in one report, behind those
+REPORT_BYTES = 2 * limits.MIB  # of blobs, for each of the two
+FLIGHT_ROWS = 16_384
+FLIGHT_REPORTS = 16
+WAKE_S = 0.025  # between looks at the waiting results
+RETRY_S = 2.0  # waiting results are sent again this often, so that they can become too old
+TIDY_S = 0.2
+RECALL_ROWS = 4096
+
+
+class Lane:
+    def __init__(self, roster: Roster, mail: Mail) -> None:
+        self.session: tuple[int, int] | None = None
+        self.needs: list[Need] = []
+        self.holdings = Holdings(roster)
+        self._roster, self._mail = roster, mail
+        self._fresh: list[Batch] = []
+        self._late: list[Batch] = []
+        self._flight: deque[Batch] = deque()
+        self._waiting: list[Batch] = []  # for their job's next round
+        self._retired: list[Batch] = []  # to be looked up in history
+        self._woken: set[int] = set()
+        self._sealed: list[Sealed] = []
+        self._told = np.full(len(roster.worker), -math.inf)  # when each worker's name was last sent
+        self._supply: list[tuple[Need, int, int]] | None = None
+        self._reported = self._woke = self._retried = self._tidied = -math.inf
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.session and (self._fresh or self._late or self._woken))
+
+    @property
+    def blob_bytes(self) -> int:
+        queues = self._fresh, self._late, self._flight, self._waiting, self._retired
+        return sum(sum(map(len, blobs)) for queue in queues for _, blobs in queue)
+
+    def joined(self, slot: int) -> None:
+        self._told[slot] = -math.inf
+
+    def add(self, batch: Batch) -> None:
+        self._fresh.append(batch)
+
+    def update(self, update: Update, now: float) -> bool:
+        """Returns whether it is from the current session. A deposed leader's is not."""
+        if update.start is not None and (self.session is None or update.session > self.session):
+            self.session, self._supply, self._reported = update.session, None, -math.inf
+            for rows, _ in self._flight:
+                self._told[rows["slot"]] = -math.inf
+            self._fresh = [self._present(batch) for batch in (*self._flight, *self._fresh)]
+            self._late += self._waiting
+            self._flight, self._waiting = deque(), []
+            self.holdings.restart(update.start)
+        if update.session != self.session:
+            return False
+        if update.needs is not None:
+            self.needs = update.needs
+        if update.outcomes:
+            batch = join_results([self._flight.popleft() for _ in update.outcomes])
+            self.answer(batch, np.frombuffer(b"".join(update.outcomes), "<u4"), now)
+        self.holdings.open.update(update.opened)
+        for sealed in update.sealed:
+            self.holdings.open.discard(sealed.key)
+            if sealed.cancel or sealed.blame:
+                self._sealed.append(sealed)
+        if self._waiting:
+            self._woken.update(update.ended, (key >> 32 for key in update.opened))
+        return True
+
+    def answer(self, batch: Batch, outcomes: Column, now: float) -> None:
+        rows = batch[0]
+        final = outcomes < Code.WAIT
+        if not final.all():
+            for code, queue in (
+                (Code.WAIT, self._waiting),
+                (Code.AGAIN, self._fresh),
+                (Code.RETIRED, self._retired),
+            ):
+                if len(picked := np.flatnonzero(outcomes == code)):
+                    queue.append(take_results(batch, picked))
+        self._mail.answer(rows, outcomes, final, now)
+
+    def take_retired(self) -> Batch | None:
+        """Results to look up in history. Hand them back to `answer`, as RETIRED if that failed."""
+        return _take(self._retired, RECALL_ROWS) if self._retired else None
+
+    def report(self, supply: dict[Need, tuple[int, int]], taking: bool, now: float) -> Report | None:
+        self._upkeep(now)
+        if self.session is None:
+            return None
+        report = Report(self.session, now, open=taking)
+        batch = self._next_batch()
+        if batch is not None:
+            self._flight.append(batch)
+            report.results, report.blobs, report.names = (
+                batch[0].tobytes(),
+                batch[1],
+                self._names(batch[0], now),
+            )
+        if self.holdings.has_claims:
+            report.claims, report.zones = self.holdings.take_claims(), list(self._roster.zones)
+        counts = [(need, *supply.get(need, (0, 0))) for need in self.needs]
+        if counts != self._supply:
+            report.supply = self._supply = counts
+        if (
+            batch is None
+            and not report.claims
+            and report.supply is None
+            and now - self._reported < LEAD_BEAT_S
+        ):
+            return None
+        self._reported = now
+        return report
+
+    def _next_batch(self) -> Batch | None:
+        room = FLIGHT_ROWS - sum(len(rows) for rows, _ in self._flight)
+        if room <= 0 or len(self._flight) >= FLIGHT_REPORTS:
+            return None
+        if sum(len(rows) for rows, _ in self._fresh) > LATE_ROWS:
+            batch = join_results(self._fresh)
+            fresh, late = split_results(
+                batch, among(batch[0]["key"], np.array(sorted(self.holdings.open), "u8"))
+            )
+            self._fresh[:] = [fresh]
+            self._late.append(late)
+        parts = [_take(self._fresh, FRESH_ROWS)] if self._fresh else []
+        if self._late and room > FLIGHT_ROWS // 2 and len(self._flight) < FLIGHT_REPORTS // 2:
+            parts.append(_take(self._late, LATE_ROWS))
+        if not parts:
+            return None
+        batch = parts[0] if len(parts) == 1 else join_results(parts)
+        return batch if len(batch[0]) else None
+
+    def _upkeep(self, now: float) -> None:
+        if now - self._retried >= RETRY_S:
+            self._retried = now
+            self._late += self._waiting
+            self._waiting.clear()
+            for queue in self._fresh, self._late, self._retired:
+                queue[:] = [self._present(join_results(queue))] if queue else []
+        if self._woken and now - self._woke >= WAKE_S:
+            if self._waiting:
+                batch = join_results(self._waiting)
+                woken, rest = split_results(
+                    batch, among(batch[0]["key"] >> 32, np.array(sorted(self._woken), "u8"))
+                )
+                self._late.append(woken)
+                self._waiting[:] = [rest] if len(rest[0]) else []
+            self._woke, self._woken = now, set()
+        if now - self._tidied >= TIDY_S or (self._sealed and len(self._roster.hellos) < 256):
+            self._tidied = now
+            self._follow_seals(now)
+            self.holdings.tidy()
+
+    def _follow_seals(self, now: float) -> None:
+        """Cancel tasks that no round would take, and note who let a round down."""
+        sealed, self._sealed = self._sealed, []
+        if cancels := [s for s in sealed if s.cancel]:
+            keys, seats, slots, _ = self._holders(cancels, [s.cancel for s in cancels])
+            self._mail.post(slots, keys, seats, Code.CANCELLED)
+        if blames := [s for s in sealed if s.blame]:
+            _, _, slots, which = self._holders(blames, [s.blame for s in blames])
+            for index in np.unique(which).tolist():
+                self._roster.strike(slots[which == index], blames[index].cause, now)
+
+    def _holders(self, sealed: list[Sealed], lists: list[bytes]) -> tuple[Column, Column, Column, Column]:
+        which = np.repeat(np.arange(len(sealed)), [len(seats) // 4 for seats in lists])
+        keys, seats = np.array([s.key for s in sealed], "u8")[which], np.frombuffer(b"".join(lists), "<u4")
+        rows, found = self.holdings.find(keys, seats)
+        return keys[found], seats[found], self.holdings.slots_at(rows), which[found]
+
+    def _present(self, batch: Batch) -> Batch:
+        """A worker that has gone sends its results again by itself."""
+        rows = batch[0]
+        return take_results(batch, np.flatnonzero(self._roster.worker[rows["slot"]] == rows["worker"]))
+
+    def _names(self, rows: Column, now: float) -> dict[int, str]:
+        slots, roster = rows["slot"], self._roster
+        due = np.flatnonzero(self._told[slots] < now - RETELL_S)
+        if not len(due):
+            return {}
+        slots = slots[due[roster.worker[slots[due]] == rows["worker"][due]]]
+        self._told[slots] = now
+        workers = zip(roster.worker[slots].tolist(), slots.tolist(), strict=True)
+        return {worker: roster.hellos[slot].name for worker, slot in workers}
+
+
+def _take(queue: list[Batch], most_rows: int) -> Batch:
+    """The head of a queue: at least one row if it has any, and blobs within REPORT_BYTES."""
+    rows, blobs = batch = queue[0] if len(queue) == 1 else join_results(queue)
+    count = min(most_rows, len(rows))
+    if sum(map(len, blobs)) > REPORT_BYTES:
+        sizes = np.zeros(len(rows), int)
+        sizes[rows["kind"] >= BLOB] = list(map(len, blobs))
+        count = min(count, max(1, int(np.searchsorted(np.cumsum(sizes), REPORT_BYTES))))
+    queue.clear()
+    if count == len(rows):
+        return batch
+    head, rest = split_results(batch, np.arange(len(rows)) < count)
+    queue.append(rest)
+    return head

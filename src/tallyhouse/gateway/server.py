@@ -1,0 +1,145 @@
+"""A gateway's process: its worker sockets and its links to replicas, around the pure core."""
+
+import asyncio
+import random
+from time import monotonic
+from typing import Any
+
+import numpy as np
+
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.errors import TallyhouseError
+from tallyhouse.gateway.core import SLOTS, Gateway
+from tallyhouse.gateway.door import EMPTY_S
+from tallyhouse.gateway.lane import Lane
+from tallyhouse.gateway.sockets import Sockets
+from tallyhouse.model.outcome import Code
+from tallyhouse.model.view import CATALOG, WORKER_PORT, View
+from tallyhouse.wire.calls import Recall
+from tallyhouse.wire.link import Link
+from tallyhouse.wire.mesh import CENSUS_S, Crowd, Update
+
+POLL_S = 0.008  # between steps of a busy gateway, so that each handles a batch
+ADRIFT_S = 1.0  # without any leader, after which workers are sent elsewhere
+
+
+class Server:
+    def __init__(self, config: NodeConfig, index: int) -> None:
+        self._config = config
+        self.mesh = Mesh(config, "gateway", index)
+        self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
+        self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
+        door = self.core.door
+        self.sockets = Sockets(config.listen(WORKER_PORT), config.server_tls, SLOTS, door.connect, door.close)
+        self.stopping = False
+        self._sessions: dict[int, Link] = {}  # where each shard's session came from
+        self._led = monotonic()
+        self._wake = asyncio.Event()
+        self._view(self.mesh.view)
+
+    async def pump(self) -> None:
+        loop, epoll = asyncio.get_running_loop(), self.sockets.epoll.fileno()
+        while True:
+            began = self._step()
+            # The more there is going on, the longer arrivals are left to gather.
+            pause = min(POLL_S, POLL_S / 16 * self.core.open_rounds + 4e-6 * len(self.core.roster.hellos))
+            pause += began - monotonic()
+            await asyncio.sleep(pause if pause >= 0.001 else 0)
+            idle = self.core.wake_at - monotonic()
+            if self._wake.is_set() or (idle <= 0 and pause >= 0.001):
+                continue
+            timer = loop.call_later(0.001 if self.sockets.busy else max(0.001, idle), self._wake.set)
+            loop.add_reader(epoll, self._wake.set)
+            await self._wake.wait()
+            loop.remove_reader(epoll)
+            timer.cancel()
+
+    async def take_census(self) -> None:
+        while True:
+            await asyncio.sleep(CENSUS_S)
+            now = monotonic()
+            census = self.core.census(now)
+            for (group, _), link in self.mesh.links.items():
+                if group == CATALOG:
+                    link.send(census)
+            self.mind_door(now)
+
+    async def recall(self) -> None:
+        """Results too old for a shard's memory get their outcomes from its history."""
+        while True:
+            await asyncio.sleep(0.05)
+            await asyncio.gather(*(self._recall(shard, lane) for shard, lane in self.core.lanes.items()))
+
+    def mind_door(self, now: float) -> None:
+        if any(self.mesh.leader(group) for group in range(len(self.mesh.view.groups))):
+            self._led = now
+        name, door = self._config.name, self.core.door
+        node = self.mesh.view.nodes.get(name)
+        if self.stopping or (node and node.leaving):
+            door.close_up(f"node {name} is shutting down", at_once=False)
+        else:
+            door.close_up(
+                f"node {name} reaches no leader" if now - self._led > ADRIFT_S else "", at_once=True
+            )
+
+    def _step(self) -> float:
+        core, sockets, now = self.core, self.sockets, monotonic()
+        self._wake.clear()
+        core.receive(sockets.poll(now))
+        for shard, report in core.step(now):
+            self._sessions[shard].send(report)
+        writes, drops = core.mail.writes, core.door.drops
+        core.mail.writes, core.door.drops = [], []
+        sockets.write(writes)
+        for slot in drops:
+            sockets.close(slot)
+        return now
+
+    async def _recall(self, shard: int, lane: Lane) -> None:
+        if (batch := lane.take_retired()) and len(batch[0]):
+            outcomes = np.full(len(batch[0]), Code.RETIRED, "<u4")
+            try:
+                outcomes = np.frombuffer(
+                    await self.mesh.call(shard, Recall(rows=batch[0].tobytes()), bytes), "<u4"
+                )
+            except TallyhouseError:
+                await asyncio.sleep(0.1)
+            lane.answer(batch, outcomes, monotonic())
+
+    def _authorize(self, token: str) -> None:
+        self._config.authorize(token, self.mesh.view, "worker")
+
+    def _view(self, view: View) -> None:
+        self.core.door.set_nodes(
+            {name: node.address for name, node in view.nodes.items() if not node.leaving}
+        )
+
+    def _notice(self, group: int, link: Link, notice: Any) -> None:
+        if isinstance(notice, Update):
+            self.core.update(group, notice, monotonic())
+            if self.core.lanes[group].session == notice.session:
+                self._sessions[group] = link
+            self._wake.set()
+        elif isinstance(notice, Crowd):
+            self.core.door.balance(notice.nodes)
+
+    def _closed(self, group: int, link: Link) -> None:
+        if self._sessions.get(group) is link:
+            self.core.lose(group)
+
+
+async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
+    server = Server(config, index)
+    async with asyncio.TaskGroup() as tasks:
+        parts = server.mesh.run(), server.pump(), server.take_census(), server.recall()
+        running = [tasks.create_task(part) for part in parts]
+        await stop.wait()
+        server.stopping = True
+        server.sockets.stop_listening()
+        server.mind_door(monotonic())
+        ends = monotonic() + 2 * EMPTY_S
+        while server.core.roster.hellos and monotonic() < ends:
+            await asyncio.sleep(0.05)
+        for task in running:
+            task.cancel()

@@ -1,0 +1,179 @@
+"""Worker connections on one epoll set, read in bulk. A connection's slot is its file descriptor."""
+
+import contextlib
+import resource
+import select
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from time import monotonic
+
+from tallyhouse import limits
+
+READ_BYTES = 1 << 16
+ACCEPTS = 128  # in one poll
+HANDSHAKE_BUDGET_S = 0.003  # of TLS handshakes in one poll, so that a crowd at the door delays no round
+HANDSHAKE_S = 5.0
+HANDSHAKES = 1024  # at once
+WRITE_BUDGET_BYTES = 4 * limits.MIB  # of large writes in one poll
+LARGE_BYTES = 4096
+BACKLOG_BYTES = 32 * limits.MIB  # unsent, for one worker
+BACKLOG_WRITES = 4096
+SPARE_FILES = 400
+
+_BLOCKED = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+class Sockets:
+    def __init__(
+        self,
+        where: tuple[str, int],
+        tls: Callable[[], ssl.SSLContext | None],
+        slots: int,
+        opened: Callable[[int, float], None],
+        closed: Callable[[int], None],
+    ) -> None:
+        self._tls, self._opened, self._closed = tls, opened, closed
+        self._most = min(slots, resource.getrlimit(resource.RLIMIT_NOFILE)[0]) - SPARE_FILES
+        family = socket.AF_INET6 if ":" in where[0] else socket.AF_INET
+        self._listener = socket.create_server(where, family=family, backlog=4096, reuse_port=True)
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._listener.setblocking(False)
+        self.epoll = select.epoll()
+        self.epoll.register(self._listener, select.EPOLLIN)
+        self._open: dict[int, socket.socket] = {}
+        self._shaking: dict[int, tuple[ssl.SSLSocket, float]] = {}
+        self._backlogs: dict[int, deque[memoryview]] = {}
+        self._write_budget = WRITE_BUDGET_BYTES
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._backlogs)
+
+    def poll(self, now: float) -> list[tuple[int, bytes]]:
+        """One read from every connection that has something."""
+        reads, others, sockets = [], [], self._open
+        for slot, _ in self.epoll.poll(0, len(sockets) + len(self._shaking) + 1):
+            try:
+                data = sockets[slot].recv(READ_BYTES)
+            except KeyError:
+                others.append(slot)
+                continue
+            except _BLOCKED:
+                continue
+            except OSError:
+                data = b""
+            if len(data) >= 16384:  # a whole TLS record, so there may be more
+                data += self._read_on(sockets[slot])
+            if data:
+                reads.append((slot, data))
+            else:
+                self._lose(slot)
+        self._write_budget = WRITE_BUDGET_BYTES
+        for slot in list(self._backlogs):
+            self._drain(slot)
+        self._admit(others, now)
+        return reads
+
+    def write(self, writes: list[tuple[int, bytes]]) -> None:
+        sockets, backlogs = self._open, self._backlogs
+        for slot, data in writes:
+            sent = 0
+            if slot not in backlogs and len(data) <= LARGE_BYTES:
+                try:
+                    sent = sockets[slot].send(data)
+                except _BLOCKED:
+                    pass
+                except (OSError, KeyError):
+                    continue  # the next poll finds it closed
+            if sent < len(data) and slot in sockets:
+                self._queue(slot, memoryview(data)[sent:])
+
+    def close(self, slot: int) -> None:
+        self._backlogs.pop(slot, None)
+        if connection := self._open.pop(slot, None):
+            connection.close()
+
+    def stop_listening(self) -> None:
+        self._listener.close()
+
+    def _lose(self, slot: int) -> None:
+        self.close(slot)
+        self._closed(slot)
+
+    def _read_on(self, connection: socket.socket) -> bytes:
+        parts: list[bytes] = []
+        with contextlib.suppress(OSError):
+            while len(parts) < 16 and (data := connection.recv(READ_BYTES)):
+                parts.append(data)
+        return b"".join(parts)
+
+    def _queue(self, slot: int, data: memoryview) -> None:
+        backlog = self._backlogs.setdefault(slot, deque())
+        backlog.append(data)
+        if len(backlog) == 1:
+            self._drain(slot)
+        elif len(backlog) > BACKLOG_WRITES or sum(map(len, backlog)) > BACKLOG_BYTES:
+            self._lose(slot)
+
+    def _drain(self, slot: int) -> None:
+        backlog = self._backlogs[slot]
+        try:
+            while backlog and self._write_budget > 0:
+                sent = self._open[slot].send(backlog[0])
+                self._write_budget -= sent
+                if sent < len(backlog[0]):
+                    backlog[0] = backlog[0][sent:]
+                    return
+                backlog.popleft()
+        except _BLOCKED:
+            return
+        except OSError:
+            backlog.clear()
+        if not backlog:
+            del self._backlogs[slot]
+
+    def _admit(self, ready: list[int], now: float) -> None:
+        ends = monotonic() + HANDSHAKE_BUDGET_S
+        for slot in ready:
+            if slot not in self._shaking:
+                self._accept(now)
+            elif monotonic() < ends:
+                self._shake(slot, now)
+        while self._shaking and now - self._shaking[slot := next(iter(self._shaking))][1] > HANDSHAKE_S:
+            self._shaking.pop(slot)[0].close()
+
+    def _accept(self, now: float) -> None:
+        tls = self._tls()
+        for _ in range(min(ACCEPTS, HANDSHAKES - len(self._shaking))):
+            try:
+                connection, _ = self._listener.accept()
+                connection.setblocking(False)
+                if connection.fileno() >= self._most:
+                    connection.close()
+                    continue
+                if tls:
+                    connection = tls.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+                    self._shaking[connection.fileno()] = connection, now
+            except OSError:
+                return
+            self.epoll.register(connection, select.EPOLLIN)
+            if not tls:
+                self._welcome(connection, now)
+
+    def _shake(self, slot: int, now: float) -> None:
+        connection = self._shaking[slot][0]
+        try:
+            connection.do_handshake()
+        except _BLOCKED:
+            return
+        except OSError:
+            connection.close()
+        else:
+            self._welcome(connection, now)
+        del self._shaking[slot]
+
+    def _welcome(self, connection: socket.socket, now: float) -> None:
+        self._open[connection.fileno()] = connection
+        self._opened(connection.fileno(), now)

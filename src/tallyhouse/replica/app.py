@@ -1,0 +1,55 @@
+"""What the catalog and a shard each add to a replica process."""
+
+from typing import Any, Protocol
+
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.consensus.service import Service
+from tallyhouse.model.view import View
+from tallyhouse.replica.host import Host
+from tallyhouse.wire.calls import ReplicaStatus
+from tallyhouse.wire.link import Link
+
+
+class Replica(Protocol):
+    """What an application may use of its process. The host does not exist until the application does."""
+
+    config: NodeConfig
+    group: int
+    host: Host
+    mesh: Mesh
+    links: set[Link]  # that others have dialled
+
+    def set_view(self, view: View) -> None: ...
+
+
+class App:
+    service: Service
+    calls: Any  # the union of calls that it answers
+    notices: Any  # and of notices that it takes
+
+    def __init__(self, replica: Replica) -> None:
+        self.replica = replica
+
+    @property
+    def leading(self) -> int | None:
+        """The term, while its service leads."""
+        raise NotImplementedError
+
+    async def run(self) -> None:
+        raise NotImplementedError
+
+    def opened(self, link: Link) -> None: ...
+
+    def closed(self, link: Link) -> None: ...
+
+    def notice(self, link: Link, message: Any) -> None: ...
+
+    async def answer(self, link: Link, call: Any) -> Any:
+        raise NotImplementedError
+
+    def flush(self) -> None:
+        """Called after each step of consensus."""
+
+    def describe(self, status: ReplicaStatus) -> None:
+        """Fill in its own fields."""

@@ -1,0 +1,144 @@
+"""Answers readers from a shard's history. Any replica gives what it has; only a leader says what is not."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+from msgspec import Raw
+from msgspec.msgpack import encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Expired, Invalid, NotFound, NotLeader
+from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.replica.archive import Archive
+from tallyhouse.rounds import records
+from tallyhouse.rounds.shard import Shard
+from tallyhouse.rounds.state import Job
+from tallyhouse.wire.calls import ReadDetail, ReadSeals, Recall, Seals
+from tallyhouse.wire.mesh import RESULT
+
+WAIT_S = 30.0
+PAGE_SEALS = 1024
+PAGE_BYTES = 2 * limits.MIB
+
+
+class Reads:
+    def __init__(self, shard: Shard, archive: Archive, barrier: Callable[[], Awaitable[None]]) -> None:
+        """`barrier` returns once this replica has shown that it leads, or raises NotLeader."""
+        self._shard, self._archive, self._barrier = shard, archive, barrier
+        self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
+
+    def sealed(self, seals: list[SealRecord]) -> None:
+        for seal in seals:
+            self.wake(seal.job_id, [seal])
+        if not self._shard.leader:
+            for job_id in list(self._waiting):
+                self.wake(job_id)
+
+    def wake(self, job_id: int, seals: list[SealRecord] | None = None) -> None:
+        for future in self._waiting.pop(job_id, ()):
+            if not future.done():
+                future.set_result(seals or [])
+
+    async def job(self, job_id: int) -> Job:
+        if job_id not in self._shard.machine.jobs:
+            await self._barrier()
+        return self._shard.machine.jobs.find(job_id)
+
+    async def seals(self, call: ReadSeals) -> Seals | Raw:
+        if call.after < 0 or call.limit < 1 or not call.wait >= 0:
+            raise Invalid("after and wait may not be negative, and limit must be at least 1")
+        job = await self.job(call.job)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(min(call.wait, WAIT_S)):
+                while call.wait and job.sealed <= call.after and not _ended(job, call.after):
+                    seals = await self._next(job.id)
+                    job = self._shard.machine.jobs.find(call.job)
+                    if seals and seals[0].round == job.sealed == call.after + 1:
+                        return Seals(seals, _ended(job, job.sealed))
+        if job.sealed <= call.after and not _ended(job, call.after):
+            await self._barrier()
+            job = self._shard.machine.jobs.find(call.job)
+        if job.sealed <= call.after:
+            return Seals([], _ended(job, call.after))
+        bodies = await self._stored(
+            job, call.after + 1, min(job.sealed, call.after + min(call.limit, PAGE_SEALS))
+        )
+        return Raw(encode(([Raw(body) for body in bodies], _ended(job, call.after + len(bodies)))))
+
+    async def detail(self, call: ReadDetail) -> Detail:
+        job = await self.job(call.job)
+        if call.round > job.sealed:
+            await self._barrier()
+        if not 1 <= call.round <= job.sealed:
+            raise NotFound(f"job {job.name!r} has not sealed round {call.round}")
+        await self._stored(job, call.round, call.round)
+        body = await self._get(records.detail_key(job.id, call.round))
+        if body is None:
+            raise Expired(f"the contributors of round {call.round} of job {job.name!r} have expired")
+        detail = records.detail_decoder.decode(body)
+        if not call.values:
+            detail.values = None
+        if call.names:
+            detail.names = await self._names(np.unique(detail.rows()["worker"]).tolist())
+        return detail
+
+    async def recall(self, call: Recall) -> bytes:
+        rows = np.frombuffer(call.rows, RESULT)
+        outcomes = np.zeros(len(rows), "<u4")
+        for key in np.unique(rows["key"]).tolist():
+            job_id, number = divmod(key, 1 << 32)
+            job = self._shard.machine.jobs.get(job_id)
+            if job is None:
+                await self._barrier()
+            elif job.retired < number:
+                raise NotLeader("this replica is behind")
+            stored = await self._archive.get(
+                [records.detail_key(job_id, number), records.ledger_key(job_id, number)]
+            )
+            picked = rows["key"] == key
+            outcomes[picked] = records.recall(number, stored[0], stored[1], rows[picked])
+        return outcomes.tobytes()
+
+    async def _next(self, job_id: int) -> list[SealRecord]:
+        if not self._shard.leader:
+            raise NotLeader("only the leader knows of the next seal")
+        future: asyncio.Future[list[SealRecord]] = asyncio.get_running_loop().create_future()
+        waiting = self._waiting.setdefault(job_id, set())
+        waiting.add(future)
+        try:
+            return await future
+        finally:
+            waiting.discard(future)
+            if not waiting and self._waiting.get(job_id) is waiting:
+                del self._waiting[job_id]
+
+    async def _stored(self, job: Job, first: int, last: int) -> list[bytes]:
+        """Consecutive seals from `first`, and at least that one."""
+        start, end = records.seal_key(job.id, first), records.seal_key(job.id, last + 1)
+        found = await self._archive.scan(start, end, last + 1 - first, PAGE_BYTES) if last > first else []
+        bodies = [body for k, (key, body) in enumerate(found) if key == records.seal_key(job.id, first + k)]
+        if bodies:
+            return bodies
+        if (body := await self._get(start)) is not None:
+            return [body]
+        kept = await self._archive.scan(start, records.seal_key(job.id, job.sealed + 1), 1, PAGE_BYTES)
+        oldest = records.seal_decoder.decode(kept[0][1]).round if kept else job.sealed + 1
+        raise Expired(f"round {first} of job {job.name!r} has expired; the oldest round kept is {oldest}")
+
+    async def _get(self, key: bytes) -> bytes | None:
+        [body] = await self._archive.get([key], must_exist=True)
+        return body
+
+    async def _names(self, workers: list[int]) -> dict[int, str]:
+        known = self._shard.machine.names
+        names = {worker: known.get(worker) for worker in workers}
+        old = [worker for worker, (_, until) in names.items() if not until]
+        stored = await self._archive.get([records.name_key(worker) for worker in old]) if old else []
+        found = {worker: body.decode() for worker, body in zip(old, stored, strict=True) if body is not None}
+        return {worker: name for worker, (name, _) in names.items()} | found
+
+
+def _ended(job: Job, after: int) -> bool:
+    return job.ended and after >= job.opened

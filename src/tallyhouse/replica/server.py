@@ -1,0 +1,147 @@
+"""One replica's process: its links, its consensus host and its application."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable
+from time import monotonic
+from typing import Any, get_args
+
+from tallyhouse.cluster.mesh import DEAD_S, PROBE_S, Mesh
+from tallyhouse.config.node import NodeConfig
+from tallyhouse.consensus.messages import Message
+from tallyhouse.errors import Unauthorized
+from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
+from tallyhouse.replica.app import App
+from tallyhouse.replica.catalog import CatalogApp
+from tallyhouse.replica.host import Host
+from tallyhouse.replica.shard import ShardApp
+from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
+from tallyhouse.wire.link import Handler, Link, listen
+from tallyhouse.wire.mesh import LEAD_BEAT_S, Lead
+
+HAND_OVER_S = 3.0
+_RAFT = frozenset(get_args(Message))
+
+log = logging.getLogger(__name__)
+
+
+class Server(Handler):
+    def __init__(self, config: NodeConfig, group: int) -> None:
+        self.config, self.group = config, group
+        self.links: set[Link] = set()
+        self.mesh = Mesh(config, "replica", group)
+        self.mesh.on_view = self._view_changed
+        self.app: App = CatalogApp(self) if group == CATALOG else ShardApp(self)
+        self.notices, self.calls = Message | self.app.notices, ReplicaCall | self.app.calls
+        self._told: int | None = None
+        nodes, service = self.mesh.view.groups[group], self.app.service
+        self.host = Host(
+            config.data,
+            config.marks,
+            config.cluster,
+            group,
+            config.name,
+            nodes,
+            service,
+            self._send,
+            self._flush,
+        )
+
+    def set_view(self, view: View) -> None:
+        self.mesh.learn(view)
+
+    def admit(self, link: Link) -> None:
+        greeting = link.greeting
+        self.config.authorize(greeting.token, self.mesh.view, "node")
+        if (greeting.to, greeting.group) != (self.config.name, self.group):
+            raise Unauthorized(f"this is node {self.config.name}, not {greeting.to}; check the addresses")
+
+    def opened(self, link: Link) -> None:
+        for old in [
+            old for old in self.links if old.greeting == link.greeting and old.greeting.role == "gateway"
+        ]:
+            old.close()
+        self.links.add(link)
+        self._tell(link)
+        self.app.opened(link)
+
+    def closed(self, link: Link) -> None:
+        self.links.discard(link)
+        if link.greeting.role == "replica":
+            self.host.disconnected(link.greeting.node)
+        self.app.closed(link)
+
+    def notice(self, link: Link, message: Any) -> None:
+        if type(message) in _RAFT:
+            self.host.receive(link.greeting.node, message)
+        else:
+            self.app.notice(link, message)
+
+    def answer(self, link: Link, call: Any) -> Awaitable[Any]:
+        return self._manage(call) if isinstance(call, ReplicaCall) else self.app.answer(link, call)
+
+    async def beat(self) -> None:
+        probed = monotonic()
+        while True:
+            await asyncio.sleep(LEAD_BEAT_S)
+            now = monotonic()
+            if self._told is not None:
+                for link in self.links:
+                    if now - link.sent > LEAD_BEAT_S / 2:
+                        self._tell(link)
+            if now - probed >= PROBE_S:
+                stalled, probed = now - probed > 2 * PROBE_S, now
+                for link in list(self.links):
+                    link.beat()
+                    self._tell(link)
+                    if now - link.heard > DEAD_S and not stalled:
+                        link.close()
+
+    async def hand_over(self) -> None:
+        self.host.hand_over()
+        ends = monotonic() + HAND_OVER_S
+        while self.host.status().role == "leader" and monotonic() < ends:
+            await asyncio.sleep(0.02)
+
+    async def _manage(self, call: ReplicaState | ForceRecover) -> ReplicaStatus | None:
+        if isinstance(call, ForceRecover):
+            self.host.force_recover()
+            return None
+        member = self.host.status()
+        status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm)
+        self.app.describe(status)
+        return status
+
+    def _view_changed(self, view: View) -> None:
+        if self.group < len(view.groups):
+            self.host.set_nodes(view.groups[self.group])
+
+    def _send(self, node: str, message: Message) -> None:
+        if link := self.mesh.links.get((self.group, node)):
+            link.send(message)
+
+    def _flush(self) -> None:
+        term = self.app.leading
+        if term != self._told:
+            log.info("following" if term is None else f"leading in term {term}")
+            self._told = term
+            for link in self.links:
+                self._tell(link)
+        self.app.flush()
+
+    def _tell(self, link: Link) -> None:
+        if link.greeting.role in ("gateway", "front"):
+            link.send(Lead(self._told or 0, self._told is not None))
+
+
+async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:
+    server = Server(config, group)
+    listener = await listen(config.listen(REPLICA_PORT + group), config.server_tls(), server)
+    async with asyncio.TaskGroup() as tasks:
+        parts = server.host.run(), server.mesh.run(), server.app.run(), server.beat()
+        running = [tasks.create_task(part) for part in parts]
+        await stop.wait()
+        await server.hand_over()
+        listener.close()
+        for task in running:
+            task.cancel()

@@ -1,0 +1,261 @@
+"""A shard replica's application: carries gateways' reports and clients' commands to the pure shard."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncIterator, Callable
+from time import monotonic
+from typing import Any
+
+from tallyhouse import limits
+from tallyhouse.config.files import write_file
+from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError
+from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.replica.app import App, Replica
+from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.reads import Reads
+from tallyhouse.rounds import records
+from tallyhouse.rounds.clock import ShardClock
+from tallyhouse.rounds.entry import CheckedSubmit, Command
+from tallyhouse.rounds.gateways import Name
+from tallyhouse.rounds.jobs import changed_spec, repeated
+from tallyhouse.rounds.leader import Leader
+from tallyhouse.rounds.machine import Answer
+from tallyhouse.rounds.shard import Shard
+from tallyhouse.rounds.state import Job, load_of
+from tallyhouse.wire.calls import (
+    ChangeJob,
+    CreateJob,
+    DescribeJob,
+    ListJobs,
+    ReadDetail,
+    ReadSeals,
+    Recall,
+    ReplicaStatus,
+    ShardCall,
+    Submit,
+)
+from tallyhouse.wire.history import HistoryCall, HistoryReply
+from tallyhouse.wire.link import Link
+from tallyhouse.wire.mesh import Clock, Report
+
+CLOCK_S = 0.1
+PEER_PATIENCE_S = 1.0
+RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
+
+
+class _ArchivedShard(Shard):
+    """The log may be cut only once the history that it led to is on disk."""
+
+    archive: Archive
+
+    def snapshot(self) -> Callable[[], bytes]:
+        self.store()
+        finish = super().snapshot()
+
+        def flushed() -> bytes:
+            self.archive.flush()
+            return finish()
+
+        return flushed
+
+    def restore(self, data: bytes, now: float) -> None:
+        self.store()
+        super().restore(data, now)
+        self.archive.skip_to(self.machine.seq)
+
+    def store(self) -> None:
+        if self.machine.records:
+            self.archive.add(self.machine.records)
+            self.machine.records = []
+
+
+class ShardApp(App):
+    service: _ArchivedShard
+    calls = ShardCall | HistoryCall
+    notices = Report | Clock
+
+    def __init__(self, replica: Replica) -> None:
+        super().__init__(replica)
+        config = replica.config
+        # Across a restart, the shard's clock runs on by our own wall clock until a leader is heard.
+        self._anchor = config.data / f"clock-{replica.group}"
+        self._anchored = -time.time()
+        with contextlib.suppress(OSError, ValueError):
+            self._anchored = _read_anchor(self._anchor.read_text())
+        clock = ShardClock(time.time() + self._anchored - monotonic())
+        self.service = shard = _ArchivedShard(config.cluster, clock, random.Random())
+        self.archive = shard.archive = Archive(
+            config.data / "history", replica.group, self._ask_peers, lambda: shard.machine.clock
+        )
+        self._reads = Reads(shard, self.archive, self._barrier)
+        self._gateways: dict[Name, Link] = {}
+
+    @property
+    def leading(self) -> int | None:
+        return self.service.leader.term if self.service.leader else None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.archive.run())
+            tasks.create_task(self._keep_anchor())
+            while True:
+                await asyncio.sleep(CLOCK_S)
+                if leader := self.service.leader:
+                    self._brief(leader)
+
+    def opened(self, link: Link) -> None:
+        if link.greeting.role == "gateway":
+            self._gateways[_name(link)] = link
+            self.service.attach(_name(link), monotonic())
+            self.replica.host.poke()
+
+    def closed(self, link: Link) -> None:
+        if link.greeting.role == "gateway":
+            del self._gateways[_name(link)]
+            self.service.detach(_name(link))
+            self.replica.host.poke()
+
+    def notice(self, link: Link, message: Report | Clock) -> None:
+        now = monotonic()
+        if isinstance(message, Clock):
+            if not self.service.leader and self.replica.host.status().leader == link.greeting.node:
+                self.service.clock.heard(message.now, now)
+        elif self.service.report(_name(link), message, now):
+            self.replica.host.poke()
+
+    def flush(self) -> None:
+        shard = self.service
+        if shard.leader:
+            for name, update in shard.leader.updates():
+                self._gateways[name].send(update)
+        shard.store()
+        self._reads.sealed(shard.seals)
+        shard.seals = []
+
+    async def answer(self, link: Link, call: Any) -> Any:
+        match call:
+            case ReadSeals():
+                return await self._reads.seals(call)
+            case Submit():
+                return await self._submit(call)
+            case ReadDetail():
+                return await self._reads.detail(call)
+            case Recall():
+                return await self._reads.recall(call)
+            case CreateJob() | ChangeJob():
+                return await self._change(call)
+            case DescribeJob():
+                await self._barrier()
+                return self._info(self.service.machine.jobs.find(call.job))
+            case ListJobs():
+                await self._barrier()
+                return [
+                    self._info(job) for job in self.service.machine.jobs.values() if job.state != "deleted"
+                ]
+        return await self.archive.answer(call)
+
+    def describe(self, status: ReplicaStatus) -> None:
+        machine = self.service.machine
+        status.whole = self.archive.whole
+        status.alarm = status.alarm or self.archive.alarm or self._disk_refusal()
+        status.jobs = sum(not job.ended for job in machine.jobs.values())
+        status.load = sum(job.load for job in machine.jobs.values())
+        gauges = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
+        status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
+
+    async def _submit(self, call: Submit) -> Answer | None:
+        """Keys of retired rounds are only in history, which the state machine cannot read."""
+        job = await self._reads.job(call.job)
+        checked = job.sealed
+        [stored] = await self.archive.get([records.label_key(job.id, records.label_of(call))])
+        if stored is not None:
+            return repeated(call, *records.label_decoder.decode(stored))
+        if records.label_of(call) not in job.labels and (refusal := self._leader().refusal):
+            raise Overloaded(refusal)
+        return await self._commit(CheckedSubmit(call, checked))
+
+    async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
+        job = self.service.machine.jobs.get(call.job)
+        if isinstance(call, CreateJob) and job is None:
+            self._check_room(call.spec, 0.0)
+        elif isinstance(call, ChangeJob) and job is not None and call.spec:
+            self._check_room(changed_spec(job.spec, call), job.load)
+        answer = await self._commit(call)
+        assert isinstance(answer, Job)
+        if answer.ended:
+            self._reads.wake(answer.id)
+        return self._info(answer)
+
+    def _check_room(self, spec: JobSpec, instead_of: float) -> None:
+        if load_of(spec) > instead_of:
+            shards = len(self.replica.mesh.view.groups) - 1
+            self._leader().check_capacity(load_of(spec) - instead_of, shards)
+
+    async def _barrier(self) -> None:
+        await self._commit(None)
+
+    async def _commit(self, command: Command | None) -> Answer | None:
+        future: asyncio.Future[Answer | None] = asyncio.get_running_loop().create_future()
+        self._leader().command(command, lambda answer: None if future.done() else future.set_result(answer))
+        self.replica.host.poke()
+        answer = await future
+        if isinstance(answer, TallyhouseError):
+            raise answer
+        return answer
+
+    def _leader(self) -> Leader:
+        if self.service.leader is None:
+            raise NotLeader(f"node {self.replica.config.name} does not lead shard {self.replica.group}")
+        return self.service.leader
+
+    def _info(self, job: Job) -> JobInfo:
+        return job.info(self.replica.group, self.service.leader.refusal if self.service.leader else "")
+
+    def _disk_refusal(self) -> str:
+        free = self.archive.free_bytes
+        if free >= RESERVE_BYTES:
+            return ""
+        return f"node {self.replica.config.name} has only {free >> 20} MiB of disk free; make room"
+
+    def _brief(self, leader: Leader) -> None:
+        group, mesh = self.replica.group, self.replica.mesh
+        leader.blocked = self._disk_refusal()
+        leader.offers.place = (group - 1) / max(group, len(mesh.view.groups) - 1)
+        for link in self._peers():
+            link.send(Clock(leader.term, self.service.clock.read(monotonic())))
+
+    async def _keep_anchor(self) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            lead = self.service.clock.read(monotonic()) - time.time()
+            if abs(lead - self._anchored) > 0.01 or not self._anchor.exists():
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(write_file, self._anchor, f"1 {lead!r} {lead!r}\n")
+                    self._anchored = lead
+
+    def _peers(self) -> list[Link]:
+        return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]
+
+    async def _ask_peers(self, call: HistoryCall) -> AsyncIterator[HistoryReply]:
+        """The leader is asked last, as it has the most to do."""
+        leader = self.replica.host.status().leader
+        for link in sorted(self._peers(), key=lambda link: link.greeting.to == leader):
+            try:
+                reply = await asyncio.wait_for(link.call(call, HistoryReply), PEER_PATIENCE_S)
+            except (TallyhouseError, TimeoutError):
+                continue
+            yield reply
+
+
+def _name(link: Link) -> Name:
+    return link.greeting.index, link.greeting.node
+
+
+def _read_anchor(text: str) -> float:
+    """A format version, then the shard's clock less the wall clock, twice so that damage shows."""
+    version, lead, again = text.split()
+    if version != "1" or lead != again:
+        raise ValueError("the clock's anchor is damaged")
+    return float(lead)

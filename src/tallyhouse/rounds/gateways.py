@@ -1,0 +1,66 @@
+"""The leader's sessions with gateways, and how a round's seats are dealt among them."""
+
+import random
+from dataclasses import dataclass, field
+
+from tallyhouse.model.job import Need
+from tallyhouse.wire.mesh import Update
+
+Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
+
+SPREAD = 8  # gateways that a shard prefers in a large cluster
+SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
+
+
+@dataclass(slots=True)
+class Session:
+    name: Name
+    id: tuple[int, int]
+    heard: float
+    update: Update | None  # being filled, to be sent after this step
+    stamp: float | None = None  # of its last report
+    silent: bool = False
+    open: bool = True
+    supply: dict[Need, tuple[int, int]] = field(default_factory=dict)
+
+    @property
+    def number(self) -> int:
+        """Stands for it in the seats' column."""
+        return self.id[1]
+
+    @property
+    def next_update(self) -> Update:
+        if self.update is None:
+            self.update = Update(self.id)
+        return self.update
+
+    def offers(self, need: Need) -> tuple[int, int]:
+        """Its live workers that match, and how many of them have room."""
+        return self.supply.get(need, (0, 0)) if self.open and not self.silent else (0, 0)
+
+
+def preferred(sessions: list[Session], need: Need, seats: int, place: float) -> list[Session]:
+    """Each shard keeps to its own `place` on the circle of gateways, so that batches stay large."""
+    able = [session for session in sessions if session.offers(need)[1]]
+    if len(able) <= SMALL_CLUSTER:
+        return able
+    start = int(place * len(able))
+    chosen, supply = [], 0
+    for session in able[start:] + able[:start]:
+        chosen.append(session)
+        supply += session.offers(need)[1]
+        if len(chosen) >= SPREAD and supply >= 2 * seats:
+            break
+    return chosen
+
+
+def deal(room: list[int], seats: int, rng: random.Random) -> list[int]:
+    """Shares in proportion to the room and never above it, rounded at random to be fair to all."""
+    total = sum(room)
+    if total <= seats:
+        return room
+    shares, carry = [], rng.randrange(total)
+    for some in room:
+        share, carry = divmod(carry + some * seats, total)
+        shares.append(share)
+    return shares

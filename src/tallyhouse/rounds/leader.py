@@ -1,0 +1,316 @@
+"""One term of leadership: turns gateways' reports and clients' commands into entries.
+
+One entry is in flight at a time, and each is composed from fully applied state. So a seal is an exact cut,
+and nothing that is decided here leaves the process before it is committed.
+"""
+
+import math
+import random
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.errors import NotLeader, Overloaded
+from tallyhouse.model.job import Need
+from tallyhouse.rounds import sealing
+from tallyhouse.rounds.entry import FORMAT, CheckedSubmit, Command, Entry, Open
+from tallyhouse.rounds.gateways import Name, Session
+from tallyhouse.rounds.machine import Answer, Machine
+from tallyhouse.rounds.offers import REFILL_S, Deal, Offers
+from tallyhouse.rounds.schedule import Schedule, starts
+from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seating, Seats
+from tallyhouse.rounds.state import load_of
+from tallyhouse.rounds.verdicts import decide
+from tallyhouse.wire.batches import join_results
+from tallyhouse.wire.calls import CreateJob
+from tallyhouse.wire.mesh import CLAIM, LEAD_BEAT_S, LEAD_SILENT_S, RESULT, Report, Sealed, Update, round_key
+
+TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
+PACE_S = 0.012  # between entries on a busy shard; a quiet one logs sooner
+ENTRY_BYTES = 4 * limits.MIB
+ENTRY_COMMANDS = 2000
+WAITING_COMMANDS = 20_000
+SHARD_SEATS_PER_S = 600_000
+GATEWAY_SEATS_PER_S = 300_000
+SEATS_HELD = 40_000_000  # of rounds in memory, at 12 bytes each
+
+Reply = Callable[[Answer | None], None]
+
+
+@dataclass(slots=True)
+class _Pending:
+    """What follows from the entry in flight."""
+
+    replies: list[Reply] = field(default_factory=list)  # for its commands, then for barriers
+    outcomes: list[tuple[Session, bytes]] = field(default_factory=list)
+    sealed: list[Sealed] = field(default_factory=list)
+    refills: list[tuple[Seating, Deal]] = field(default_factory=list)
+
+
+class Leader:
+    def __init__(
+        self,
+        cluster: str,
+        term: int,
+        machine: Machine,
+        gateways: Iterable[Name],
+        clock: float,
+        rng: random.Random,
+    ) -> None:
+        self.term = term
+        self.blocked = ""  # why no round may open; set by the owner
+        self.seats = Seats()
+        self.offers = Offers(self.seats, rng)
+        self._cluster, self._machine = cluster, machine
+        self._schedule = Schedule(machine.jobs)
+        self._needs = self._current_needs()
+        self._sessions_started = 0
+        self._reports: deque[tuple[Session, Report]] = deque()
+        self._commands: deque[tuple[Command, Reply]] = deque()
+        self._barriers: list[Reply] = []
+        self._pending = _Pending()
+        self._takeover_ends: float | None = clock + TAKEOVER_S
+        self._looked = self._next_entry = clock
+        self._next_look = 0.0
+        for round_ in machine.open.values():
+            self.seats.inherit(round_, machine.pool["outcome"][round_.seats], clock)
+        for name in gateways:
+            self.attach(name, clock)
+
+    def attach(self, name: Name, clock: float) -> None:
+        self.detach(name)
+        number = self._sessions_started = self._sessions_started + 1
+        session_id = self.term, number
+        start = Update(session_id, start=list(self.seats.open), needs=self._needs)
+        sessions = self.offers.sessions | {name: Session(name, session_id, clock, start)}
+        self.offers.sessions = dict(sorted(sessions.items()))
+
+    def detach(self, name: Name) -> None:
+        if session := self.offers.sessions.pop(name, None):
+            self._give_up(session)
+
+    def report(self, name: Name, report: Report, clock: float) -> bool:
+        """Returns whether it was from a gateway given up for lost, which is now due an update."""
+        session = self.offers.sessions[name]
+        if session.silent:
+            self.attach(name, clock)
+        if session.silent or report.session != session.id:
+            return session.silent
+        session.heard, session.stamp, session.open = clock, report.stamp, report.open
+        if report.supply is not None:
+            session.supply = {need: (matching, free) for need, matching, free in report.supply}
+        if report.claims:
+            self.seats.claim(session.number, np.frombuffer(report.claims, CLAIM), report.zones)
+        if report.results:
+            self._reports.append((session, report))
+        if report.results or report.claims or self._takeover_ends:
+            self._next_look = 0.0
+        return False
+
+    def check_capacity(self, more: float, shards: int) -> None:
+        """Refuse more seats a second than this shard, or its share of the gateways, can keep on time."""
+        waiting = sum(load_of(c.spec) for c, _ in self._commands if isinstance(c, CreateJob))
+        load = sum(job.load for job in self._machine.jobs.values()) + waiting
+        gateways = max(len(self.offers.sessions), shards)
+        most = min(SHARD_SEATS_PER_S, GATEWAY_SEATS_PER_S * gateways / shards)
+        if load + more > most:
+            raise Overloaded(
+                f"the shard's jobs ask for {load:,.0f} seats a second, this one for {more:,.0f} more, and its "
+                f"capacity is {most:,.0f}; use a smaller fan-out or a longer period, or add nodes"
+            )
+
+    def command(self, command: Command | None, reply: Reply) -> None:
+        """Replies once it is applied. None only waits for an entry, which proves that we still lead."""
+        if len(self._commands) + len(self._barriers) >= WAITING_COMMANDS:
+            reply(Overloaded("the shard has too many calls waiting"))
+        elif command is None:
+            self._barriers.append(reply)
+        else:
+            self._commands.append((command, reply))
+        self._next_look = 0.0
+
+    def resign(self) -> None:
+        for reply in (*self._pending.replies, *self._barriers, *(reply for _, reply in self._commands)):
+            reply(NotLeader("the shard's leader changed"))
+
+    def updates(self) -> list[tuple[Name, Update]]:
+        ready = [(name, s.update) for name, s in self.offers.sessions.items() if s.update is not None]
+        for name, _ in ready:
+            self.offers.sessions[name].update = None
+        return ready
+
+    @property
+    def wake_at(self) -> float:
+        return max(self._next_entry, self._next_look)
+
+    @property
+    def refusal(self) -> str:
+        """Why no round can open now, or ""."""
+        if self._machine.seats_held > SEATS_HELD:
+            return (
+                f"the shard holds {SEATS_HELD:,} seats open to late work; shorten late_window, or add nodes"
+            )
+        return self.blocked
+
+    def propose(self, clock: float) -> Entry | None:
+        if clock < self.wake_at:
+            return None
+        self._judge_gateways(clock)
+        entry, pending = Entry(FORMAT, clock), _Pending()
+        self._admit(entry, pending)
+        self._next_look = min(clock + LEAD_BEAT_S, self._takeover_ends or math.inf)
+        self._tend_rounds(entry, pending)
+        self._open_rounds(entry)
+        self._take_commands(entry, pending)
+        retiring = self._machine.retiring
+        busy = pending.outcomes or pending.replies or entry.seals or entry.opens or entry.skips or entry.mixed
+        if not busy and not (retiring and retiring[0][0] + 1 < clock):
+            self._next_entry = clock + self._pace() / 4
+            return None
+        self._pending = pending
+        self._next_entry = clock + self._pace()
+        return entry
+
+    def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
+        pending, self._pending = self._pending, _Pending()
+        jobs, sessions = self._machine.jobs, self.offers.sessions.values()
+        for session, outcomes in pending.outcomes:
+            session.next_update.outcomes.append(outcomes)
+        for sealed in pending.sealed:
+            self.seats.remove(sealed.key)
+            self._schedule.review(jobs[sealed.key >> 32])
+        opened = Counter(opening.job for opening in entry.opens)
+        keys = [round_key(j, jobs[j].opened + k) for j, count in opened.items() for k in range(1 - count, 1)]
+        for key in keys:
+            round_ = self._machine.open[key]
+            seating = self.seats.add(round_, max(clock, round_.started) + REFILL_S)
+            self.offers.first(jobs[key >> 32], seating, clock)
+        for seating, dealt in pending.refills:
+            self.offers.ask(jobs[seating.round.key >> 32], seating, dealt, clock, first=False)
+        touched = {*opened, *(skip.job for skip in entry.skips)}
+        touched.update(c.call.job if isinstance(c, CheckedSubmit) else c.job for c in entry.commands)
+        for job_id in touched & jobs.keys():
+            self._schedule.review(jobs[job_id])
+        changed = any(not isinstance(command, CheckedSubmit) for command in entry.commands)
+        needs = self._current_needs() if changed else self._needs
+        ended = [job_id for job_id in touched if changed and job_id in jobs and jobs[job_id].ended]
+        for session in sessions:
+            if session.silent:
+                continue
+            if pending.sealed:
+                session.next_update.sealed += pending.sealed
+            if opened or ended:
+                session.next_update.opened += keys
+                session.next_update.ended += ended
+            if needs != self._needs:
+                session.next_update.needs = needs
+        self._needs = needs
+        self._next_look = min(
+            self._next_look, self._schedule.next_at, clock + REFILL_S if opened else math.inf
+        )
+        if self._reports or self._commands:
+            self._next_look = 0.0
+        for index, reply in enumerate(pending.replies):
+            reply(answers[index] if index < len(answers) else None)
+
+    def _pace(self) -> float:
+        return min(PACE_S, PACE_S / 12 * len(self.seats.open))
+
+    def _current_needs(self) -> list[Need]:
+        specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
+        return list(dict.fromkeys(s.need for s in (*specs, *(r.spec for r in self._machine.open.values()))))
+
+    def _give_up(self, session: Session) -> None:
+        session.silent = True
+        self.seats.lose(session.number)
+
+    def _judge_gateways(self, clock: float) -> None:
+        stalled = clock - self._looked - 2 * LEAD_BEAT_S  # time in which we were not listening proves nothing
+        self._looked = clock
+        sessions = self.offers.sessions.values()
+        for session in sessions:
+            if stalled > 0:
+                session.heard = min(clock, session.heard + stalled)
+            if not session.silent and clock - session.heard > LEAD_SILENT_S:
+                self._give_up(session)
+        if self._takeover_ends is None:
+            return
+        self._takeover_ends += max(0.0, stalled)
+        if clock >= self._takeover_ends or (sessions and all(s.stamp is not None for s in sessions)):
+            self._takeover_ends = None
+            for seating in self.seats.open.values():
+                state, gateway = self.seats.state(seating), self.seats.gateway(seating)
+                # If nobody knows of the round, the last leader was lost before it asked anyone.
+                known = gateway.any() or (state > OWED).any()
+                state[(state == OWED) & (gateway == 0)] = SILENT if known else UNOFFERED
+
+    def _admit(self, entry: Entry, pending: _Pending) -> None:
+        taken, size = [], 0
+        while self._reports and size < ENTRY_BYTES:
+            session, report = self._reports.popleft()
+            if not session.silent:
+                taken.append((session, report))
+                size += len(report.results) * 8 + sum(map(len, report.blobs))
+                entry.names |= report.names
+        if not taken:
+            return
+        rows, blobs = join_results([(np.frombuffer(r.results, RESULT), r.blobs) for _, r in taken])
+        verdicts = decide(self._machine, rows, blobs, entry.clock)
+        entry.hauls, entry.refused = verdicts.hauls, verdicts.refused
+        self.seats.settle(verdicts.new)
+        at = 0
+        for session, report in taken:
+            count = len(report.results) // RESULT.itemsize
+            pending.outcomes.append((session, verdicts.outcomes[at : at + count].tobytes()))
+            at += count
+
+    def _tend_rounds(self, entry: Entry, pending: _Pending) -> None:
+        """Rounds are in the order of opening, so a job's next round comes up after its last one closed."""
+        clock, closed, size = entry.clock, set(), 0
+        for key, seating in self.seats.open.items():
+            job = self._machine.jobs[key >> 32]
+            may_refill = clock >= seating.refill_at and self._takeover_ends is None
+            if may_refill and (dealt := self.offers.refill(job, seating, clock)):
+                entry.mixed.append(key)
+                pending.refills.append((seating, dealt))
+                continue
+            if key - 1 in self.seats.open and key - 1 not in closed:
+                continue
+            if self._takeover_ends and clock >= seating.round.due:
+                continue  # its results and its seats' holders are about to be known
+            cause = sealing.why_close(self.seats, seating, entry.hauls.get(key), clock)
+            if cause is None or size > ENTRY_BYTES:
+                self._next_look = min(self._next_look, clock if cause else sealing.closes_by(seating, clock))
+                continue
+            seal = sealing.make_seal(self._cluster, self._machine, self.seats, seating, entry, cause)
+            entry.seals.append(seal)
+            closed.add(key)
+            size += len(seal.result or b"")
+            last = job.ended and seal.round == job.opened
+            pending.sealed.append(sealing.tell_gateways(self.seats, seating, seal, last))
+
+    def _open_rounds(self, entry: Entry) -> None:
+        sessions = self.offers.sessions.values()
+        if self._takeover_ends and 2 * sum(s.stamp is not None for s in sessions) <= len(sessions):
+            return
+        clock = entry.clock
+        for job in list(self._schedule.due(clock)):
+            skip, times = starts(job, clock, bool(self.refusal))
+            entry.skips += [skip] if skip else []
+            entry.opens += [Open(job.id, started, *self.offers.supply(job.spec)) for started in times]
+            if not skip and not times and self.refusal:
+                self._schedule.review(job, not_before=clock + 0.5)
+        self._next_look = min(self._next_look, self._schedule.next_at)
+
+    def _take_commands(self, entry: Entry, pending: _Pending) -> None:
+        size = 0
+        while self._commands and size < ENTRY_BYTES and len(entry.commands) < ENTRY_COMMANDS:
+            command, reply = self._commands.popleft()
+            entry.commands.append(command)
+            pending.replies.append(reply)
+            size += len((command.call if isinstance(command, CheckedSubmit) else command).input or b"")
+        pending.replies += self._barriers
+        self._barriers = []

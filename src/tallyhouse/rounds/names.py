@@ -1,0 +1,41 @@
+"""Workers' names. Rows carry only ids, so gateways tell a shard each name now and then."""
+
+from msgspec import Struct
+
+from tallyhouse.wire.mesh import RETELL_S
+
+GENERATION_S = 2.5 * RETELL_S
+
+
+class Names(Struct, array_like=True):
+    """Each name comes with the time until which history holds it. Those not retold are forgotten."""
+
+    newer: dict[int, tuple[str, float]] = {}
+    older: dict[int, tuple[str, float]] = {}
+    turned: float = 0.0
+    keep: float = 0.0  # the longest that any job has needed a name after its contribution
+
+    def get(self, worker: int) -> tuple[str, float]:
+        return self.newer.get(worker) or self.older.get(worker) or (f"{worker:016x}", 0.0)
+
+    def tell(self, names: dict[int, str], clock: float) -> list[tuple[int, str, float]]:
+        """Returns the names to store, and until when."""
+        needed = clock + self.keep + GENERATION_S
+        store = []
+        for worker, name in names.items():
+            until = self.get(worker)[1]
+            if until < needed:
+                until = needed + self.keep / 8 + GENERATION_S
+                store.append((worker, name, until))
+            self.newer[worker] = name, until
+        return store
+
+    def keep_for(self, seconds: float, clock: float) -> list[tuple[int, str, float]]:
+        if seconds <= self.keep:
+            return []
+        self.keep = seconds
+        return self.tell({worker: name for worker, (name, _) in (self.older | self.newer).items()}, clock)
+
+    def age(self, clock: float, oldest_open_start: float) -> None:
+        if min(clock, oldest_open_start) > self.turned + GENERATION_S:
+            self.older, self.newer, self.turned = self.newer, {}, clock

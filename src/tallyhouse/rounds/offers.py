@@ -1,0 +1,90 @@
+"""Asks gateways to fill seats: all of a new round's, then any that stay vacant or that the floor needs."""
+
+import math
+import random
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.gateways import Name, Session, deal, preferred
+from tallyhouse.rounds.schedule import hold_s
+from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats
+from tallyhouse.rounds.state import Job
+from tallyhouse.wire.mesh import Ask
+
+REFILL_S = 0.01  # between tries at one round; it doubles while they go on
+REFILL_MAX_S = 0.16
+FLOOR_MARGIN = 1.03
+
+Deal = list[tuple[Session, NDArray[Any]]]
+
+
+class Offers:
+    def __init__(self, seats: Seats, rng: random.Random) -> None:
+        self.sessions: dict[Name, Session] = {}  # in order of name
+        self.place = 0.0  # this shard's, on the circle of gateways
+        self._seats, self._rng = seats, rng
+
+    def supply(self, spec: JobSpec) -> tuple[int, int]:
+        """Seats that a new round could fill, and live workers that match."""
+        need = spec.need
+        counts = [session.offers(need) for session in self.sessions.values()]
+        return min(spec.fanout, sum(free for _, free in counts)), sum(matching for matching, _ in counts)
+
+    def first(self, job: Job, seating: Seating, clock: float) -> None:
+        spec = seating.round.spec
+        need = spec.need
+        sessions = preferred(list(self.sessions.values()), need, spec.fanout, self.place)
+        room = [session.offers(need)[1] for session in sessions]
+        self.ask(job, seating, self._deal(seating, np.arange(spec.fanout), sessions, room), clock, True)
+
+    def refill(self, job: Job, seating: Seating, clock: float) -> Deal:
+        """Marks seats as owed. Ask for them only once the log says that the round is mixed."""
+        round_, state = seating.round, self._seats.state(seating)
+        spec = round_.spec
+        seating.refill_at = clock + REFILL_MAX_S / 4
+        counts = np.bincount(state, minlength=FRESH + 1).tolist()
+        # With fewer than this, the floor would make the round wait for its slowest workers.
+        enough = min(spec.fanout, math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))
+        lacking = enough - counts[FRESH] - counts[OWED] - counts[UNOFFERED]
+        if counts[FRESH] >= spec.floor_count:
+            lacking = 0
+        if not counts[UNOFFERED] and (lacking <= 0 or not counts[SILENT]):
+            return []
+        if round_.due - clock < min(hold_s(job), spec.deadline / 4):
+            return []
+        wanted = np.flatnonzero(state == UNOFFERED)
+        if lacking > 0:
+            wanted = np.concatenate((wanted, np.flatnonzero(state == SILENT)[:lacking]))
+        need, holders = spec.need, self._seats.gateway(seating)[state >= OWED]
+        sessions = [session for session in self.sessions.values() if session.offers(need)[1]]
+        room = []
+        for session in sessions:
+            matching, free = session.offers(need)
+            room.append(max(0, min(free, matching - int(np.count_nonzero(holders == session.number)))))
+        dealt = self._deal(seating, wanted, sessions, room)
+        seating.refills += bool(dealt)
+        seating.refill_at = clock + min(REFILL_MAX_S, REFILL_S * 2 ** min(seating.refills, 8))
+        return dealt
+
+    def ask(self, job: Job, seating: Seating, dealt: Deal, clock: float, first: bool) -> None:
+        round_ = seating.round
+        spec = round_.spec
+        start, remaining = round_.started - clock, round_.due - clock
+        times = start, remaining, start + hold_s(job), remaining + spec.late_window
+        for session, seats in dealt:
+            stamp = session.stamp if first else None
+            data = seats.astype("<u4").tobytes()
+            ask = Ask(round_.key, data, spec.need, job.name, round_.asked.input, *times, stamp)
+            session.next_update.asks.append(ask)
+
+    def _deal(self, seating: Seating, seats: NDArray[Any], sessions: list[Session], room: list[int]) -> Deal:
+        dealt, at = [], 0
+        for session, share in zip(sessions, deal(room, len(seats), self._rng), strict=True):
+            if share:
+                dealt.append((session, seats[at : at + share]))
+                self._seats.give(seating, seats[at : at + share], session.number)
+                at += share
+        return dealt

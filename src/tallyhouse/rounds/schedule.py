@@ -1,0 +1,81 @@
+"""Which rounds start when."""
+
+import heapq
+import math
+import statistics
+from collections.abc import Iterator
+
+from tallyhouse import limits
+from tallyhouse.rounds.entry import Skip
+from tallyhouse.rounds.jobs import Jobs
+from tallyhouse.rounds.state import Job
+
+AHEAD_S = 0.02  # a periodic round is logged this early, so that its tasks can leave on time
+ELECTION_S = 1.0  # starts delayed by less than this all run; after a longer gap at most the last one does
+
+
+class Schedule:
+    """Jobs by the time at which each next needs a look."""
+
+    def __init__(self, jobs: Jobs) -> None:
+        self._jobs = jobs
+        self._at: dict[int, float] = {}
+        self._heap: list[tuple[float, int]] = []
+        for job in jobs.values():
+            self.review(job)
+
+    @property
+    def next_at(self) -> float:
+        return self._heap[0][0] if self._heap else math.inf
+
+    def review(self, job: Job, not_before: float = 0.0) -> None:
+        if job.state != "running" or not job.has_input:
+            return
+        at = max(not_before, job.next_start - AHEAD_S if job.spec.every else 0.0)
+        if at < self._at.get(job.id, math.inf):
+            self._at[job.id] = at
+            heapq.heappush(self._heap, (at, job.id))
+
+    def due(self, clock: float) -> Iterator[Job]:
+        """Each job is given once, and must be reviewed to come up again."""
+        while self._heap and self._heap[0][0] <= clock:
+            at, job_id = heapq.heappop(self._heap)
+            if self._at.get(job_id) != at:
+                continue
+            del self._at[job_id]
+            job = self._jobs.get(job_id)
+            if job is None or job.state != "running" or not job.has_input:
+                continue
+            if job.spec.every and job.next_start - AHEAD_S > clock:
+                self.review(job)
+            else:
+                yield job
+
+
+def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[float]]:
+    """The starts to pass over, then the scheduled start of each round to open now."""
+    spec = job.spec
+    room = 0 if blocked else limits.OPEN_ROUNDS + 1 - (job.opened - job.sealed)
+    if job.input is None:
+        room = min(room, len(job.queue))
+    if spec.every is None:
+        return None, [clock] * room
+    count = max(1, math.floor((clock + AHEAD_S - job.next_start) / spec.every) + 1)
+    times = range(count)
+    if not room:
+        times = range(count, count)
+    elif clock - job.next_start > ELECTION_S:
+        last = job.next_start + (count - 1) * spec.every
+        times = range(count - 1 if clock - last < spec.deadline / 2 else count, count)
+    skip = Skip(job.id, times.start) if times.start else None
+    return skip, [job.next_start + k * spec.every for k in times[:room]]
+
+
+def hold_s(job: Job) -> float:
+    """How long after its start a round is sure not to have its quorum, going by the job's last rounds."""
+    if len(job.recent) < 3:
+        return 0.0
+    spec = job.spec
+    times = [took - spec.grace if status == "complete" else spec.deadline / 2 for status, took in job.recent]
+    soonest = min(*times, spec.deadline)
+    return max(0.0, 0.97 * soonest - (statistics.median(times) - soonest) - 0.03)

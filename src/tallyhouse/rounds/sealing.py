@@ -1,0 +1,114 @@
+"""When a round closes, and what its seal says."""
+
+import hashlib
+import math
+from typing import Literal
+
+import numpy as np
+from msgspec.structs import replace
+
+from tallyhouse.model.outcome import FIRST_CODE, Code
+from tallyhouse.model.seal import SealRecord, Status, digest_of
+from tallyhouse.rounds.entry import Entry, Haul
+from tallyhouse.rounds.machine import Machine
+from tallyhouse.rounds.records import values_of
+from tallyhouse.rounds.seats import FAILED, OWED, STATES, Seating, Seats
+from tallyhouse.wire.mesh import Sealed
+
+Cause = Literal["quorum", "deadline", "decided"]
+_BLAMELESS = (Code.ABSTAINED.reason, Code.ROUND_FULL.reason)
+
+
+def why_close(seats: Seats, seating: Seating, more: Haul | None, clock: float) -> Cause | None:
+    round_ = seating.round
+    spec = round_.spec
+    if clock >= round_.due:
+        return "deadline"
+    fresh = round_.haul.fresh + (more.fresh if more else 0)
+    if fresh < spec.floor_count or spec.close == "deadline":
+        return None
+    owed = int(np.count_nonzero(seats.state(seating) == OWED))
+    if spec.close == "decided":
+        if spec.aggregate.decided(values_of(round_.haul.plus(more))[1], spec.fanout - fresh):
+            return "decided"
+        return None if owed else "quorum"
+    if fresh < spec.quorum_count(fresh + owed):
+        return None
+    if seating.quorum_at is None:
+        seating.quorum_at = clock
+    return "quorum" if clock >= seating.quorum_at + spec.grace or not owed else None
+
+
+def closes_by(seating: Seating, clock: float) -> float:
+    """The next moment at which time alone may close it."""
+    round_ = seating.round
+    graced = math.inf if seating.quorum_at is None else seating.quorum_at + round_.spec.grace
+    return min(round_.due, graced if graced > clock else math.inf)
+
+
+def make_seal(
+    cluster: str, machine: Machine, seats: Seats, seating: Seating, entry: Entry, cause: Cause
+) -> SealRecord:
+    """The seal of a round as it will stand once the entry's own contributions are applied."""
+    round_ = seating.round
+    spec, more = round_.spec, entry.hauls.get(round_.key)
+    haul = round_.haul.plus(more)
+    people, values = values_of(haul)
+    zones, failures = seats.tally(seating)
+    fresh, owed, silent, failed, unoffered = map(sum, zip(*zones.values(), strict=True))
+    assert fresh == haul.fresh
+    quorum = spec.quorum_count(fresh + owed)
+    status: Status = "complete" if fresh >= quorum else "partial" if fresh >= spec.floor_count else "short"
+    result = spec.aggregate.combine(values, spec.fanout - fresh) if len(people) else None
+    named = spec.aggregate.workers(result) if result else []
+    arrivals = list(round_.arrivals)
+    arrivals[round_.arrival_bin(entry.clock)] += more.fresh if more else 0
+    seal = SealRecord(
+        job=machine.jobs[round_.key >> 32].name,
+        job_id=round_.key >> 32,
+        round=round_.number,
+        key=round_.asked.key,
+        question=round_.question,
+        status=status,
+        closed_by=cause,
+        fanout=spec.fanout,
+        floor=spec.floor_count,
+        quorum=quorum,
+        fresh=fresh,
+        owed=owed,
+        silent=silent,
+        failed=failed,
+        unoffered=unoffered,
+        late=haul.late,
+        started=round_.started,
+        elapsed=entry.clock - round_.started,
+        deadline=float(spec.deadline),
+        skipped=round_.skipped,
+        eligible=round_.eligible,
+        arrivals=arrivals,
+        zones=zones,
+        failures=failures,
+        errors=haul.errors,
+        result=result,
+        names={worker: entry.names.get(worker) or machine.names.get(worker)[0] for worker in named},
+        contributors=hashlib.sha256(people.data).digest(),
+    )
+    return replace(seal, digest=digest_of(cluster, seal))
+
+
+def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:
+    """Nobody is blamed for a round that nobody could answer."""
+    state = seats.state(seating)
+    cancel = blame = b""
+    if seal.owed and (job_ended or not seating.round.carries):
+        cancel = np.flatnonzero(state == OWED).astype("<u4").tobytes()
+    causes = {reason: count for reason, count in seal.failures.items() if reason not in _BLAMELESS}
+    guilty = [FAILED + Code[reason.upper()] - FIRST_CODE for reason in causes]
+    if seal.owed and seal.status != "complete" and seal.closed_by == "deadline":
+        causes["no_answer"] = seal.owed
+        guilty.append(OWED)
+    if causes and seal.fresh:
+        blamed = np.zeros(STATES, bool)
+        blamed[guilty] = True
+        blame = np.flatnonzero(blamed[state]).astype("<u4").tobytes()
+    return Sealed(seating.round.key, cancel, blame, max(causes, key=causes.__getitem__, default=""))

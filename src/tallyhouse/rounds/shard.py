@@ -1,0 +1,94 @@
+"""One replica of a shard, as the service that consensus drives."""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable
+
+from msgspec.msgpack import Decoder, encode
+
+from tallyhouse.model.seal import SealRecord
+from tallyhouse.rounds import snapshot
+from tallyhouse.rounds.clock import ShardClock
+from tallyhouse.rounds.entry import Entry
+from tallyhouse.rounds.gateways import Name
+from tallyhouse.rounds.leader import Leader
+from tallyhouse.rounds.machine import Machine
+from tallyhouse.wire.mesh import Report
+
+CELLS = 1 << 24
+
+_entry = Decoder(Entry)
+
+
+class Shard:
+    """After each step the owner takes `machine.records`, `seals` and the leader's updates."""
+
+    def __init__(self, cluster: str, clock: ShardClock, rng: random.Random, cells: int = CELLS) -> None:
+        self.clock = clock
+        self.machine = Machine(cells)
+        self.leader: Leader | None = None
+        self.seals: list[SealRecord] = []
+        self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
+        self._cluster, self._rng, self._cells = cluster, rng, cells
+        self._gateways: dict[Name, None] = {}
+
+    def attach(self, name: Name, now: float) -> None:
+        self._gateways[name] = None
+        if self.leader:
+            self.leader.attach(name, self.clock.read(now))
+
+    def detach(self, name: Name) -> None:
+        del self._gateways[name]
+        if self.leader:
+            self.leader.detach(name)
+
+    def report(self, name: Name, report: Report, now: float) -> bool:
+        """Returns whether a step is needed sooner than was last asked for."""
+        if self.leader is None:
+            return False
+        before = self.leader.wake_at
+        return self.leader.report(name, report, self.clock.read(now)) or self.leader.wake_at < before
+
+    def apply(self, entry: bytes, now: float) -> None:
+        decoded = _entry.decode(entry)
+        snapshot.check_format(decoded.format)
+        self.clock.at_least(decoded.clock, now)
+        answers = self.machine.apply(decoded)
+        self.seals += decoded.seals
+        if self.leader:
+            self.leader.applied(decoded, answers, self.clock.read(now))
+            for seal in decoded.seals:
+                self.counters[f"seals_{seal.status}"] += 1
+                self.counters["results_fresh"] += seal.fresh
+                self.counters["results_late"] += seal.late
+                self.counters["seal_seconds"] += seal.elapsed
+
+    def snapshot(self) -> Callable[[], bytes]:
+        return snapshot.capture(self.machine)
+
+    def restore(self, data: bytes, now: float) -> None:
+        self.machine = snapshot.restore(data, self._cells)
+        self.clock.at_least(self.machine.clock, now)
+
+    def lead(self, term: int, now: float) -> None:
+        self.clock.at_least(self.machine.clock, now)
+        self.clock.lead()
+        self.leader = Leader(
+            self._cluster, term, self.machine, self._gateways, self.clock.read(now), self._rng
+        )
+        self.counters["elections_won"] += 1
+
+    def follow(self, now: float) -> None:
+        leader, self.leader = self.leader, None
+        if leader:
+            leader.resign()
+
+    def propose(self, now: float) -> bytes | None:
+        clock = max(self.clock.read(now), self.machine.clock)
+        entry = self.leader.propose(clock) if self.leader else None
+        return encode(entry) if entry else None
+
+    def wake_at(self) -> float:
+        # A hair late, so that rounding between the two clocks cannot wake it before its time.
+        return self.leader.wake_at - self.clock.offset + 1e-6 if self.leader else math.inf

@@ -1,0 +1,119 @@
+"""The jobs and rounds that a shard keeps in memory."""
+
+import hashlib
+import math
+from typing import Literal
+
+from msgspec import Struct, field
+from msgspec.msgpack import encode
+
+from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.rounds.entry import Haul
+
+ARRIVAL_BINS = 20
+RECENT_ROUNDS = 8
+
+
+class Queued(Struct, array_like=True):
+    input: bytes
+    key: str | None
+    label: bytes  # what a repeated submit is recognised by: its key, or else its request id
+
+
+class Job(Struct, array_like=True):
+    id: int
+    name: str
+    spec: JobSpec
+    first_spec: JobSpec
+    state: Literal["running", "paused", "closed", "deleted"]
+    input: bytes | None
+    next_start: float  # of a periodic job
+    queue: list[Queued] = []
+    labels: dict[bytes, tuple[int, bytes]] = {}  # round and input hash, until the round retires
+    serials: dict[bytes, int] = {}  # the last change of each recent client
+    opened: int = 0
+    sealed: int = 0
+    retired: int = 0  # rounds up to this one have left memory
+    retire_at: float = 0.0  # of its last sealed round, so that rounds retire in order
+    skipped: int = 0
+    unreported_skips: int = 0
+    short: int = 0
+    partial: int = 0
+    recent: list[tuple[str, float]] = []
+
+    @property
+    def ended(self) -> bool:
+        return self.state in ("closed", "deleted")
+
+    @property
+    def has_input(self) -> bool:
+        return bool(self.queue) or (self.input is not None and self.spec.every is not None)
+
+    @property
+    def load(self) -> float:
+        """Seats a second that it asks for, as far as that is known ahead."""
+        return 0.0 if self.ended else load_of(self.spec)
+
+    def info(self, shard: int, blocked: str = "") -> JobInfo:
+        return JobInfo(
+            name=self.name,
+            id=self.id,
+            shard=shard,
+            spec=self.spec,
+            state="closed" if self.state == "deleted" else self.state,
+            submitted=self.opened + len(self.queue),
+            opened=self.opened,
+            sealed=self.sealed,
+            skipped=self.skipped,
+            short=self.short,
+            partial=self.partial,
+            recent=self.recent,
+            blocked=blocked,
+        )
+
+
+class Round(Struct, array_like=True):
+    """Kept from its opening until no late work can come from it."""
+
+    key: int
+    spec: JobSpec  # the job's, when it opened
+    asked: Queued  # the input is dropped at the seal
+    question: bytes
+    started: float
+    planned: int
+    eligible: int
+    skipped: int
+    base: int  # where its seats are in the pool
+    sealed: bool = False
+    mixed: bool = False  # a worker may have been offered two of its seats
+    others: dict[tuple[int, int], int] = {}  # outcomes by seat and worker, beyond the pool's one a seat
+    haul: Haul = field(default_factory=Haul)
+    arrivals: list[int] = field(default_factory=lambda: [0] * ARRIVAL_BINS)
+
+    @property
+    def number(self) -> int:
+        return self.key & 0xFFFFFFFF
+
+    @property
+    def due(self) -> float:
+        return self.started + self.spec.deadline
+
+    @property
+    def seats(self) -> slice:
+        return slice(self.base, self.base + self.spec.fanout)
+
+    @property
+    def carries(self) -> bool:
+        """Whether its late work could join any round. A key is never asked twice."""
+        return self.spec.late == "carry" or (self.spec.late == "auto" and self.asked.key is None)
+
+    def arrival_bin(self, clock: float) -> int:
+        return max(0, min(ARRIVAL_BINS - 1, int((clock - self.started) / self.spec.deadline * ARRIVAL_BINS)))
+
+
+def load_of(spec: JobSpec) -> float:
+    return spec.fanout / (spec.every or math.inf)
+
+
+def short_hash(*parts: object) -> bytes:
+    return hashlib.sha256(encode(parts)).digest()[:16]

@@ -1,0 +1,38 @@
+"""Batches of RESULT rows with their blobs. A blob row's word is its index in the list."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.values import BLOB
+
+Batch = tuple[NDArray[Any], list[bytes]]
+
+
+def join_results(batches: list[Batch]) -> Batch:
+    rows = np.frombuffer(bytearray().join([part.data for part, _ in batches]), RESULT)
+    blobs: list[bytes] = []
+    at = 0
+    for part, more in batches:
+        if more and blobs:
+            joined = rows[at : at + len(part)]
+            joined["word"][joined["kind"] >= BLOB] += len(blobs)
+        blobs += more
+        at += len(part)
+    return rows, blobs
+
+
+def take_results(batch: Batch, picked: NDArray[Any]) -> Batch:
+    rows, blobs = batch[0].take(picked), batch[1]
+    if blobs:
+        with_blob = np.flatnonzero(rows["kind"] >= BLOB)
+        blobs = [blobs[index] for index in rows["word"][with_blob].tolist()]
+        rows["word"][with_blob] = np.arange(len(blobs))
+    return rows, blobs
+
+
+def split_results(batch: Batch, mask: NDArray[Any]) -> tuple[Batch, Batch]:
+    """The rows that the mask picks, and the rest."""
+    return take_results(batch, np.flatnonzero(mask)), take_results(batch, np.flatnonzero(~mask))
