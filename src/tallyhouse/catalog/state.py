@@ -20,7 +20,7 @@ LAST_JOB = 0xFFFFFFFF
 ROUND_SEATS = 50  # a round costs about as much as this many seats, whatever its fan-out
 
 
-def load_of(spec: JobSpec) -> int:
+def weight_of(spec: JobSpec) -> int:
     """Seats an hour: a whole number, so that sums are the same on every replica."""
     return math.ceil(3600 * (spec.fanout + ROUND_SEATS) / (spec.every or spec.deadline))
 
@@ -100,7 +100,7 @@ class Catalog:
             id=stored.last_job,
             shard=shard,
             spec=call.spec,
-            load=load_of(call.spec),
+            load=weight_of(call.spec),
             first=call,
         )
         self._tally(job, 1)

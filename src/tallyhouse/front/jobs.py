@@ -9,7 +9,7 @@ from msgspec.structs import fields
 
 from tallyhouse import limits
 from tallyhouse.catalog.commands import Listing, Mark, Relist, Weigh
-from tallyhouse.catalog.state import load_of
+from tallyhouse.catalog.state import weight_of
 from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
@@ -118,7 +118,7 @@ class Jobs:
 
 
 def _load(job: JobInfo) -> int:
-    return 0 if job.state == "closed" else load_of(job.spec)
+    return 0 if job.state == "closed" else weight_of(job.spec)
 
 
 def _difference(call: OpenJob, spec: JobSpec) -> str:

@@ -67,7 +67,7 @@ class Clients(Handler):
                     swept, links = now, self._links
                 self._cut_stuck(links, now)
                 for link in self._links if swept == now else self._busy:
-                    if link not in self._unread:
+                    if link not in self._unread and now - link.sent > BUSY_BEAT_S / 2:
                         link.beat()
         finally:
             for link in list(self._links):
