@@ -93,7 +93,7 @@ class Leader:
             self._give_up(session)
 
     def report(self, name: Name, report: Report, clock: float) -> bool:
-        """Returns whether it was from a gateway given up for lost, which is now due an update."""
+        """Returns whether its gateway had been given up, and so is now due an update."""
         session = self.offers.sessions[name]
         if session.silent:
             self.attach(name, clock)
