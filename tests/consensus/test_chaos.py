@@ -4,6 +4,7 @@ from tests.sim.chaos import Chaos
 
 FOUND_BUGS = [
     5856,  # a new replica that rebooted just as it was seated still counted as an empty disk
+    *(129, 2667, 8470, 11501),  # after a power cut, pairs of candidates split the vote in every term
 ]
 
 

@@ -1,8 +1,16 @@
 from dataclasses import replace
+from random import Random
+from unittest.mock import Mock
 
 import pytest
 
-from tallyhouse.consensus.messages import Append
+from tallyhouse.consensus.disk import Output
+from tallyhouse.consensus.leader import Leader
+from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.machine import Machine
+from tallyhouse.consensus.membership import Membership
+from tallyhouse.consensus.messages import Append, Appended, Entry, Position
+from tallyhouse.consensus.placement import Placement
 from tests.sim.group import SMALL, Group
 
 
@@ -129,3 +137,25 @@ def test_beats_go_on_while_a_snapshot_is_sent():
     took_s = group.until(lambda: group.c.service.restores > restores)
     assert took_s > 1 and len(beats) >= took_s / 0.031
     group.settle()
+
+
+def test_a_vote_is_not_sent_until_it_is_synced():
+    group = Group().start().settle()
+    group.period_s = 0
+    group.run(0.3)
+    group.c.sync_s = 30
+    group.a.kill()
+    assert not group.clock.run(5, lambda: group.b.status().role == "leader")
+
+
+def test_copies_of_an_earlier_terms_entry_do_not_commit_it():
+    seats = Membership({"a": 1, "b": 2, "c": 3})
+    log = Log(Position(1, 1, seats))
+    log.append(Entry(1))
+    machine = Machine(Mock(**{"propose.return_value": None}), log, SMALL, Random(0))
+    leader = Leader(3, seats, Placement("a", 0, list("abc")), log, machine, Output(), SMALL, now=0)
+    log.synced, machine.applied = 3, 1
+    for match, commit in [(2, 1), (3, 3)]:
+        leader.replication.appended(leader.replication.peers["b"], Appended(3, 2, match, 0, fit=True), now=0)
+        leader.step(now=0)
+        assert log.commit == commit

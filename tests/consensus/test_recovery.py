@@ -171,3 +171,16 @@ def test_a_leader_replaces_damage_that_it_finds_while_serving_a_follower(name):
         if file.startswith(name):
             group.a.disk.files[file][:] = bytes(len(group.a.disk.files[file]))
     group.start("c").until(lambda: group.c.service.count == group.a.service.count)
+
+
+def test_a_recovery_commits_nothing_until_everyone_has_stored_its_membership():
+    group = Group().start().settle()
+    group.period_s = 0
+    group.run(0.3)
+    for replica in group.up:
+        replica.lose_power()
+    group.start().until(lambda: any(replica.status().role == "leader" for replica in group.up))
+    next(replica for replica in group.up if replica.status().role != "leader").kill()
+    group.period_s = 0.02
+    assert not group.commits(3)
+    group.start().settle()

@@ -20,7 +20,7 @@ class FakeFolder:
         return sorted(self.files)
 
     def read(self, name, offset=0, size=None):
-        if name in self.unreadable:
+        if name in self.unreadable and name in self.files:
             raise OSError(errno.EIO, "Input/output error")
         return bytes(self._file(name)[offset : None if size is None else offset + size])
 

@@ -37,6 +37,7 @@ class Election:
         self._random = random
         self._forced_until = -math.inf
         self._gave_way = False
+        self._leader: str | None = None
         self.postpone(None, now)
 
     @property
@@ -49,12 +50,16 @@ class Election:
         self.trial = self.ballot = None
         self._quiet_since = now
         self._excused = False
-        self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
+        if leader != self._leader or not leader:  # a steady leader's every message comes through here
+            self._leader = leader
+            self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
+        self.stand_at = now + self._timeout_s
         if leader:
             self.obstacle, self._forced_until = "", -math.inf
 
-    def leader_reset(self, leader: str, now: float) -> None:
-        delay_s = self._delay_s(self._tuning.reset_election_s, self._tuning.reset_rank_s, leader)
+    def hurry(self, ruled_out: str, now: float) -> None:
+        """Stand soon, because the leader's connection has reset or a candidate's log is too short."""
+        delay_s = self._delay_s(self._tuning.reset_election_s, self._tuning.reset_rank_s, ruled_out)
         self.stand_at = min(self.stand_at, now + delay_s)
 
     def excuse_stall(self, now: float) -> None:
@@ -72,10 +77,10 @@ class Election:
         theirs, mine = (request.last_term, request.last_index), (self._log.last_term, self._log.last)
         if request.trial:
             granted = theirs >= mine and request.term >= state.term and not loyal
-            if granted and node < self._placement.me and self.membership.holds(node, request.identity):
-                self._gave_way = True  # of two that stand at once, or they would split the vote
+            if granted and self._precedes(node, request.identity):
+                self._gave_way = True
             elif theirs < mine and not loyal and not self.trial and not self.ballot:
-                self.stand_at = min(self.stand_at, now)
+                self.hurry(node, now)
         else:
             granted = theirs >= mine and request.term == state.term and state.vote in (0, request.identity)
             if granted:
@@ -125,6 +130,11 @@ class Election:
             self.obstacle = "waiting for the leader to give this replica a seat"
         elif fit:
             self.trial = self._open(self.membership, trial=True, forced=forced)
+
+    def _precedes(self, node: str, identity: int) -> bool:
+        """Of two that stand at once, one must give way or they split the vote. A seat goes first."""
+        me, holds = self._placement.me, self.membership.holds
+        return (not holds(node, identity), node) < (not holds(me, self._writer.state.identity), me)
 
     def _open(self, membership: Membership, trial: bool, forced: bool) -> Ballot:
         me, state = self._placement.me, self._writer.state

@@ -104,7 +104,7 @@ class Member:
         """A reset is a hint only: the others still refuse a trial while they hear the leader."""
         if self._follower and self._follower.leader == node:
             self._follower.heard_at = -math.inf
-            self._election.leader_reset(node, now)
+            self._election.hurry(node, now)
         elif self._leader and (peer := self._leader.replication.peers.get(node)):
             peer.fit = False
 
