@@ -8,6 +8,8 @@ from tallyhouse.cli.common import Commands
 
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
+    "demo": "drill:demo",
+    "drill": "drill:drill",
     "explain": "seals:explain",
     "init": "nodes:init",
     "job": "jobs:job",

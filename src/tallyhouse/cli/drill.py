@@ -1,0 +1,148 @@
+"""`tallyhouse drill` and `tallyhouse demo`."""
+
+import asyncio
+import contextlib
+import signal
+import tempfile
+from collections.abc import Coroutine, Iterator
+from importlib import resources
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from tallyhouse.config.addresses import check_address
+from tallyhouse.drill import scenario as scenarios
+from tallyhouse.drill.display import Display
+from tallyhouse.drill.figures import write_rounds
+from tallyhouse.drill.local import run_local
+from tallyhouse.drill.part import Verdict
+from tallyhouse.drill.remote import RemotePart, Share
+from tallyhouse.drill.report import USAGE_FIGURES
+from tallyhouse.drill.scenario import Bound
+from tallyhouse.errors import Invalid
+from tallyhouse.model.view import endpoint
+
+OUTPUT = click.Path(dir_okay=False, writable=True, path_type=Path)
+
+
+@click.command()
+@click.argument("file", type=click.Path(path_type=Path))
+@click.option("--report", type=OUTPUT, help="Write the figures here, as JSON.")
+@click.option("--rounds", type=OUTPUT, help="Write a CSV row for each round here.")
+@click.option("--tls", is_flag=True, help="Turn TLS on in the drill's own cluster.")
+@click.option(
+    "--scale",
+    type=click.FloatRange(0, 100, min_open=True),
+    default=1.0,
+    help="Run this share of the workers and jobs.",
+)
+@click.option(
+    "--keep",
+    type=click.Path(file_okay=False, path_type=Path),
+    metavar="DIR",
+    help="Keep node logs and records in this new folder.",
+)
+@click.option("--profile", metavar="FILE", help="Use this running cluster. The profile must be admin's.")
+@click.option(
+    "--part", metavar="I/N", help="With --profile: this machine's share, counted from 0. Default: 0/1."
+)
+@click.option("--start-at", type=float, metavar="UNIX_TIME", help="With --profile: when the warm-up starts.")
+@click.option(
+    "--auditors", metavar="HOST:PORT,...", help="With --profile: where parts 0, 1, ... listen for records."
+)
+def drill(
+    file: Path, report: Path | None, rounds: Path | None, tls: bool, scale: float, keep: Path | None,
+    profile: str | None, part: str | None, start_at: float | None, auditors: str | None,
+) -> None:  # fmt: skip
+    """Run a scenario against a real cluster, and audit every promise.
+
+    Exits 0 only if no promise broke and every [expect] bound held.
+    """
+    scenario, display = scenarios.scaled(scenarios.load(file), scale), Display(every_s=5)
+    share = _share(profile, part, start_at, auditors)
+    if share and tls:
+        raise Invalid("--tls is for the drill's own cluster; with --profile, the profile decides")
+    for path in report, rounds:
+        if path and not path.absolute().parent.is_dir():
+            raise Invalid(f"cannot write {path}: there is no folder {path.parent}")
+    with _folder(keep) as folder:
+        run = (
+            RemotePart(scenario, share, folder, display).run()
+            if share
+            else run_local(scenario, folder, tls, display)
+        )
+        verdict = _run(run)
+    if verdict is None:
+        display.say("This part's records are handed over. Part 0 writes the report.")
+        return
+    if report:
+        report.write_bytes(msgspec.json.format(msgspec.json.encode(verdict.report)) + b"\n")
+    if rounds:
+        write_rounds(rounds, verdict.found.rounds)
+    # Another machine's processes cannot be measured from here.
+    expect = {name: bound for name, bound in scenario.expect.items() if not (share and name in USAGE_FIGURES)}
+    _finish(display, verdict, expect)
+
+
+@click.command()
+def demo() -> None:
+    """Watch a real three-node cluster seal rounds through a death wave and a leader kill."""
+    scenario = scenarios.parse(resources.files("tallyhouse.drill").joinpath("demo.toml").read_text())
+    display = Display(every_s=1)
+    with _folder(None) as folder:
+        verdict = _run(run_local(scenario, folder, False, display))
+    assert verdict
+    _finish(display, verdict, scenario.expect)
+
+
+def _share(
+    profile: str | None, part: str | None, start_at: float | None, auditors: str | None
+) -> Share | None:
+    if (profile, part, start_at, auditors) == (None, None, None, None):
+        return None
+    if profile is None or start_at is None or auditors is None:
+        raise Invalid("a drill against a running cluster needs --profile, --start-at and --auditors")
+    index, _, count = (part or "0/1").partition("/")
+    if not (index.isdecimal() and count.isdecimal() and int(index) < int(count)):
+        raise Invalid(f"--part must be I/N with I from 0 to N - 1, not {part!r}")
+    addresses = auditors.split(",")
+    for address in addresses:
+        check_address("--auditors", address)
+    if len(addresses) > int(count):
+        raise Invalid(f"--auditors lists {len(addresses)} addresses, but there are only {count} parts")
+    return Share(profile, int(index), int(count), start_at, [endpoint(address, 0) for address in addresses])
+
+
+@contextlib.contextmanager
+def _folder(keep: Path | None) -> Iterator[Path]:
+    if keep is None:
+        with tempfile.TemporaryDirectory(prefix="tallyhouse-drill-") as folder:
+            yield Path(folder)
+        return
+    try:
+        keep.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise Invalid(f"cannot create {keep}: {error.strerror}") from None
+    if any(keep.iterdir()):
+        raise Invalid(f"--keep needs a new or empty folder, and {keep} has files in it")
+    yield keep.absolute()
+
+
+def _run(run: Coroutine[Any, Any, Verdict | None]) -> Verdict | None:
+    """SIGTERM cleans up as Ctrl-C does."""
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    return asyncio.run(run)
+
+
+def _finish(display: Display, verdict: Verdict, expect: dict[str, Bound]) -> None:
+    found, report = verdict
+    display.verdict(found, report, expect)
+    missed = [name for name, bound in expect.items() if not bound.holds(getattr(report, name))]
+    if report.promises_broken or missed:
+        display.say(
+            f"\nFAILED: {report.promises_broken:,} violations; bounds missed: {', '.join(missed) or 'none'}"
+        )
+        raise SystemExit(1)
+    display.say(f"\nPASSED: {report.contributions_audited:,} contributions audited, and every promise kept")

@@ -1,0 +1,1 @@
+"""Checks a drill's records against each promise. It shares no logic with the server."""

@@ -1,0 +1,168 @@
+"""Node faults: applied to a local cluster, or taken on the scenario's word when someone else applies them."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from random import Random
+
+import psutil
+
+from tallyhouse.drill import scenario as keys
+from tallyhouse.drill.clock import Clock
+from tallyhouse.drill.crew import Crew, Cut, Heal
+from tallyhouse.drill.records import Fault, Interval, Troubles
+from tallyhouse.drill.scenario import Scenario
+from tallyhouse.drill.usage import Usage
+from tallyhouse.drill.watch import Watch
+from tallyhouse.node.local import LocalCluster
+
+AIM_S = 0.3  # the target is chosen this long before the fault
+COPY_GAP_S = 0.2  # between the copies of two nodes' disks
+# A fault from outside may come this much before its time, and its node be back this much after.
+EARLY_S, LATE_S = 1.0, 5.0
+
+
+def declared(scenario: Scenario) -> Troubles:
+    troubles = Troubles()
+    for event in scenario.node_events():
+        start, end = event.at_s - EARLY_S, event.at_s + event.for_s + LATE_S
+        brief = event.do != "kill_node" and event.for_s < 2
+        troubles.faults.append(
+            Fault(do=event.do, node=None, whole=event.target != "gateway", start=start, end=end, brief=brief)
+        )
+        if event.target in ("majority", "all"):
+            troubles.outages.append((start, end))
+    return troubles
+
+
+def outages(faults: list[Fault], nodes: int) -> list[Interval]:
+    """The times when faults held too many nodes to leave a majority."""
+    whole = [fault for fault in faults if fault.whole]
+    found: list[Interval] = []
+    edges = sorted({edge for fault in whole for edge in (fault.start, fault.end)})
+    for start, end in zip(edges, edges[1:], strict=False):
+        if 2 * len({fault.node for fault in whole if fault.start <= start < fault.end}) >= nodes:
+            found.append((found.pop()[0] if found and found[-1][1] == start else start, end))
+    return found
+
+
+class Saboteur:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        watch: Watch,
+        usage: Usage,
+        proxies: Crew,
+        clock: Clock,
+        say: Callable[[str], None],
+    ) -> None:
+        self._cluster, self._watch, self._usage, self._proxies = cluster, watch, usage, proxies
+        self._clock, self._say = clock, say
+        self._faults: list[Fault] = []
+        self._held: set[str] = set()  # nodes under a fault
+
+    async def run(self, scenario: Scenario) -> Troubles:
+        events, random = scenario.node_events(), Random(scenario.seed)
+        if any(isinstance(event, keys.KillNode) and event.disk == "old" for event in events):
+            await self._copy_disks()
+        async with asyncio.TaskGroup() as group:
+            for event in events:
+                await self._clock.until(event.at_s - AIM_S)
+                jobs_led = await self._watch.jobs_led(
+                    [name for name in self._cluster.names if name not in self._held]
+                )
+                await asyncio.to_thread(self._usage.sample)
+                await self._clock.until(event.at_s)
+                for node in self._aim(event, jobs_led, random):
+                    self._held.add(node)
+                    group.create_task(self._strike(event, node))
+        return Troubles(faults=self._faults, outages=outages(self._faults, len(self._cluster.names)))
+
+    def _aim(self, event: keys.NodeEvent, jobs_led: dict[str, int], random: Random) -> list[str]:
+        free = [name for name in self._cluster.names if name not in self._held]
+        ranked = sorted(free, key=lambda name: -jobs_led.get(name, 0))
+        majority = len(self._cluster.names) // 2 + 1
+        return {
+            "leader": ranked[:1],
+            "follower": ranked[-1:],
+            "majority": ranked[:majority],
+            "all": ranked,
+            "gateway": random.sample(free, min(len(free), 1)),
+        }[event.target]
+
+    async def _strike(self, event: keys.NodeEvent, node: str) -> None:
+        whole = event.target != "gateway"
+        gateway = None if whole else self._cluster.pids(node).get("gateway-0")
+        if not whole and gateway is None:
+            self._say(f"{event.do}: node {node} has no gateway running")
+            self._held.remove(node)
+            return
+        start = self._clock.now()
+        async with self._fault(event, node, gateway):
+            self._say(f"{event.do}: {'' if whole else 'a gateway of '}node {node}, for {event.for_s:g} s")
+            await self._clock.until(event.at_s + event.for_s)
+        self._held.remove(node)
+        if isinstance(event, keys.KillNode) and whole:
+            await self._watch.wait_for(node, serving=event.disk != "kept")
+            self._say(f"node {node} is back, with its disk {event.disk}")
+        known = node if whole or event.do != "kill_node" else None
+        self._faults.append(Fault(do=event.do, node=known, whole=whole, start=start, end=self._clock.now()))
+
+    @contextlib.asynccontextmanager
+    async def _fault(self, event: keys.NodeEvent, node: str, gateway: int | None) -> AsyncIterator[None]:
+        cluster = self._cluster
+        match event:
+            case keys.IsolateNode():
+                ports = None if gateway is None else await asyncio.to_thread(_source_ports, gateway)
+                self._proxies.send(Cut(node, event.one_way, ports))
+                yield
+                self._proxies.send(Heal(node))
+            case keys.KillNode() if gateway is None:
+                await asyncio.to_thread(cluster.kill, node)
+                if event.disk != "kept":
+                    await asyncio.to_thread(self._swap_disk, node, event.disk)
+                yield
+                cluster.restart(node)
+            case _ if gateway is None:
+                cluster.pause(node)
+                yield
+                cluster.resume(node)
+            case _:
+                # A supervisor would restart a killed gateway at once, so it is stopped for the while.
+                stopped = cluster.pids(node)["supervisor"] if event.do == "kill_node" else gateway
+                os.kill(stopped, signal.SIGSTOP)
+                if stopped != gateway:
+                    os.kill(gateway, signal.SIGKILL)
+                yield
+                os.kill(stopped, signal.SIGCONT)
+
+    def _old_disk(self, node: str) -> Path:
+        return self._cluster.dir / f"{node}.old-data"
+
+    async def _copy_disks(self) -> None:
+        """Each node is frozen while it is copied, since no real disk image is from two moments at once."""
+        for turn, node in enumerate(self._cluster.names):
+            await self._clock.until((turn - len(self._cluster.names)) * COPY_GAP_S)
+            start = self._clock.now()
+            self._cluster.pause(node)
+            await asyncio.sleep(0.005)  # for writes that are under way
+            await asyncio.to_thread(shutil.copytree, self._cluster.config(node).data, self._old_disk(node))
+            self._cluster.resume(node)
+            self._faults.append(
+                Fault(do="pause_node", node=node, whole=True, start=start, end=self._clock.now())
+            )
+
+    def _swap_disk(self, node: str, disk: str) -> None:
+        data = self._cluster.config(node).data
+        self._usage.wiped.add(node)
+        shutil.rmtree(data)
+        if disk == "old":
+            shutil.copytree(self._old_disk(node), data)
+
+
+def _source_ports(pid: int) -> list[int]:
+    return sorted({connection.laddr.port for connection in psutil.Process(pid).net_connections("tcp")})

@@ -1,0 +1,198 @@
+"""Keeps one synthetic worker's protocol core connected, through a network that can be cut or frozen."""
+
+import select
+from math import inf
+from time import monotonic
+
+from tallyhouse.drill import records
+from tallyhouse.drill.fleet.line import Line
+from tallyhouse.drill.fleet.site import Site
+from tallyhouse.wire.worker import Hello
+from tallyhouse.worker.core import WorkerCore
+from tallyhouse.worker.dialer import CONNECT_S, Dialer, NoWelcome
+
+
+class Link:
+    """The connection's side of a worker. While it is `cut` or `frozen`, its socket is left alone."""
+
+    def __init__(self, site: Site, number: int, hello: Hello, now: float) -> None:
+        self.site, self.loop, self.number = site, site.loop, number
+        self.dialer = Dialer(site.profile.nodes, site.random, now)
+        self.core = WorkerCore(hello, self.dialer.welcomed)
+        self.line: Line | None = None
+        self.cut = self.frozen = self.dead = False
+        self.joined: float | None = None  # when this connection was welcomed
+        self.heard = now
+        self._events = 0  # that epoll watches for
+        self._orphans: list[Line] = []  # given up during a cut, which let no FIN through
+        self._attempt = 0  # voids the timers and chores of earlier attempts
+        self._give_up_at = inf
+        self._armed = inf
+        self._queue_dial(self._attempt, now)
+
+    def received(self, data: bytes, now: float) -> None:
+        raise NotImplementedError
+
+    def flush(self, now: float) -> None:
+        raise NotImplementedError
+
+    def arm(self) -> None:
+        """Call after anything that may have brought the core's wake-up forward."""
+        if self.core.wake_at < self._armed:
+            self._armed = self.core.wake_at
+            self.loop.at(self._armed, self._wake, self._armed)
+
+    def _wake(self, armed: float, now: float) -> None:
+        if armed == self._armed:
+            self._armed = inf
+            if not (self.frozen or self.dead):
+                if self.core.wake_at <= now + 0.001:
+                    self.flush(max(now, self.core.wake_at))
+                self.arm()
+
+    def write(self, data: bytes, now: float) -> None:
+        line = self.line
+        assert line
+        if self.cut:
+            line.unsent += data
+            return
+        try:
+            line.write(data)
+        except OSError:
+            self.hang_up(now)
+            return
+        self.site.frames_sent += bool(data)
+        if line.unsent or self._events != select.EPOLLIN:
+            self.watch()
+
+    def watch(self, busy: bool = False) -> None:
+        """Have epoll watch for just what this link can now act on."""
+        line = self.line
+        if line is None:
+            return
+        events = (
+            select.EPOLLIN | (select.EPOLLOUT if line.unsent else 0) if line.connected else select.EPOLLOUT
+        )
+        events = 0 if busy or self.cut or self.frozen else events
+        if events and self._events:
+            self.loop.epoll.modify(line.fd, events)
+        elif events:
+            self.loop.epoll.register(line.fd, events)
+            self.loop.watchers[line.fd] = self._on_events
+        elif self._events:
+            self.loop.epoll.unregister(line.fd)
+            del self.loop.watchers[line.fd]
+        self._events = events
+
+    def _on_events(self, events: int) -> None:
+        line, now = self.line, monotonic()
+        assert line
+        if not line.ready:
+            self.watch(busy=True)
+            self.loop.chores.appendleft((self._establish, self._attempt))
+            return
+        if events & select.EPOLLOUT:
+            self.write(b"", now)
+        if events != select.EPOLLOUT:
+            self.read(now)
+
+    def read(self, now: float) -> None:
+        if self.line is None or not self.line.ready:
+            return
+        try:
+            data = self.line.read()
+        except OSError:
+            self.hang_up(now)
+            return
+        if not data:
+            return
+        self.heard = now
+        self.site.frames_received += 1
+        self.received(data, now)
+        if self.joined is None and self.core.welcome:
+            self.joined = now
+            self.site.connected += 1
+            self.site.identify(self.number, self.core.welcome.worker)
+        if self.core.hangup and not self.dead:
+            self.hang_up(now)
+        else:
+            self.arm()
+
+    def _queue_dial(self, attempt: int, now: float) -> None:
+        self.loop.chores.append((self._dial, attempt))
+
+    def _dial(self, attempt: int, now: float) -> None:
+        """A dial that would hang waits for `reconnect` instead."""
+        if attempt == self._attempt and not (self.line or self.cut or self.frozen or self.dead):
+            self.line = Line(self.dialer.dial.host, self.dialer.dial.port, self.number)
+            self.watch()
+            self.loop.at(now + CONNECT_S, self._check_connected, attempt)
+
+    def _check_connected(self, attempt: int, now: float) -> None:
+        if attempt == self._attempt and self.line and not self.line.connected and not self.frozen:
+            self.hang_up(now)
+
+    def _check_ready(self, attempt: int, now: float) -> None:
+        if attempt == self._attempt and self.line and not self.line.ready and not self.frozen:
+            self.core.hangup = NoWelcome()
+            self.hang_up(now)
+
+    def _establish(self, attempt: int, now: float) -> None:
+        line, dial = self.line, self.dialer.dial
+        if attempt != self._attempt or line is None or line.ready or self.cut or self.frozen:
+            return
+        if not line.connected:
+            self._give_up_at = now + dial.patience_s
+            self.loop.at(self._give_up_at, self._check_ready, attempt)
+        try:
+            line.establish(self.site.tls, dial.host)
+        except OSError:
+            self.hang_up(now)
+            return
+        self.watch()
+        if line.ready:
+            self.write(self.core.connect(self._give_up_at), now)
+            self.arm()
+
+    def hang_up(self, now: float, reset: bool = False) -> None:
+        """Close the connection, and plan the next unless the worker is dead."""
+        self.end_session()
+        if self.line:
+            self.watch(busy=True)
+            if self.cut:
+                self._orphans.append(self.line)
+            else:
+                self.line.close(reset)
+        self.line = None
+        self._attempt += 1
+        why = self.core.disconnect()
+        if not self.dead:
+            self.loop.at(self.dialer.failed(why, now).at, self._queue_dial, self._attempt)
+
+    def forget_unsent(self) -> None:
+        for line in [*self._orphans, self.line]:
+            if line:
+                line.unsent = b""
+
+    def end_session(self) -> None:
+        if self.joined is not None:
+            self.site.spell(self.number, records.SESSION, self.joined, self.heard, self.dialer.dial.node)
+            self.site.connected -= 1
+            self.joined = None
+
+    def reconnect(self, now: float) -> None:
+        """Go on after a cut or a freeze: what was held up arrives, and a worker with no line dials at once."""
+        if not self.cut:
+            for line in self._orphans:
+                self.loop.chores.append((lambda line, now: line.close(), line))
+            self._orphans = []
+        if self.frozen:
+            return
+        if self.line and not self.line.ready:
+            self.hang_up(now)
+        self.watch()
+        if not self.cut:
+            self.read(now)
+        if self.line is None:
+            self._queue_dial(self._attempt, now)
+        self.arm()

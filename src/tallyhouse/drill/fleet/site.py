@@ -1,0 +1,39 @@
+"""What the workers of one fleet process share: the loop, the handler, and the record."""
+
+import struct
+from random import Random
+
+import numpy as np
+
+from tallyhouse.config.profile import Profile
+from tallyhouse.drill import records
+from tallyhouse.drill.fleet.answers import Questions, fates
+from tallyhouse.drill.fleet.loop import Loop
+from tallyhouse.drill.plan import Plan
+
+_pack_identity = struct.Struct("<IQ").pack
+
+
+class Site:
+    def __init__(self, plan: Plan, profile: Profile, seed: tuple[int, ...], epoch: float) -> None:
+        self.plan, self.profile, self.tls = plan, profile, profile.tls()
+        self.loop = Loop()
+        generator = np.random.default_rng(seed)
+        self.random = Random(int(generator.integers(1 << 62)))
+        self.fates = [fates(pool, generator) for pool in plan.scenario.workers]
+        self.questions = Questions(plan)
+        self.epoch = epoch  # tasks' times count from it, since they are only float32
+        self.working = True
+        self.connected = 0
+        self.frames_sent = self.frames_received = 0  # all that one write or read carries counts as one
+        self.tasks = bytearray()
+        self.spells = bytearray()
+        self.identities = bytearray()
+        self.nodes: dict[str, int] = {}
+
+    def spell(self, worker: int, kind: int, start: float, end: float, node: str | None = None) -> None:
+        place = 0 if node is None else self.nodes.setdefault(node, len(self.nodes))
+        self.spells += records.pack_spell(worker, kind, place, start, end)
+
+    def identify(self, worker: int, id: int) -> None:
+        self.identities += _pack_identity(worker, id)

@@ -1,0 +1,63 @@
+"""A drill on this machine alone, with a cluster of its own."""
+
+import asyncio
+from pathlib import Path
+from time import monotonic
+
+from tallyhouse.drill.clock import Clock
+from tallyhouse.drill.crew import Orders, save
+from tallyhouse.drill.display import Display
+from tallyhouse.drill.faults import Saboteur
+from tallyhouse.drill.jobs import RESUME_S
+from tallyhouse.drill.part import Part, Verdict, machine_cores, size
+from tallyhouse.drill.plan import Plan
+from tallyhouse.drill.proxy import reroute
+from tallyhouse.drill.scenario import IsolateNode, Scenario
+from tallyhouse.drill.usage import Usage
+from tallyhouse.node.local import LocalCluster
+
+READY_S = 120.0
+
+
+async def run_local(scenario: Scenario, folder: Path, tls: bool, display: Display) -> Verdict:
+    cluster = LocalCluster(folder / "cluster", scenario.cluster.replicas, tls)
+    try:
+        orders = Orders(
+            scenario=scenario,
+            run="local",
+            worker_profile=str(cluster.profile("worker")),
+            client_profile=str(cluster.profile("client")),
+        )
+        if any(isinstance(event, IsolateNode) for event in scenario.events):
+            orders.nodes = reroute(cluster)
+        plan = Plan(scenario)
+        size(orders, plan, max(1, machine_cores() // 2))
+        part = Part(orders, plan, folder, display)
+        async with part.running():
+            return await _run(part, cluster)
+    finally:
+        cluster.stop()
+
+
+async def _run(part: Part, cluster: LocalCluster) -> Verdict:
+    display, scenario = part.display, part.plan.scenario
+    display.say(f"Starting {len(cluster.names)} nodes")
+    await part.proxies.start(part.folder, len(part.orders.nodes), part.tasks)
+    await part.proxies.reach("done")
+    cluster.start(wait=False)
+    await asyncio.to_thread(cluster.wait)
+    workers = sum(pool.count for pool in scenario.workers)
+    display.say(f"Joining {workers:,} workers, and creating {part.plan.founding_jobs:,} jobs")
+    await part.muster()
+    await part.ready(READY_S)
+    clock, usage = Clock(monotonic() + RESUME_S + scenario.warmup_s), Usage(cluster)
+    saboteur = Saboteur(
+        cluster, part.watch, usage, part.proxies, clock, lambda text: display.announce(clock.now(), text)
+    )
+    measuring = part.tasks.create_task(usage.measure(clock, scenario.duration_s))
+    sabotage = part.tasks.create_task(saboteur.run(scenario))
+    logs = await part.play(clock, announce_nodes=False)
+    troubles = await sabotage
+    await measuring
+    save(part.folder / "troubles.msgpack", troubles)
+    return part.conclude(await part.audit("tasks-*.npy", logs, troubles), logs, troubles, usage.figures)

@@ -1,0 +1,126 @@
+"""What a drill writes down as it runs. Times are seconds from the start of the timed part."""
+
+import struct
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from tallyhouse.drill.plan import PlannedJob
+from tallyhouse.model.seal import SealRecord
+
+Rows = NDArray[np.void]
+Interval = tuple[float, float]
+
+# One row for each task that a worker was given. A time that never came is NaN, and no outcome is 0.
+TASK_TIMES = ("arrived", "finished", "sent", "answered")
+TASK = np.dtype(
+    [("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("worker", "<u4"),
+     *((name, "<f4") for name in TASK_TIMES), ("outcome", "<u4"), ("flags", "<u4")]
+)  # fmt: skip
+pack_task = struct.Struct("<I8sIffffII").pack
+FAILED = 1  # its handler failed
+RESENT = 2  # a further row, for a result that was sent again after its outcome
+WRONG_INPUT = 4
+STRANDED = 8  # its worker was still alive when the drill gave up waiting
+
+# A stretch of one worker's life. `node` indexes FleetLog.nodes, for a session.
+SPELL = np.dtype([("worker", "<u4"), ("kind", "<u2"), ("node", "<u2"), ("start", "<f8"), ("end", "<f8")])
+pack_spell = struct.Struct("<IHHdd").pack
+SESSION = 0  # from a Welcome to the last frame heard on that connection
+GONE = 1  # unborn, dead, frozen or cut off
+DOUBT = 2  # muted, draining, or in a process that stalled: it may rightly be thought live or not
+
+IDENTITY = np.dtype([("worker", "<u4"), ("id", "<u8")])
+
+# One question for the live count. The count is UNKNOWN if the node said so, and NO_ANSWER if it said nothing.
+SAMPLE = np.dtype([("node", "<u4"), ("asked", "<f8"), ("got", "<f8"), ("count", "<i8"), ("age", "<f8")])
+UNKNOWN, NO_ANSWER = -1, -2
+
+
+class FleetLog(Struct, kw_only=True):
+    """All that one fleet process records, but for its tasks. The totals cover the timed part."""
+
+    nodes: list[str]
+    spells: bytes
+    identities: bytes
+    lag_ms: dict[int, int]  # how many timers fired this late
+    frames_sent: int
+    frames_received: int
+    cpu_s: float
+    clock_error_s: float = 0.0
+
+
+class Fault(Struct, frozen=True, kw_only=True):
+    """A node fault. It ends when the node could serve again."""
+
+    do: str
+    node: str | None  # None where the drill cannot tell whose workers it hit
+    whole: bool  # it hit all of a node's processes
+    start: float
+    end: float
+    brief: bool = False  # too short for its workers to have left
+
+
+class Troubles(Struct, kw_only=True):
+    faults: list[Fault] = []
+    outages: list[Interval] = []  # times without a majority
+
+
+@dataclass
+class Reading:
+    """The seals that one reader got, in the order it got them, and when."""
+
+    stalls: list[Interval] = field(default_factory=list)
+    seals: list[SealRecord] = field(default_factory=list)
+    held: list[float] = field(default_factory=list)
+
+
+@dataclass
+class JobHistory:
+    job: PlannedJob
+    readings: list[Reading]
+    shard: int = 0
+    closing: bool = False
+    submitted: list[float] = field(default_factory=list)  # when a closed loop asked for each round
+    copies: dict[str, list[SealRecord]] = field(default_factory=dict)  # the seals that each node serves
+    contributors: dict[int, Rows] = field(default_factory=dict)  # by round
+    list_hashes: dict[str, dict[int, bytes]] = field(default_factory=dict)  # by node, then round
+    tasks: Rows = field(default_factory=lambda: np.zeros(0, TASK))
+    errors: list[str] = field(default_factory=list)  # calls that failed for good
+
+
+def save_tasks(path: Path, tasks: Rows) -> None:
+    """Sorted by job, so that an auditor can take one job's rows without reading the rest."""
+    np.save(path, tasks.take(np.argsort(tasks["job"], kind="stable")))
+
+
+class TaskFiles:
+    def __init__(self, paths: Iterable[Path], jobs: int) -> None:
+        self._files = [np.load(path, mmap_mode="r").view(np.ndarray) for path in paths]
+        self._edges = [np.searchsorted(rows["job"], np.arange(jobs + 1, dtype="<u4")) for rows in self._files]
+
+    def of(self, jobs: Iterable[int]) -> Rows:
+        pieces = [
+            rows[edges[job] : edges[job + 1]].view(np.uint8)
+            for job in jobs
+            for rows, edges in zip(self._files, self._edges, strict=True)
+        ]
+        return np.concatenate([np.zeros(0, np.uint8), *pieces]).view(TASK)
+
+
+def histogram(values: NDArray[np.floating]) -> dict[int, int]:
+    """How many values round up to each whole number."""
+    bins, counts = np.unique(np.ceil(values).astype(np.int64), return_counts=True)
+    return dict(zip(bins.tolist(), counts.tolist(), strict=True))
+
+
+def added(histograms: Iterable[dict[int, int]]) -> dict[int, int]:
+    total: Counter[int] = Counter()
+    for each in histograms:
+        total.update(each)
+    return dict(total)
