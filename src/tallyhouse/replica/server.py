@@ -130,7 +130,8 @@ class Server(Handler):
         self.app.flush()
 
     def _tell(self, link: Link) -> None:
-        if link.greeting.role in ("gateway", "front"):
+        role, index = link.greeting.role, link.greeting.index
+        if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
             link.send(Lead(self._told or 0, self._told is not None))
 
 
