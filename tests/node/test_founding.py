@@ -11,8 +11,9 @@ from tallyhouse.node.watcher import found_new_shards
 class DirectMesh:
     def __init__(self, view):
         self.catalog = Catalog(Stored(view=view))
+        self.links = {(0, "a"): self}
 
-    async def call(self, group, call, reply, patience):
+    async def call(self, call, reply):
         return self.catalog.apply(call)
 
 

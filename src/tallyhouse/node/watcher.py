@@ -5,16 +5,17 @@ import logging
 import os
 import secrets
 import signal
+from contextlib import suppress
 
 from tallyhouse.catalog.commands import ClaimFounding
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.errors import TallyhouseError
-from tallyhouse.model.view import CATALOG, View
+from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.model.view import View
 
 VIEW_SAVED = signal.SIGUSR1
 RETRY_S = 0.5
-LEADER_S = 2.0
+ANSWER_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -55,5 +56,14 @@ async def found_new_shards(config: NodeConfig, mesh: Mesh, saved: View, view: Vi
     for group in view.founding:
         if group >= len(saved.groups) and config.name in view.groups[group]:
             claim = ClaimFounding(group=group, node=config.name, nonce=nonce)
-            if members := await mesh.call(CATALOG, claim, list[str], LEADER_S):
+            if members := await _ask(mesh, claim):
                 config.allow_founding(group, members)
+
+
+async def _ask(mesh: Mesh, claim: ClaimFounding) -> list[str]:
+    """A watcher is spared the leader's heartbeats, so it tries each of the catalog's replicas."""
+    for link in list(mesh.links.values()):
+        with suppress(Unavailable, TimeoutError):
+            members: list[str] = await asyncio.wait_for(link.call(claim, list[str]), ANSWER_S)
+            return members
+    raise Unavailable("the catalog has no leader")

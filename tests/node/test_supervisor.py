@@ -1,0 +1,136 @@
+import asyncio
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import closing
+
+import psutil
+import pytest
+
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config.init import init_node
+from tallyhouse.errors import Unavailable
+from tallyhouse.model.view import CATALOG
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.node.ports import free_block
+from tallyhouse.wire.api import AddNode, RemoveNode
+
+PROCESSES = {"supervisor", "watcher", "front", "gateway-0", "replica-0", "replica-1", "replica-2"}
+
+
+def until(check, seconds=20):
+    deadline = time.monotonic() + seconds
+    while not check():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def gone(pid):
+    try:
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_any_child_is_restarted_alone(cluster):
+    until(lambda: cluster.pids("a").keys() == PROCESSES)
+    for name in sorted(PROCESSES - {"supervisor"}):
+        before = cluster.pids("a")
+        os.kill(before[name], signal.SIGKILL)
+        until(lambda: cluster.pids("a").get(name) not in (None, before[name]))  # noqa: B023
+        assert cluster.pids("a") | {name: before[name]} == before
+    cluster.wait()
+
+
+def test_children_share_the_group_and_die_with_the_supervisor(cluster):
+    pids = cluster.pids("b")
+    assert {os.getpgid(pid) for pid in pids.values()} == {pids["supervisor"]}
+    os.kill(pids["supervisor"], signal.SIGKILL)
+    until(lambda: all(map(gone, pids.values())))
+    cluster.restart("b")
+    cluster.wait()
+
+
+def test_sigterm_stops_gateways_then_replicas_then_the_front(cluster):
+    assert cluster.terminate("a") == 0
+    lines = [json.loads(line) for line in cluster.log("a").read_text().splitlines()]
+    exits = [line for line in lines if line["process"] == "supervisor" and "status" in line]
+    kinds = [line["message"].split()[0].partition("-")[0] for line in exits]
+    assert kinds == ["gateway", "replica", "replica", "replica", "front", "watcher"]
+    assert {line["status"] for line in exits} == {0} and {line["node"] for line in lines} == {"a"}
+
+
+def test_a_folder_is_served_once(cluster):
+    command = [sys.executable, "-m", "tallyhouse", "serve", cluster.folder("a")]
+    second = subprocess.run(command, capture_output=True, text=True)
+    assert second.returncode == 1 and "already serving" in second.stderr
+
+
+def test_a_taken_port_is_a_clear_exit():
+    cluster = LocalCluster()
+    host, port = cluster.config("b").listen(11)
+    refusal = pytest.raises(Unavailable, match=f"node b exited with status 1: .* listen on {host}:{port}")
+    with socket.create_server((host, port)), refusal, cluster:
+        pass
+
+
+@pytest.mark.parametrize(("nodes", "tls"), [(1, False), (5, True)])
+def test_stopping_leaves_nothing(nodes, tls):
+    with LocalCluster(nodes=nodes, tls=tls, shards=1, gateways=1) as cluster:
+        pids = [pid for name in cluster.names for pid in cluster.pids(name).values()]
+        marks = cluster.config("a").marks
+        assert marks.is_dir()
+    until(lambda: all(map(gone, pids)))
+    assert not marks.exists() and not cluster.dir.exists()
+
+
+def test_even_a_paused_node_dies_with_its_owner(tmp_path):
+    script = """if True:
+        import sys
+        from tallyhouse.testing import LocalCluster
+        with LocalCluster(sys.argv[1], shards=1, gateways=1) as cluster:
+            cluster.pause("a")
+            print(*(pid for name in cluster.names for pid in cluster.pids(name).values()), flush=True)
+            input()
+    """
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script, tmp_path], **pipes) as owner:
+        pids = [int(word) for word in owner.stdout.readline().split()]
+        owner.kill()
+    assert len(pids) > 12
+    until(lambda: all(map(gone, pids)))
+    LocalCluster(tmp_path).stop()
+
+
+def test_replicas_follow_the_view_as_a_node_joins_and_leaves(cluster):
+    async def ask(call):
+        mesh = Mesh(cluster.config("a"), "front")
+        following = asyncio.create_task(mesh.run())
+        await mesh.call(CATALOG, call, patience=5)
+        following.cancel()
+
+    def settled(nodes, groups):
+        view = cluster.config("a").view()
+        if (len(view.nodes), len(view.groups), view.founding, view.retiring) != (nodes, groups, [], {}):
+            return False
+        return all(
+            (f"replica-{group}" in cluster.pids(name)) == (name in holders)
+            for name in cluster.names
+            for group, holders in enumerate(view.groups)
+        )
+
+    with closing(free_block()) as block:
+        folder = init_node(cluster.dir, cluster.config("a").view(), "d", block.address, gateways=1)
+        settings = folder / "node.toml"
+        settings.write_text(f'marks = "marks"\n{settings.read_text()}')
+        cluster.names.append("d")
+        asyncio.run(ask(AddNode(name="d", address=block.address)))
+        cluster.restart("d")
+        until(lambda: settled(nodes=4, groups=5))
+        assert not list(cluster.dir.glob("*/data/found-*"))
+        asyncio.run(ask(RemoveNode(name="d")))
+        until(lambda: settled(nodes=3, groups=5), 40)
