@@ -17,8 +17,8 @@ def test_a_token_carries_its_claims():
 @pytest.mark.parametrize(
     ("token", "reason"),
     [
-        (issue(b"x" * 32, "two", "worker"), "another cluster"),
-        (issue(b"x" * 32, "one", "worker"), "bad signature"),
+        (issue(b"x" * 32, "two", "worker", "x"), "another cluster"),
+        (issue(b"x" * 32, "one", "worker", "x"), "bad signature"),
         (WORKER.replace("worker", "admin"), "bad signature"),
         (WORKER[:-1], "malformed"),
         ("", "malformed"),
