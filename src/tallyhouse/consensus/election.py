@@ -70,7 +70,8 @@ class Election:
 
     def force(self, now: float) -> None:
         self._forced_until = now + self._tuning.force_s
-        self.stand_at = min(self.stand_at, now)
+        if not (self.trial and self.trial.forced):  # cut short, it would win before a better log objects
+            self.stand_at = min(self.stand_at, now)
 
     def answer(self, node: str, request: VoteRequest, loyal: bool, now: float) -> None:
         state = self._writer.state
