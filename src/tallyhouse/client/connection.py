@@ -19,7 +19,7 @@ LINKS = 3  # one in use, and the rest on standby
 TICK_S = 0.02
 REDIAL_S = 0.1
 DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
-LEARN_S = 10.0
+LEARN_S = 1.0
 PROMPT_RETRIES = 3
 PAUSE_S = (0.01, 0.05)
 
