@@ -45,7 +45,7 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
     waiting = [
         f"{_title(group)}: {why}"
         for group, status in held.items()
-        if name in view.groups[group] and (why := _obstacle(status))
+        if name in view.groups[group] and (why := _obstacle(status, group in view.founding))
     ]
     if live.count is not None and name not in live.nodes:
         waiting.append("its gateways are not heard")
@@ -70,11 +70,13 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
     )
 
 
-def _obstacle(status: ReplicaStatus | None) -> str:
+def _obstacle(status: ReplicaStatus | None, founding: bool) -> str:
     if status is None:
         return "its replica does not answer"
     if status.member.waiting or not status.member.voting:
         return status.member.waiting or "it does not vote yet"
+    if founding:
+        return "being founded, and takes no jobs yet"
     return "" if status.whole else "copying history from its peers"
 
 
