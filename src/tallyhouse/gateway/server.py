@@ -43,7 +43,7 @@ class Server:
         while True:
             began = self._step()
             # The more there is going on, the longer arrivals are left to gather.
-            pause = min(POLL_S, POLL_S / 16 * self.core.open_rounds + 4e-6 * len(self.core.roster.hellos))
+            pause = min(POLL_S, POLL_S / 6 * self.core.open_rounds + 4e-6 * len(self.core.roster.hellos))
             pause += began - monotonic()
             await asyncio.sleep(pause if pause >= 0.001 else 0)
             idle = self.core.wake_at - monotonic()

@@ -121,7 +121,7 @@ class ShardApp(App):
         now = monotonic()
         if isinstance(message, Clock):
             if not self.service.leader and self.replica.host.status().leader == link.greeting.node:
-                self.service.clock.heard(message.now, now)
+                self.service.clock.heard(message.term, message.now, now)
         elif self.service.report(_name(link), message, now):
             self.replica.host.poke()
 

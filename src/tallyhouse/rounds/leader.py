@@ -168,10 +168,10 @@ class Leader:
         retiring = self._machine.retiring
         busy = pending.outcomes or pending.replies or entry.seals or entry.opens or entry.skips or entry.mixed
         if not busy and not (retiring and retiring[0][0] + 1 < clock):
-            self._next_entry = clock + self._pace() / 4
+            self._next_entry = clock + self._pace(clock) / 4
             return None
         self._pending = pending
-        self._next_entry = clock + self._pace()
+        self._next_entry = clock + self._pace(clock)
         return entry
 
     def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
@@ -216,8 +216,10 @@ class Leader:
         for index, reply in enumerate(pending.replies):
             reply(answers[index] if index < len(answers) else None)
 
-    def _pace(self) -> float:
-        return min(PACE_S, PACE_S / 12 * len(self.seats.open))
+    def _pace(self, clock: float) -> float:
+        """Batches gather for longer when many rounds share them, and when those can afford the wait."""
+        oldest = next((seating.round.started for seating in self.seats.open.values()), clock)
+        return max(0.0, min(PACE_S, PACE_S / 4 * len(self.seats.open), (clock - oldest) / 16))
 
     def _current_needs(self) -> list[Need]:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
