@@ -61,7 +61,7 @@ def pack_rows(rows: NDArray[np.void]) -> bytes:
 
 def unpack_rows(data: bytes, dtype: np.dtype[np.void]) -> NDArray[np.void]:
     planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(dtype.itemsize, -1)
-    words = np.ascontiguousarray(planes.T).view("<u4")
+    words = planes.T.copy().view("<u4")
     words[:, :2] = np.cumsum(words[:, :2], axis=0, dtype=np.uint32)
     return words.view(dtype).reshape(-1)
 
