@@ -10,9 +10,9 @@ from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.definition import given, parse_aggregate, parse_input, settings_options
 from tallyhouse.cli.seals import export, watch
 from tallyhouse.client.sync import Job
-from tallyhouse.client.text import columns
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo
+from tallyhouse.text import columns
 
 name_argument = click.argument("name")
 

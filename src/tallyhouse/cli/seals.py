@@ -10,11 +10,11 @@ import msgspec
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
-from tallyhouse.client import export as exports
 from tallyhouse.client.sync import Job, Seal
-from tallyhouse.client.text import counted, printable
 from tallyhouse.errors import Expired, Invalid
+from tallyhouse.model import export as exports
 from tallyhouse.model.seal import Detail
+from tallyhouse.text import counted, printable
 
 VALUE_CHARS = 100
 HEADING = f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  {'key':<16}  value"

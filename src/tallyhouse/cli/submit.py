@@ -14,8 +14,8 @@ from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import DELIMITERS, Input, csv_records, file_argument, json_records, keyed
 from tallyhouse.cli.seals import HEADING, seal_line
 from tallyhouse.client.sync import Job
-from tallyhouse.client.text import counted
 from tallyhouse.client.window import WINDOW
+from tallyhouse.text import counted
 
 
 @click.command()

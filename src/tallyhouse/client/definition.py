@@ -7,11 +7,9 @@ from typing import Any, Literal, TypedDict
 import msgspec
 import numpy as np
 
-from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate, coerce
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
-from tallyhouse.wire import values
 
 
 class Settings(TypedDict, total=False):
@@ -58,15 +56,6 @@ def _unwrap(value: object) -> object:
     if not isinstance(value, np.generic):
         raise Invalid(f"a job's setting cannot be a {type(value).__name__}")
     return value.item()
-
-
-def encode_input(value: object) -> bytes:
-    try:
-        data = values.encode(value)
-    except TypeError as error:
-        raise Invalid(f"bad input: {error}") from None
-    limits.check_size("the encoded input", len(data), limits.INPUT_BYTES)
-    return data
 
 
 def seconds_until(unix_time: float) -> float:

@@ -13,11 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
-from tallyhouse.client.definition import Settings, encode_input, plain, seconds_until
-from tallyhouse.client.seal import BaseSeal, Contributor, contributors_of, kept_values
+from tallyhouse.client.definition import Settings, plain, seconds_until
+from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
 from tallyhouse.errors import Invalid, JobClosed, NotFound
-from tallyhouse.model.job import JobInfo, JobSpec, check_name
+from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
+from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import DeleteJob, Forward
 from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadDetail, ReadSeals, Seals, Submit

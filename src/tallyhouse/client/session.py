@@ -5,11 +5,11 @@ from collections.abc import Generator, Sequence
 from typing import Any, Self, Unpack
 
 from tallyhouse.client.connection import Connection, Deadline
-from tallyhouse.client.definition import Definition, encode_input, make_spec, seconds_until
+from tallyhouse.client.definition import Definition, make_spec, seconds_until
 from tallyhouse.client.job import Changes, Job
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
-from tallyhouse.model.job import JobInfo, check_name
+from tallyhouse.model.job import JobInfo, check_name, encode_input
 from tallyhouse.wire.api import (
     AllJobs,
     ClusterInfo,

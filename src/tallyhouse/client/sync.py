@@ -11,11 +11,12 @@ from numpy.typing import NDArray
 from tallyhouse.client import job as aio_job
 from tallyhouse.client import session
 from tallyhouse.client.background import Background, wait
-from tallyhouse.client.definition import Definition, Settings, encode_input
-from tallyhouse.client.seal import BaseSeal, Contributor
+from tallyhouse.client.definition import Definition, Settings
+from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
 from tallyhouse.config.profile import ProfileSource
-from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.contributors import Contributor
+from tallyhouse.model.job import JobInfo, JobSpec, encode_input
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import Live, Status
 from tallyhouse.wire.calls import Call

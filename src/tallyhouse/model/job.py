@@ -10,6 +10,7 @@ from msgspec import Struct
 from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.errors import Invalid
+from tallyhouse.wire import values
 
 DAY = 86_400.0
 
@@ -93,6 +94,15 @@ def check_name(what: str, name: str) -> None:
     if not isinstance(name, str) or not name or not name.isprintable():
         raise Invalid(f"{what} must be printable text and not empty, not {name!r:.80}")
     limits.check_size(what, len(name), limits.NAME_CHARS, "characters")
+
+
+def encode_input(value: object) -> bytes:
+    try:
+        data = values.encode(value)
+    except TypeError as error:
+        raise Invalid(f"bad input: {error}") from None
+    limits.check_size("the encoded input", len(data), limits.INPUT_BYTES)
+    return data
 
 
 class JobInfo(Struct, kw_only=True):

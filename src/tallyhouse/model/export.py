@@ -10,13 +10,13 @@ from msgspec import UNSET, Struct
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates import Aggregate, Values
-from tallyhouse.client.seal import contributors_of, kept_values
 from tallyhouse.errors import Invalid
+from tallyhouse.model.contributors import contributors_of, kept_values
 from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, SealRecord, digest_of
 from tallyhouse.wire import values
 
 
-class _Contribution(Struct):
+class Contribution(Struct):
     worker: str
     id: str  # in hex, as many JSON readers round 64-bit numbers
     origin: int
@@ -28,7 +28,7 @@ class _Evidence(Struct):
     cluster: str
     aggregate: Aggregate
     record: bytes
-    contributors: list[_Contribution] | None = None
+    contributors: list[Contribution] | None = None
 
 
 def summary(seal: SealRecord, aggregate: Aggregate) -> dict[str, Any]:
@@ -45,13 +45,17 @@ def export(cluster: str, seal: SealRecord, aggregate: Aggregate, detail: Detail 
     record = base64.b64encode(msgspec.msgpack.encode(seal)).decode()
     line = {**summary(seal, aggregate), "cluster": cluster, "aggregate": aggregate, "record": record}
     if detail is not None:
-        ids = detail.rows()["worker"].tolist()
-        kept = [UNSET] * len(ids) if detail.values is None else values.to_json(kept_values(detail.values))
-        line["contributors"] = [
-            _Contribution(worker, f"{id:016x}", origin, seat, value)
-            for (worker, origin, seat), id, value in zip(contributors_of(detail), ids, kept, strict=True)
-        ]
+        line["contributors"] = contributions(detail)
     return line
+
+
+def contributions(detail: Detail) -> list[Contribution]:
+    ids = detail.rows()["worker"].tolist()
+    kept = [UNSET] * len(ids) if detail.values is None else values.to_json(kept_values(detail.values))
+    return [
+        Contribution(worker, f"{id:016x}", origin, seat, value)
+        for (worker, origin, seat), id, value in zip(contributors_of(detail), ids, kept, strict=True)
+    ]
 
 
 def verify(line: Any) -> list[str]:
@@ -88,7 +92,7 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     return ["digest", "contributors", "result"]
 
 
-def _columns(rows: NDArray[np.void], contributors: list[_Contribution]) -> Values:
+def _columns(rows: NDArray[np.void], contributors: list[Contribution]) -> Values:
     kinds, words, blobs = zip(*(values.split(values.from_json(c.value)) for c in contributors), strict=True)
     return Values(
         kind=np.array(kinds, np.uint8),

@@ -5,9 +5,9 @@ from textwrap import indent
 
 from msgspec import Struct
 
-from tallyhouse.client.text import columns, counted, printable
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import SEAT_STATES, SealRecord, Status
+from tallyhouse.text import columns, counted, printable
 
 _CLOSED = {"quorum": "on its quorum", "deadline": "at its deadline", "decided": "once the vote was decided"}
 _BARS = " ▁▂▃▄▅▆▇█"
