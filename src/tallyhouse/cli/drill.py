@@ -71,7 +71,7 @@ def drill(
         run = (
             RemotePart(scenario, share, folder, display).run()
             if share
-            else run_local(scenario, folder, tls, display)
+            else run_local(scenario, folder, display, tls, keep is not None)
         )
         verdict = _run(run)
     if verdict is None:
@@ -92,7 +92,7 @@ def demo() -> None:
     scenario = scenarios.parse(resources.files("tallyhouse.drill").joinpath("demo.toml").read_text())
     display = Display(every_s=1)
     with _folder(None) as folder:
-        verdict = _run(run_local(scenario, folder, False, display))
+        verdict = _run(run_local(scenario, folder, display))
     assert verdict
     _finish(display, verdict, scenario.expect)
 

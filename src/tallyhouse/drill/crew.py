@@ -34,6 +34,7 @@ class Orders(Struct, kw_only=True):
     auditors: int = 1  # the first parts also drive and audit the jobs
     fleets: int = 1  # processes on this machine
     drivers: int = 1
+    keep: bool = False  # also save each job's history
     nodes: dict[str, str] = {}  # the real addresses behind the proxies
 
 

@@ -20,7 +20,7 @@ from tallyhouse.drill.collect import PATIENCE_S, collect
 from tallyhouse.drill.crew import NOTE_S, Audit, Note, Post, Start, save
 from tallyhouse.drill.jobs import AHEAD_S, JobRun
 from tallyhouse.drill.plan import Plan
-from tallyhouse.drill.records import Interval, JobHistory, Reading, TaskFiles
+from tallyhouse.drill.records import Interval, JobHistory, Reading, TaskFiles, save_history
 
 CREATING = 8  # jobs at a time
 LAST_SEAL_S = 15.0  # past the last deadline, readers give up
@@ -157,6 +157,8 @@ class Driver:
                 await collect(run.history, run.name, {node: clients[node] for node in holders})
                 run.history.tasks = tasks.of([run.history.job.number])
                 found.absorb(audit_job(run.history, truth))
+                if self._post.orders.keep:
+                    save_history(folder / f"job-{run.history.job.number}.msgpack", run.history)
                 run.history.contributors.clear()
                 run.history.tasks = tasks.of([])
         save(folder / f"findings-{self._post.index}.msgpack", found)

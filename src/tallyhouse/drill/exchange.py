@@ -101,7 +101,7 @@ class Courier:
     async def send(
         self, address: Address, kind: Kind, payload: bytes | memoryview, patience_s: float
     ) -> tuple[float, float]:
-        """Deliver a parcel. Returns how far the receiver's clock is ahead, and the most that may be wrong by."""
+        """Deliver a parcel. Returns how far the receiver's clock is ahead, and that figure's error."""
         give_up = time.monotonic() + patience_s
         while True:
             try:
@@ -127,7 +127,8 @@ class Courier:
             (theirs,) = TIME.unpack(await reader.readexactly(TIME.size))
             if not theirs:
                 raise Unauthorized(
-                    f"the auditor at {address[0]}:{address[1]} has another profile, scenario, start time or number of parts"
+                    f"the auditor at {address[0]}:{address[1]} was given another profile, scenario, "
+                    "start time or number of parts"
                 )
             half_trip_s = (time.time() - sent) / 2
             return theirs - sent - half_trip_s, half_trip_s

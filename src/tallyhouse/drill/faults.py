@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -44,7 +45,7 @@ def outages(faults: list[Fault], nodes: int) -> list[Interval]:
     whole = [fault for fault in faults if fault.whole]
     found: list[Interval] = []
     edges = sorted({edge for fault in whole for edge in (fault.start, fault.end)})
-    for start, end in zip(edges, edges[1:], strict=False):
+    for start, end in itertools.pairwise(edges):
         if 2 * len({fault.node for fault in whole if fault.start <= start < fault.end}) >= nodes:
             found.append((found.pop()[0] if found and found[-1][1] == start else start, end))
     return found

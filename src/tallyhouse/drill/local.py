@@ -19,12 +19,15 @@ from tallyhouse.node.local import LocalCluster
 READY_S = 120.0
 
 
-async def run_local(scenario: Scenario, folder: Path, tls: bool, display: Display) -> Verdict:
+async def run_local(
+    scenario: Scenario, folder: Path, display: Display, tls: bool = False, keep: bool = False
+) -> Verdict:
     cluster = LocalCluster(folder / "cluster", scenario.cluster.replicas, tls)
     try:
         orders = Orders(
             scenario=scenario,
             run="local",
+            keep=keep,
             worker_profile=str(cluster.profile("worker")),
             client_profile=str(cluster.profile("client")),
         )

@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from tallyhouse.config.profile import load_profile
 from tallyhouse.drill import workload
 from tallyhouse.drill.audit.findings import Findings
@@ -92,7 +94,7 @@ class Part:
             joined = sum(note.connected for note in self.fleet.notes)
             jobs = "were" if all(note.stage == "ready" for note in self.drivers.notes) else "were not"
             raise Unavailable(
-                f"not ready after {patience_s:.0f} s: {joined:,} workers had joined, and the jobs {jobs} created"
+                f"not ready in {patience_s:.0f} s: {joined:,} workers had joined, and jobs {jobs} created"
             ) from None
 
     async def play(self, clock: Clock, announce_nodes: bool) -> list[FleetLog]:
@@ -126,6 +128,7 @@ class Part:
 
     async def _sample(self, clock: Clock) -> None:
         self._samples = await self.watch.sample_live(clock, self.plan.begin, self.plan.end)
+        np.save(self.folder / "live.npy", self._samples)
 
     async def _probe(self, clock: Clock) -> None:
         windows: list[Interval] = []

@@ -3,15 +3,16 @@
 import struct
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
 from tallyhouse.drill.plan import PlannedJob
-from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal import CONTRIBUTOR, SealRecord
 
 Rows = NDArray[np.void]
 Interval = tuple[float, float]
@@ -92,6 +93,23 @@ class JobHistory:
     list_hashes: dict[str, dict[int, bytes]] = field(default_factory=dict)  # by node, then round
     tasks: Rows = field(default_factory=lambda: np.zeros(0, TASK))
     errors: list[str] = field(default_factory=list)  # calls that failed for good
+
+
+def save_history(path: Path, history: JobHistory) -> None:
+    """All but its tasks, which are in the fleet's files."""
+    without_tasks = replace(history, tasks=history.tasks[:0])
+    path.write_bytes(msgspec.msgpack.encode(without_tasks, enc_hook=np.ndarray.tobytes))
+
+
+def load_history(path: Path) -> JobHistory:
+    """A history from a folder that a drill kept, with its tasks."""
+    history = msgspec.msgpack.decode(
+        path.read_bytes(), type=JobHistory, dec_hook=lambda _, data: np.frombuffer(data, CONTRIBUTOR)
+    )
+    history.tasks = TaskFiles(path.parent.glob("tasks-*.npy"), history.job.number + 1).of(
+        [history.job.number]
+    )
+    return history
 
 
 def save_tasks(path: Path, tasks: Rows) -> None:

@@ -41,9 +41,14 @@ class RemotePart:
     def __init__(self, scenario: Scenario, share: Share, folder: Path, display: Display) -> None:
         self._share, self._folder = share, folder
         orders = Orders(
-            scenario=scenario, run=f"{share.start_at:.0f}", worker_profile=share.profile, client_profile=share.profile,
-            part=share.part, parts=share.parts, auditors=len(share.auditors),
-        )  # fmt: skip
+            scenario=scenario,
+            run=f"{share.start_at:.0f}",
+            worker_profile=share.profile,
+            client_profile=share.profile,
+            part=share.part,
+            parts=share.parts,
+            auditors=len(share.auditors),
+        )
         plan = Plan(scenario)
         size(orders, plan, max(1, machine_cores() - 1))
         self._part = Part(orders, plan, folder, display)
@@ -72,7 +77,7 @@ class RemotePart:
         ahead_s, error_s = await self._courier.compare_clocks(first, share.start_at - time.time())
         clock = Clock(time.monotonic() + share.start_at - ahead_s - time.time() - part.plan.begin)
         part.display.say(
-            f"Part {share.part} of {share.parts}: joining. The first part's clock is {ahead_s * 1000:+.1f} ms from this one"
+            f"Part {share.part} of {share.parts} is joining. Part 0's clock is {ahead_s * 1000:+.1f} ms away"
         )
         await part.muster()
         await part.ready(part.plan.begin - RESUME_S - clock.now())

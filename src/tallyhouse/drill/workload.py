@@ -1,7 +1,7 @@
 """What jobs ask and workers answer. An answer is a function of job, round and seat alone."""
 
 import hashlib
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,8 +17,6 @@ TOP_K = 10
 CHOICES = 5
 VECTORS = 251  # distinct vectors of one kind of job
 LISTED_CHOICE_BYTES = 256  # longer choices cannot be listed in a Vote
-
-Whole = TypeVar("Whole", int, NDArray[np.uint64])
 
 
 def job_prefix(run: str) -> str:
@@ -39,8 +37,8 @@ def round_input(kind: JobKind, job: int, number: int) -> bytes:
     return (number.to_bytes(4, "little") + filler)[: max(1, kind.input_bytes)]
 
 
-def draw(job: int, origin: Whole, seat: Whole) -> Whole:
-    """32 well-mixed bits, for one seat or for columns of them."""
+def draw(job: int, origin: Any, seat: Any) -> Any:
+    """32 well-mixed bits, for one seat or for uint64 columns of them."""
     mixed = (job * 0x9E3779B1 + origin * 0x85EBCA6B + seat * 0xC2B2AE35) & 0xFFFFFFFF
     return ((mixed ^ mixed >> 15) * 0x2C1B3C6D >> 7) & 0xFFFFFFFF
 

@@ -22,7 +22,8 @@ CLOCK_S = 0.25  # how far the shard's idea of a moment may be from the drill's
 
 
 def seat_keys(rows: records.Rows) -> Keys:
-    return rows["origin"].astype(np.uint64) << np.uint64(32) | rows["seat"]
+    keys: Keys = rows["origin"].astype(np.uint64) << np.uint64(32) | rows["seat"]
+    return keys
 
 
 def _name_keys(origin: NDArray[Any], ids: Keys) -> Keys:
@@ -90,7 +91,7 @@ class Ledger:
 
     def _tell_listed(self, at: int) -> str:
         origin, seat, worker = self.listed[at].tolist()
-        return f"job {self.job.number} round {self.listed_in[at]} holds origin {origin} seat {seat} of worker id {worker}"
+        return f"job {self.job.number} round {self.listed_in[at]}: origin {origin} seat {seat}, id {worker}"
 
     def check_once(self, found: Findings) -> None:
         listed, outcome, tell = self.listed, self.outcome, self._tell_task(self.tasks)

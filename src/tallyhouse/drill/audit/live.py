@@ -12,7 +12,7 @@ from tallyhouse.drill.records import Rows
 
 # The stalenesses tried, in seconds. A count that fits none of them is reported as twice the last.
 LADDER_S = (*(step / 20 for step in range(41)), 2.25, 2.5, 3.0, 4.0, 6.0, 10.0, 30.0)
-# A count this far under the workers that are surely live is put down to false suspicion, and measured as that.
+# A count this far under the workers surely live is put down to false suspicion, and measured as that.
 SLIP_WORKERS, SLIP_SHARE = 2, 0.02
 JOIN_S = 0.05  # from a Welcome until the gateway has heard the worker
 
@@ -72,7 +72,7 @@ def _faulted(samples: Rows, nodes: list[str], truth: Truth, cut_off: bool) -> ND
 
 
 def _bounds(counts: Rows, truth: Truth, stale_s: float) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
-    """The workers that were live all through the last `stale_s`, and those that may have been at any point."""
+    """How many were live all through the last `stale_s`, and how many may have been at any point of it."""
     window = counts["asked"], counts["got"] + truth.slack_s, stale_s + truth.slack_s
     return truth.steady.count(*window), len(truth.ids) - truth.gone.count(*window)
 

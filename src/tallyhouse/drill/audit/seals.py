@@ -56,7 +56,7 @@ def check_seal(history: JobHistory, seal: SealRecord, found: Findings) -> None:
         return
     if list_hash(rows) != seal.contributors:
         found.broke(2, "a contributor list is not the one that was sealed", where)
-    fresh = np.count_nonzero(rows["origin"] == seal.round)
+    fresh = int(np.count_nonzero(rows["origin"] == seal.round))
     if (fresh, len(rows) - fresh) != (seal.fresh, seal.late):
         example = f"{where}: {fresh} fresh and {len(rows) - fresh} late are listed; {_account(seal)}"
         found.broke(4, "a seal's counts differ from its contributors", example)

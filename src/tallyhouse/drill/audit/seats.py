@@ -39,7 +39,9 @@ def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> Non
         if schedule.timed[number]:
             found.tally(seats_steady=surely_owed[number], seats_suspected=disowned_seats)
         if disowned_seats > SLIP_SEATS + SLIP_SHARE * seal.fanout:
-            example = f"{where}: {seal.owed} owed and {seal.silent} silent, but live workers owed {surely_owed[number]}"
+            example = (
+                f"{where}: {seal.owed} owed, {seal.silent} silent; the living owed {surely_owed[number]}"
+            )
             found.broke(4, "live workers' seats were left out of the base", example)
         excused = truth.in_outage(schedule.earliest[number] - STALE_S, schedule.latest[number])
         if seal.owed > seal.fanout - seal.fresh - surely_silent[number] and not excused:

@@ -47,7 +47,9 @@ class Spans:
         long = self._ends - self._starts > reach_s
         lanes = np.round(self._starts[long] / LANE_S) * LANE_S
         begun = np.searchsorted(np.sort(self._starts[long] - lanes), start - reach_s, "right")
-        return np.maximum(begun - np.searchsorted(np.sort(self._ends[long] - lanes), end), 0)
+        over = np.searchsorted(np.sort(self._ends[long] - lanes), end)
+        covered: NDArray[np.intp] = np.maximum(begun - over, 0)
+        return covered
 
 
 class Truth:
@@ -82,7 +84,7 @@ def _nodes_of(log: FleetLog) -> NDArray[np.str_]:
 def _hit_by(fault: Fault, sessions: Rows, nodes: NDArray[np.str_]) -> Rows:
     """The parts of sessions whose gateway was not healthy."""
     if fault.node is not None:
-        hit = sessions[nodes == fault.node]
+        hit: Rows = sessions[nodes == fault.node]
     elif fault.brief:
         hit = sessions.copy()
     else:

@@ -181,7 +181,7 @@ class Link:
             self.joined = None
 
     def reconnect(self, now: float) -> None:
-        """Go on after a cut or a freeze: what was held up arrives, and a worker with no line dials at once."""
+        """Go on after a cut or a freeze: what was held up arrives, and a worker with no line dials."""
         if not self.cut:
             for line in self._orphans:
                 self.loop.chores.append((lambda line, now: line.close(), line))

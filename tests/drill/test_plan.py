@@ -1,0 +1,86 @@
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tallyhouse.drill import scenario, workload
+from tallyhouse.drill.fleet.answers import fates
+from tallyhouse.drill.plan import Plan
+
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+
+
+def plan_of(name):
+    return Plan(scenario.load(SCENARIOS / f"{name}.toml"))
+
+
+def alive(plan, at):
+    return (plan.workers["born"] <= at) & (plan.workers["dies"] > at)
+
+
+def test_the_seed_fixes_the_plan():
+    plan = plan_of("storm-small")
+    assert np.array_equal(plan.workers, plan_of("storm-small").workers)
+    assert not np.array_equal(plan.lots[:1000], Plan(replace(plan.scenario, seed=9)).lots[:1000])
+
+
+def test_churn_replaces_workers_and_a_kill_does_not():
+    plan = plan_of("storm")
+    assert [alive(plan, at).sum() for at in (-10, 9.9, 20.1, 35.1, 60)] == [
+        40_000,
+        40_000,
+        28_000,
+        40_000,
+        40_000,
+    ]
+    assert np.count_nonzero((plan.workers["dies"] > 40) & (plan.workers["dies"] < 60)) == pytest.approx(
+        1333, rel=0.1
+    )
+
+
+def test_a_fraction_is_of_the_living_and_is_spread_over_hosts():
+    plan = plan_of("storm")
+    for spell, chosen in plan.spells:
+        assert alive(plan, spell.at_s)[chosen].all()
+        assert len(chosen) == round(spell.fraction * alive(plan, spell.at_s).sum())
+        assert np.bincount(plan.lots[chosen] % 16) == pytest.approx(len(chosen) / 16, rel=0.25)
+
+
+def test_a_zone_goes_whole():
+    plan = plan_of("uneven")
+    assert sorted(np.bincount(plan.workers["zone"][alive(plan, 16.1)], minlength=4)) == [0, 7500, 7500, 7500]
+
+
+def test_the_fastest_go_first():
+    plan = plan_of("every-fault")
+    reset = plan.workers[plan.workers["ending"] == 1]
+    assert len(reset) > 30 and not reset["slow"].any() and not reset["pool"].any()
+
+
+def test_fanouts_and_phases():
+    jobs = plan_of("uneven").jobs
+    assert [jobs[rank].fanout for rank in (0, 1, 299)] == [16_000, 9190, 167]
+    assert jobs[150].first - jobs[0].first == 0.5
+    assert {job.first for job in jobs[300:400]} == {-10}
+
+
+def test_a_replaced_job_has_a_like_successor():
+    plan = plan_of("every-fault")
+    closed, heirs = [job for job in plan.jobs if job.closes < plan.end], plan.jobs[plan.founding_jobs :]
+    assert len(heirs) == 6
+    assert sorted(job.fanout for job in closed) == sorted(job.fanout for job in heirs)
+
+
+def test_work_times_have_the_stated_median_and_tail():
+    draws = fates(plan_of("calm").scenario.workers[0], np.random.default_rng(1))
+    work_s, fails, _ = np.array([next(draws) for _ in range(200_000)]).T
+    assert np.quantile(work_s, [0.5, 0.99]) == pytest.approx([0.3, 1.5], rel=0.02)
+    assert fails.mean() == pytest.approx(0.001, rel=0.25)
+
+
+def test_workers_and_the_audit_draw_the_same_values():
+    seats = np.arange(0, 65_000, 13, dtype=np.uint64)
+    column = workload.draw(4999, np.full(len(seats), 3_000_000, np.uint64), seats)
+    assert column.tolist() == [workload.draw(4999, 3_000_000, seat) for seat in seats.tolist()]
+    assert len(set(column.tolist())) == len(seats)
