@@ -1,0 +1,62 @@
+"""Workers that are real processes get real signals while the leader is killed."""
+
+import time
+from collections import defaultdict
+from contextlib import ExitStack
+
+import tallyhouse as th
+from tests.promises.fleet import HANDLER, Fleet, question, read_lines
+
+WORKERS = 8
+
+
+def test_every_receipt_is_in_one_seal_on_every_node(cluster, tmp_path):
+    with ExitStack() as cleanup, th.connect(cluster.profile("admin")) as client:
+        fleets = [Fleet(cluster.profile("worker"), tmp_path, f"w{n}", 1) for n in range(WORKERS)]
+        for fleet in fleets:
+            cleanup.callback(fleet.kill)
+        client.wait_for_workers(WORKERS, timeout=60)
+        job = client.job(
+            "sum", handler=HANDLER, aggregate=th.Sum(), fanout=WORKERS, quorum=0.7, every=0.05, deadline=1,
+            late="carry", input=question("same", work_s=0.3),
+        )  # fmt: skip
+        job.seal(10)
+        leader = client.status().leaders[job.info().shard]
+        fleets[0].kill()
+        fleets[1].freeze()
+        cluster.kill(leader)
+        killed_at = time.monotonic()
+        fleets[2].kill()
+        fleets[3].freeze()
+        job.seal(job.info().opened + 30)
+        fleets[1].thaw()
+        fleets[3].thaw()
+        thawed_at = time.monotonic()
+        cluster.restart(leader)
+        job.seal(job.info().opened + 40)
+        job.close()
+        last = list(job.seals())[-1].round
+
+    lines = [line for fleet in fleets for line in read_lines(fleet.log)]
+    sent = {(w, origin, seat): rest[1] for kind, w, _, origin, seat, *rest in lines if kind == "result"}
+    told = {(w, origin, seat): rest for kind, w, _, origin, seat, *rest in lines if kind == "outcome"}
+    receipts = {who: at for who, (at, state, _, _) in told.items() if state == "counted"}
+    assert min(receipts.values()) < killed_at < max(receipts.values())
+    assert {"w1-0", "w3-0"} <= {worker for (worker, _, _), at in receipts.items() if at > thawed_at}
+
+    digests = set()
+    for node in cluster.names:
+        with th.connect(cluster.profile(), node=node) as client:
+            seals = list(client.job("sum").seals())
+            assert [seal.round for seal in seals] == list(range(1, last + 1))
+            holders = defaultdict(list)
+            for seal in seals:
+                contributors = seal.contributors()
+                assert (seal.unchecked_value or 0) == sum(sent[who] for who in contributors)
+                for who in contributors:
+                    holders[who].append(seal.round)
+        assert all(len(rounds) == 1 for rounds in holders.values())
+        for who, (_, state, round, _) in told.items():
+            assert holders[who] == ([round] if state == "counted" else []), who
+        digests.add(tuple(seal.digest for seal in seals))
+    assert len(digests) == 1
