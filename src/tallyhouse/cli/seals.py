@@ -1,7 +1,7 @@
 """Commands that read seals: `job watch`, `job export`, `explain` and `verify`."""
 
 from collections import Counter
-from itertools import islice
+from itertools import islice, repeat
 from pathlib import Path
 
 import click
@@ -13,10 +13,10 @@ from tallyhouse.cli.inputs import file_argument, json_lines
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid
 from tallyhouse.model import export as exports
-from tallyhouse.model.seal import Detail
 from tallyhouse.text import counted, printable
 
 VALUE_CHARS = 100
+DETAILS_AT_ONCE = 64
 HEADING = f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  {'key':<16}  value"
 
 count_option = click.option("--count", type=click.IntRange(1), help="Stop after this many seals.")
@@ -64,20 +64,15 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
     with connected(profile) as client:
         job = attach(client, name)
         last = job.info().sealed
+        seals = islice(job.seals(after, follow=False), min(count or last, max(0, last - after)))
         try:
-            for seal in islice(job.seals(after, follow=False), min(count or last, max(0, last - after))):
-                detail = _detail(job, seal.round) if contributors else None
-                echo_json(exports.export(client.cluster, seal.record, job.spec.aggregate, detail))
+            # One round's values may fill a connection, so those are read singly.
+            while some := list(islice(seals, 1 if job.spec.keep_values else DETAILS_AT_ONCE)):
+                details = job.details([seal.round for seal in some]) if contributors else repeat(None)
+                for seal, detail in zip(some, details, strict=False):
+                    echo_json(exports.export(client.cluster, seal.record, job.spec.aggregate, detail))
         except Expired as error:
             raise Expired(f"{error}. Start later with --after") from None
-
-
-def _detail(job: Job, round: int) -> Detail | None:
-    """Contributor lists are kept for less time than seals."""
-    try:
-        return job.detail(round, values=True)
-    except Expired:
-        return None
 
 
 @click.command()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-from collections.abc import AsyncIterable, AsyncIterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from types import EllipsisType
 from typing import Any, Unpack
 from weakref import WeakValueDictionary
@@ -16,7 +16,7 @@ from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, plain, seconds_until
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
-from tallyhouse.errors import Invalid, JobClosed, NotFound
+from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.seal import Detail, SealRecord
@@ -105,6 +105,16 @@ class Job:
             ReadDetail(job=self.id, round=round, names=names, values=values), Detail
         )
         return detail
+
+    async def details(self, rounds: Iterable[int]) -> list[Detail | None]:
+        """Several rounds' details, with names and any values, read at once. None for one that has expired."""
+
+        async def read(round: int) -> Detail | None:
+            with contextlib.suppress(Expired):
+                return await self.detail(round, values=True)
+            return None
+
+        return await asyncio.gather(*map(read, rounds))
 
     async def info(self) -> JobInfo:
         """The job's definition, state and counts, as of now."""

@@ -1,7 +1,7 @@
 """The blocking client. Each method runs its namesake in `session` or `job`, which documents it."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from types import EllipsisType
 from typing import Any, Self, Unpack
 
@@ -134,6 +134,9 @@ class Job:
 
     def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         return self._loop.run(self._job.detail(round, names=names, values=values))
+
+    def details(self, rounds: Iterable[int]) -> list[Detail | None]:
+        return self._loop.run(self._job.details(rounds))
 
     def info(self) -> JobInfo:
         return self._loop.run(self._job.info())
