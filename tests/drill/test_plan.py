@@ -81,6 +81,6 @@ def test_work_times_have_the_stated_median_and_tail():
 
 def test_workers_and_the_audit_draw_the_same_values():
     seats = np.arange(0, 65_000, 13, dtype=np.uint64)
-    column = workload.draw(4999, np.full(len(seats), 3_000_000, np.uint64), seats)
-    assert column.tolist() == [workload.draw(4999, 3_000_000, seat) for seat in seats.tolist()]
+    column = workload.draw(workload.salt(4999, np.full(len(seats), 3_000_000, np.uint64)), seats)
+    assert column.tolist() == [workload.draw(workload.salt(4999, 3_000_000), seat) for seat in seats.tolist()]
     assert len(set(column.tolist())) == len(seats)

@@ -68,6 +68,7 @@ class Note(Struct, omit_defaults=True):
     stage: Stage = "starting"
     error: str = ""
     connected: int = 0
+    lag_ms: int = 0
     statuses: dict[str, int] = {}
     slowest_ms: float = 0.0
     latest: str = ""

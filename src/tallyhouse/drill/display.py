@@ -13,6 +13,7 @@ from tallyhouse.drill.report import NEVER, Report
 from tallyhouse.drill.scenario import Bound, Event
 
 BAR_CELLS = 10
+NOTABLE_LAG_MS = 25
 
 
 class Display:
@@ -22,7 +23,7 @@ class Display:
         self.every_s = every_s
         self.console = Console(highlight=False, soft_wrap=True)
         self._statuses: Counter[str] = Counter()
-        self._slowest_ms = 0.0
+        self._slowest_ms = self._lag_ms = 0.0
         self._latest = ""
 
     def say(self, text: str) -> None:
@@ -34,6 +35,7 @@ class Display:
     def hear(self, note: Note) -> None:
         self._statuses.update(note.statuses)
         self._slowest_ms = max(self._slowest_ms, note.slowest_ms)
+        self._lag_ms = max(self._lag_ms, note.lag_ms)
         self._latest = note.latest or self._latest
 
     def progress(self, now: float, share: float, live: int | None) -> None:
@@ -45,8 +47,10 @@ class Display:
         if statuses:
             parts.append(f"sealed {statuses}, slowest {self._slowest_ms:,.0f} ms")
             parts.append(f"[dim]{self._latest}[/]")
+        if self._lag_ms > NOTABLE_LAG_MS:
+            parts.append(f"[yellow]fleet lagged {self._lag_ms:,} ms[/]")
         self.console.print("  ".join(parts))
-        self._statuses, self._slowest_ms = Counter(), 0.0
+        self._statuses, self._slowest_ms, self._lag_ms = Counter(), 0.0, 0
 
     def verdict(self, found: Findings, report: Report, expect: dict[str, Bound]) -> None:
         table = Table("Figure", "Value", "Bound", "", box=None)

@@ -34,7 +34,7 @@ async def run_local(
         if any(isinstance(event, IsolateNode) for event in scenario.events):
             orders.nodes = reroute(cluster)
         plan = Plan(scenario)
-        size(orders, plan, max(1, machine_cores() // 2))
+        size(orders, plan, max(1, machine_cores() * 2 // 3))
         part = Part(orders, plan, folder, display)
         async with part.running():
             return await _run(part, cluster)

@@ -27,7 +27,7 @@ from tallyhouse.drill.watch import Watch, holders
 from tallyhouse.errors import TallyhouseError, Unavailable
 
 # What one process carries with room to spare.
-FLEET_SEATS_PER_S, FLEET_WORKERS, FLEET_MOST_WORKERS = 32_000, 2500, 8000
+FLEET_SEATS_PER_S, FLEET_WORKERS, FLEET_MOST_WORKERS = 25_000, 2000, 8000
 DRIVER_SEATS_PER_S, DRIVER_SEALS_PER_S = 85_000, 100
 PROBE_BEFORE_S, PROBE_AFTER_S = 0.2, 2.0  # a node fault
 
@@ -47,7 +47,7 @@ def size(orders: Orders, plan: Plan, cores: int) -> None:
     )
     seals_per_s = sum(job.kind.readers / (job.kind.every_s or 0.1) for job in plan.jobs[: plan.founding_jobs])
     wanted = max(plan.seats_per_s() / DRIVER_SEATS_PER_S, seals_per_s / DRIVER_SEALS_PER_S) / orders.auditors
-    orders.drivers = max(1, min(math.ceil(wanted), cores * 3 // 8)) if orders.part < orders.auditors else 0
+    orders.drivers = max(1, min(math.ceil(wanted), cores // 3)) if orders.part < orders.auditors else 0
 
 
 def machine_cores() -> int:
@@ -57,7 +57,11 @@ def machine_cores() -> int:
 class Part:
     def __init__(self, orders: Orders, plan: Plan, folder: Path, display: Display) -> None:
         self.orders, self.plan, self.folder, self.display = orders, plan, folder, display
-        self.fleet, self.drivers, self.proxies = Crew("fleet"), Crew("driver", display.hear), Crew("proxy")
+        self.fleet, self.drivers, self.proxies = (
+            Crew("fleet", display.hear),
+            Crew("driver", display.hear),
+            Crew("proxy"),
+        )
         self._samples: Rows | None = None
         self._failover_s = 0.0
         save(folder / ORDERS_FILE, orders)

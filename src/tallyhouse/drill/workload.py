@@ -37,10 +37,13 @@ def round_input(kind: JobKind, job: int, number: int) -> bytes:
     return (number.to_bytes(4, "little") + filler)[: max(1, kind.input_bytes)]
 
 
-def draw(job: int, origin: Any, seat: Any) -> Any:
-    """32 well-mixed bits, for one seat or for uint64 columns of them."""
-    mixed = (job * 0x9E3779B1 + origin * 0x85EBCA6B + seat * 0xC2B2AE35) & 0xFFFFFFFF
-    return ((mixed ^ mixed >> 15) * 0x2C1B3C6D >> 7) & 0xFFFFFFFF
+def salt(job: int, origin: Any) -> Any:
+    return (job * 0x1E3779B1 + origin * 0x05EBCA6B) & 0x1FFFFFFF
+
+
+def draw(salt: Any, seat: Any) -> Any:
+    """32 scrambled bits that differ for each seat of a round. It takes integers or uint64 columns."""
+    return (salt + seat) * 0x9E3779B1 & 0xFFFFFFFF
 
 
 def number(bits: Any) -> Any:

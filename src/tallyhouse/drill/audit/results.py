@@ -24,7 +24,7 @@ def mismatch(job: PlannedJob, seal: SealRecord, rows: Rows) -> str | None:
         got = decode(seal.result)
     except ValueError as error:
         return str(error)
-    bits = workload.draw(job.number, rows["origin"].astype(np.uint64), rows["seat"].astype(np.uint64))
+    bits = workload.draw(workload.salt(job.number, rows["origin"].astype(np.uint64)), rows["seat"])
     expected = _combine(job.kind, bits, rows, seal.fanout - seal.fresh)
     # The last bits of a deviation, a quantile or a vector depend on the order of the arithmetic.
     rounded = job.kind.aggregate in ("stats", "vector_mean")

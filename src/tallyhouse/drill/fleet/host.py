@@ -12,7 +12,7 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.drill import records
 from tallyhouse.drill.crew import NOTE_S, Note, Post, Stage, Start, save
 from tallyhouse.drill.fleet.site import Site
-from tallyhouse.drill.fleet.worker import Worker
+from tallyhouse.drill.fleet.worker import Worker, finish
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.scenario import WorkerSpell
 
@@ -26,7 +26,7 @@ class Host:
         self._post, orders = post, post.orders
         self._plan = plan = Plan(orders.scenario)
         seed = orders.scenario.seed, orders.part, post.index
-        self._site = Site(plan, load_profile(orders.worker_profile), seed, monotonic())
+        self._site = Site(plan, load_profile(orders.worker_profile), seed, finish, Worker.wake)
         self._loop = self._site.loop
         self._mine = (plan.lots % orders.parts == orders.part) & (
             plan.lots // orders.parts % orders.fleets == post.index
@@ -34,6 +34,7 @@ class Host:
         self._workers: dict[int, Worker] = {}
         self._founders = np.flatnonzero(self._mine & (plan.workers["born"] == -inf)).tolist()
         self._zero = inf
+        self._told_lag_ms: Counter[int] = Counter()
         self._stage: Stage = "starting"
         self._marks: list[tuple[Counter[int], int, int, float]] = []
 
@@ -56,7 +57,11 @@ class Host:
     def _report(self, _: None, now: float) -> None:
         if self._stage == "starting" and self._site.connected >= len(self._founders):
             self._stage = "ready"
-        self._post.tell(Note(self._stage, connected=self._site.connected))
+        lag_ms, self._told_lag_ms = (
+            max(self._loop.lag_ms - self._told_lag_ms, default=0),
+            self._loop.lag_ms.copy(),
+        )
+        self._post.tell(Note(self._stage, connected=self._site.connected, lag_ms=lag_ms))
         self._loop.at(now + NOTE_S, self._report)
 
     def _schedule(self, zero: float) -> None:
@@ -96,7 +101,8 @@ class Host:
         )
 
     def _wind_down(self, _: None, now: float) -> None:
-        self._site.working = False
+        for worker in self._workers.values():
+            worker.working = False
         patient = now < self._zero + self._plan.last_deadline + OUTCOMES_S
         if patient and any(worker.waiting for worker in self._workers.values()):
             self._loop.at(now + 0.1, self._wind_down)

@@ -11,9 +11,16 @@ from tallyhouse.wire.worker import Hello
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import CONNECT_S, Dialer, NoWelcome
 
+EARLY_S = 0.00051  # the most by which a timer is rounded down
+
 
 class Link:
     """The connection's side of a worker. While it is `cut` or `frozen`, its socket is left alone."""
+
+    __slots__ = (
+        "_attempt", "_events", "_give_up_at", "_orphans", "armed", "core", "cut", "dead", "dialer", "frozen",
+        "heard", "joined", "line", "loop", "number", "site",
+    )  # fmt: skip
 
     def __init__(self, site: Site, number: int, hello: Hello, now: float) -> None:
         self.site, self.loop, self.number = site, site.loop, number
@@ -27,7 +34,7 @@ class Link:
         self._orphans: list[Line] = []  # given up during a cut, which let no FIN through
         self._attempt = 0  # voids the timers and chores of earlier attempts
         self._give_up_at = inf
-        self._armed = inf
+        self.armed = inf
         self._queue_dial(self._attempt, now)
 
     def received(self, data: bytes, now: float) -> None:
@@ -38,16 +45,19 @@ class Link:
 
     def arm(self) -> None:
         """Call after anything that may have brought the core's wake-up forward."""
-        if self.core.wake_at < self._armed:
-            self._armed = self.core.wake_at
-            self.loop.at(self._armed, self._wake, self._armed)
+        wake_at = self.core.wake_at
+        if wake_at < self.armed:
+            self.armed = wake_at
+            self.site.waking.at(wake_at, self)
 
-    def _wake(self, armed: float, now: float) -> None:
-        if armed == self._armed:
-            self._armed = inf
+    def wake(self, now: float) -> None:
+        """A timer that an earlier one overtook still fires, and is ignored."""
+        if self.armed <= now + EARLY_S:
+            self.armed = inf
             if not (self.frozen or self.dead):
-                if self.core.wake_at <= now + 0.001:
-                    self.flush(max(now, self.core.wake_at))
+                wake_at = self.core.wake_at
+                if wake_at <= now + EARLY_S:
+                    self.flush(now if now > wake_at else wake_at)
                 self.arm()
 
     def write(self, data: bytes, now: float) -> None:

@@ -3,47 +3,70 @@
 import select
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
-from time import monotonic
-from typing import Any
+from time import monotonic, sleep
+from typing import Any, Generic, TypeVar
 
 CHORES_S = 0.002  # of each turn, so that a crowd of dials and handshakes delays nobody else much
 STALL_S = 0.1  # a longer turn may have made this process's workers look silent
 EVENTS = 256  # in one turn
 
+T = TypeVar("T")
 Action = Callable[[Any, float], None]
+
+
+class Wheel(Generic[T]):
+    """Timers that all run one function, and so cost no object of their own."""
+
+    __slots__ = ("_action", "_slots", "_tick")
+
+    def __init__(self, action: Callable[[T, float], None]) -> None:
+        self._action = action
+        self._slots: defaultdict[int, list[T]] = defaultdict(list)
+        self._tick = int(monotonic() * 1000)  # the next to fire
+
+    def at(self, moment: float, item: T) -> None:
+        """It fires at the nearest millisecond, which neither hastens nor delays work on average."""
+        tick = int(moment * 1000 + 0.5)
+        self._slots[tick if tick > self._tick else self._tick].append(item)
+
+    def fire(self, lag_ms: Counter[int]) -> None:
+        action, now = self._action, monotonic()
+        for tick in range(self._tick, int(now * 1000) + 1):
+            self._tick = tick + 1
+            if due := self._slots.pop(tick, None):
+                for item in due:
+                    action(item, now)
+                now = monotonic()
+                lag_ms[int(now * 1000) + 1 - tick] += len(due)
 
 
 class Loop:
     """Times are on the monotonic clock. Actions are handed one argument and the time."""
 
-    def __init__(self) -> None:
+    def __init__(self, *wheels: Wheel[Any]) -> None:
         self.epoll = select.epoll()
         self.watchers: dict[int, Callable[[int], None]] = {}  # by descriptor; handed the events
         self.chores: deque[tuple[Action, Any]] = deque()  # at most a few for each worker
         self.lag_ms: Counter[int] = Counter()
         self.stalls: list[tuple[float, float]] = []
-        self._wheel: defaultdict[int, list[tuple[Action, Any]]] = defaultdict(list)
-        self._turned = monotonic()
-        self._tick = int(self._turned * 1000)  # the next to fire
+        self._timers: Wheel[tuple[Action, Any]] = Wheel(lambda timer, now: timer[0](timer[1], monotonic()))
+        self._wheels = [self._timers, *wheels]
+        self._turned = self._next_turn = monotonic()
 
     def at(self, moment: float, action: Action, argument: Any = None) -> None:
-        """Run it at the nearest millisecond, which neither hastens nor delays work on average."""
-        tick = int(moment * 1000 + 0.5)
-        self._wheel[tick if tick > self._tick else self._tick].append((action, argument))
+        self._timers.at(moment, (action, argument))
 
     def turn(self) -> None:
-        for fd, events in self.epoll.poll(0 if self.chores else 0.001, EVENTS):
+        """One turn a millisecond: waking for each frame would cost more than reading it."""
+        if not self.chores and (rest_s := self._next_turn - monotonic()) > 0:
+            sleep(rest_s)
+        self._next_turn = (int(monotonic() * 1000) + 1) / 1000
+        for fd, events in self.epoll.poll(0, EVENTS):
             if watcher := self.watchers.get(fd):
                 watcher(events)
+        for wheel in self._wheels:
+            wheel.fire(self.lag_ms)
         now = monotonic()
-        last = int(now * 1000)
-        while self._tick <= last:
-            due = self._wheel.pop(self._tick, ())
-            self._tick += 1
-            for action, argument in due:
-                action(argument, monotonic())
-            now = monotonic()
-            self.lag_ms[int(now * 1000) + 2 - self._tick] += len(due)
         stop = now + CHORES_S
         while self.chores and now < stop:
             action, argument = self.chores.popleft()

@@ -2,28 +2,34 @@
 
 import struct
 from random import Random
+from time import monotonic
+from typing import Any
 
 import numpy as np
 
 from tallyhouse.config.profile import Profile
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.answers import Questions, fates
-from tallyhouse.drill.fleet.loop import Loop
+from tallyhouse.drill.fleet.loop import Action, Loop, Wheel
 from tallyhouse.drill.plan import Plan
+from tallyhouse.worker.task import Task
 
 _pack_identity = struct.Struct("<IQ").pack
 
 
 class Site:
-    def __init__(self, plan: Plan, profile: Profile, seed: tuple[int, ...], epoch: float) -> None:
+    def __init__(
+        self, plan: Plan, profile: Profile, seed: tuple[int, ...], finish: Action, wake: Action
+    ) -> None:
         self.plan, self.profile, self.tls = plan, profile, profile.tls()
-        self.loop = Loop()
+        self.finishing: Wheel[Task] = Wheel(finish)
+        self.waking: Wheel[Any] = Wheel(wake)
+        self.loop = Loop(self.finishing, self.waking)
         generator = np.random.default_rng(seed)
         self.random = Random(int(generator.integers(1 << 62)))
         self.fates = [fates(pool, generator) for pool in plan.scenario.workers]
         self.questions = Questions(plan)
-        self.epoch = epoch  # tasks' times count from it, since they are only float32
-        self.working = True
+        self.epoch = monotonic()  # tasks' times count from it, since they are only float32
         self.connected = 0
         self.frames_sent = self.frames_received = 0  # all that one write or read carries counts as one
         self.tasks = bytearray()

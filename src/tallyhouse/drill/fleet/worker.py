@@ -8,7 +8,7 @@ from msgspec import Struct
 from tallyhouse import limits
 from tallyhouse.drill import records, workload
 from tallyhouse.drill import scenario as keys
-from tallyhouse.drill.fleet.answers import FAILURE
+from tallyhouse.drill.fleet.answers import FAILURE, Question
 from tallyhouse.drill.fleet.link import Link
 from tallyhouse.drill.fleet.site import Site
 from tallyhouse.drill.plan import ENDINGS
@@ -21,14 +21,14 @@ from tallyhouse.worker.task import Task
 DRAIN_S = 25.0  # after which a draining worker is killed
 RESEND_S = 2.0  # the longest wait before a result is sent again; most come much sooner
 
-_origin_and_seat = struct.Struct("<4xII").unpack_from
+_seat = struct.Struct("<8xI").unpack_from
 
 
 class Work(Struct, gc=False):
     """The drill's notes on a task."""
 
-    job: int
-    result: results.Result
+    worker: "Worker"
+    question: Question
     flags: int
     twice: bool
     frozen_s: float  # the worker's total when this task's timer was set
@@ -36,7 +36,27 @@ class Work(Struct, gc=False):
     sent: float = nan
 
 
+def finish(task: Task, now: float) -> None:
+    work: Work = task.note
+    worker = work.worker
+    if work.frozen_s != worker.frozen_s:
+        worker.site.finishing.at(now + worker.frozen_s - work.frozen_s, task)
+        work.frozen_s = worker.frozen_s
+    elif worker.working:
+        work.finished = now
+        result = FAILURE if work.flags & records.FAILED else work.question.answer(_seat(task.ticket)[0])
+        core = worker.core
+        core.finish(task, result, now)
+        if core.wake_at < worker.armed:
+            worker.arm()
+
+
 class Worker(Link):
+    __slots__ = (
+        "_cut_until", "_factor", "_fates", "_frozen_until", "_held_up", "_muted_until", "_resends", "frozen_s",
+        "working",
+    )  # fmt: skip
+
     def __init__(self, site: Site, number: int, now: float) -> None:
         index, zone, slow = site.plan.workers[["pool", "zone", "slow"]][number].tolist()
         pool = site.plan.scenario.workers[index]
@@ -47,7 +67,8 @@ class Worker(Link):
         super().__init__(site, number, hello, now)
         self._fates = site.fates[index]
         self._factor = pool.slow.factor if slow else 1.0
-        self._frozen_s = 0.0
+        self.working = True
+        self.frozen_s = 0.0
         self._frozen_until = self._cut_until = self._muted_until = 0.0
         self._resends: list[Task] = []
         self._held_up: list[Task] = []  # results written during a cut
@@ -56,14 +77,17 @@ class Worker(Link):
     def received(self, data: bytes, now: float) -> None:
         """A dead worker reads on, only so that the tasks wasted on it are counted."""
         started, ended = self.core.receive(data, now)
-        lookup, at, finish = self.site.questions.lookup, self.loop.at, self._finish
-        for task, (work_s, fails, twice) in zip(started, self._fates, strict=False):
-            origin, seat = _origin_and_seat(task.ticket)
-            job, input, answer = lookup(task.offer.job, origin)
-            result = FAILURE if fails else answer(workload.draw(job, origin, seat))
-            flags = fails * records.FAILED | (task.offer.input != input) * records.WRONG_INPUT
-            task.note = Work(job, result, flags, twice, self._frozen_s)
-            at(now + work_s * self._factor, finish, task)
+        lookup, finish_at = self.site.questions.lookup, self.site.finishing.at
+        for task in started:
+            work_s, flags, twice = next(self._fates)
+            offer = task.offer
+            question = lookup(task.ticket[:8], offer.job)
+            if offer.input != question.input:
+                flags |= records.WRONG_INPUT
+            # Cache misses are most of this process's time, so tasks share what they can.
+            offer.input, offer.job, offer.handler = question.input, question.name, workload.HANDLER
+            task.note = Work(self, question, flags, twice, self.frozen_s)
+            finish_at(now + work_s * self._factor, task)
         for task in ended:
             self._record(task, now)
         if self.core.draining and not self.core.tasks and not self.dead:
@@ -72,19 +96,9 @@ class Worker(Link):
     def _record(self, task: Task, answered: float, flags: int = 0) -> None:
         work, site, epoch = task.note, self.site, self.site.epoch
         site.tasks += records.pack_task(
-            work.job, task.ticket[4:12], self.number, task.arrived - epoch, work.finished - epoch,
+            work.question.job, task.ticket[4:12], self.number, task.arrived - epoch, work.finished - epoch,
             work.sent - epoch, answered - epoch, task.outcome, work.flags | flags,
         )  # fmt: skip
-
-    def _finish(self, task: Task, now: float) -> None:
-        work = task.note
-        if work.frozen_s != self._frozen_s:
-            self.loop.at(now + self._frozen_s - work.frozen_s, self._finish, task)
-            work.frozen_s = self._frozen_s
-        elif not self.dead and self.site.working:
-            work.finished = now
-            self.core.finish(task, work.result, now)
-            self.arm()
 
     def flush(self, now: float) -> None:
         core = self.core
@@ -136,7 +150,7 @@ class Worker(Link):
                 self._factor *= spell.factor
                 self.loop.at(until, self._speed_up, spell.factor)
             case keys.PauseWorkers() if until > self._frozen_until:
-                self._frozen_s += until - max(now, self._frozen_until)
+                self.frozen_s += until - max(now, self._frozen_until)
                 self._frozen_until, self.frozen = until, True
                 self._vanish(now, until)
             case keys.PartitionWorkers() if until > self._cut_until:
@@ -178,7 +192,7 @@ class Worker(Link):
             self.hang_up(now)
 
     def _stop(self, now: float) -> None:
-        self.dead = True
+        self.dead, self.working = True, False
         self.site.spell(self.number, records.GONE, now, inf)
         self.forget_unsent()
 
