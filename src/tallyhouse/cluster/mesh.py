@@ -132,9 +132,9 @@ class Mesh(Handler):
         wanted = {(group, node) for group in groups if group in every for node in self.view.holders(group)}
         if self._role == "replica":
             wanted.discard((self._index, self.config.name))
-        for key in self._dialers.keys() - wanted:
+        for key in sorted(self._dialers.keys() - wanted):
             self._dialers.pop(key).cancel()
-        for key in wanted - self._dialers.keys():
+        for key in sorted(wanted - self._dialers.keys()):
             self._dialers[key] = asyncio.create_task(self._keep(*key))
 
     async def _keep(self, group: int, node: str) -> None:
