@@ -1,13 +1,18 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo test lint pin
+.PHONY: demo sim test lint pin
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
 
 test: lint
 	$(BIN)/pytest -q -n auto --maxprocesses 8
+
+# Whole clusters on a fake clock, network and disk: see docs/simulator.md.
+SEEDS ?= 0 1999
+sim: .venv/.dev
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m tests.sim.system $(SEEDS)
 
 lint: .venv/.dev
 	$(BIN)/ruff check

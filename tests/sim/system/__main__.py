@@ -1,0 +1,49 @@
+"""`python -m tests.sim.system FIRST [LAST]` runs a range of seeds, or tells the story of one."""
+
+import argparse
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+
+from tests.sim.system.world import simulate
+
+
+def attempt(seed):
+    started = time.process_time()
+    try:
+        tally = simulate(seed).tally
+    except Exception:
+        return seed, traceback.format_exc(limit=-3), Counter()
+    return seed, "", tally + Counter(cpu_s=time.process_time() - started)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first", type=int)
+    parser.add_argument("last", type=int, nargs="?")
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--seconds", type=float, default=float("inf"), help="stop early after this long")
+    options = parser.parse_args()
+    if options.last is None:
+        print(dict(simulate(options.first, verbose=True).tally))
+        return 0
+    ends, failed, total = time.monotonic() + options.seconds, [], Counter()
+    seeds = range(options.first, options.last + 1)
+    with multiprocessing.Pool(options.processes) as pool:
+        for seed, failure, tally in pool.imap(attempt, seeds):
+            total += tally
+            if failure:
+                failed.append(seed)
+                print(f"seed {seed}: {failure}", flush=True)
+            if time.monotonic() > ends:
+                break
+    print(", ".join(f"{name} {count:.0f}" for name, count in sorted(total.items())))
+    print(f"ran seeds {options.first} to {seed}; failed: {failed}")
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,169 @@
+"""Drivers and readers. They call through the real router of a node's front."""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.msgpack import decode
+
+from tallyhouse.errors import Expired, NotFound, Unavailable
+from tallyhouse.front.live import count_live
+from tallyhouse.model.seal import Detail
+from tallyhouse.wire import values
+from tallyhouse.wire.api import CountLive
+from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadDetail, ReadSeals, Seals, Submit
+from tests.sim.system.seen import Work
+
+RETRY_S = 0.05
+
+
+async def until_answered(ask, *arguments):
+    while True:
+        with suppress(Unavailable):
+            return await ask(*arguments)
+        await asyncio.sleep(RETRY_S)
+
+
+class Clients:
+    """Everything that is done with one job. It is over when `tasks` are."""
+
+    def __init__(self, world, plan):
+        self.world, self.plan, self.seen = world, plan, world.seen
+        self.random, self.created, self.tasks = world.random, False, []
+        self._node = self.random.choice(world.nodes)
+        self._serial = 0
+        self._spawn(self._node, self._drive())
+
+    def audit(self):
+        """Read the whole job again from each node's own replica."""
+        if not self.plan.deleted:
+            for node in self.world.nodes:
+                self._spawn(node, self._read_all(node))
+
+    def _spawn(self, node, coroutine):
+        self.tasks = [task for task in self.tasks if not task.done()]
+        self.tasks.append(node.front.run(coroutine))
+
+    async def _call(self, call, node=None):
+        return await until_answered((node or self._node).router.leader, self.plan.shard, call)
+
+    async def _drive(self):
+        plan, random = self.plan, self.random
+        standing = plan.spec.every is not None and random.random() < 0.8
+        first = self._standing_input() if standing else None
+        await self._call(CreateJob(job=plan.id, name=f"job-{plan.id}", spec=plan.spec, input=first))
+        self.created = True
+        for node in self.world.nodes:
+            self._spawn(node, self._follow(node))
+        while not self.world.closing and random.random() > 0.015:
+            await asyncio.sleep(random.uniform(0, 0.7))
+            if random.random() < 0.1:
+                await self._change_something()
+            elif not standing or random.random() < 0.05:
+                await self._submit()
+            elif random.random() < 0.2:
+                await self._change(input=self._standing_input())
+        plan.ended_at, plan.deleted = self.world.clock.now, not self.world.closing and random.random() < 0.4
+        with suppress(NotFound):  # the first try may have deleted it
+            plan.rounds = decode(await self._change(state="deleted" if plan.deleted else "closed"))["opened"]
+
+    def _standing_input(self):
+        self.plan.inputs.append(self.random.randrange(3))
+        return values.encode(self.plan.inputs[-1])
+
+    async def _change(self, **fields):
+        self._serial += 1
+        return await self._call(ChangeJob(job=self.plan.id, client=b"driver", serial=self._serial, **fields))
+
+    async def _change_something(self):
+        plan, choice = self.plan, self.random.randrange(3)
+        if choice == 0:
+            plan.fanouts.add(fanout := self.random.randint(1, 12))
+            await self._change(spec={"fanout": fanout})
+        elif choice == 1 and plan.spec.every:
+            plan.rescheduled = True
+            await self._change(spec={"every": self.random.choice([0.2, 0.5])})
+        else:
+            plan.rescheduled = True
+            await self._change(state="paused")
+            await asyncio.sleep(self.random.uniform(0, 0.5))
+            await self._change(state="running")
+
+    async def _submit(self):
+        random, request = self.random, self.random.randbytes(8)
+        key, value = request.hex() if random.random() < 0.4 else None, random.randrange(2)
+        call = Submit(job=self.plan.id, input=values.encode(value), request=request, key=key)
+        rounds = self.seen.submits[self.plan.id, key, request, value]
+        rounds.append(decode(await self._call(call)))
+        if random.random() < 0.3:
+            node = random.choice(self.world.nodes)
+            self._spawn(node, self._submit_again(node, call, rounds))
+
+    async def _submit_again(self, node, call, rounds):
+        await asyncio.sleep(self.random.uniform(0, 1.5))
+        if self.world.clock.now < self.plan.ended_at:
+            with suppress(NotFound):  # it may have been deleted since
+                rounds.append(decode(await self._call(call, node)))
+
+    async def _follow(self, node):
+        after, ended = 0, False
+        while not ended:
+            try:
+                reply = await self._call(ReadSeals(job=self.plan.id, after=after, wait=5.0), node)
+            except NotFound:
+                return self._note_missing(after + 1, "the job")
+            page = decode(reply, type=Seals)
+            for seal in page.seals:
+                after += 1
+                if (self.plan.id, after) not in self.seen.seals:
+                    other = self.random.choice(self.world.nodes)
+                    self._spawn(other, self._read_one(other, after))
+                self._note_seal(after, seal, node.name)
+            ended = page.ended
+
+    async def _read_nearby(self, node, call, kind):
+        return decode(await until_answered(node.router.nearest, self.plan.shard, call), type=kind)
+
+    async def _read_one(self, node, number):
+        """Some reader has this seal already, so no node may deny it."""
+        job = self.plan.id
+        try:
+            if self.random.random() < 0.5:
+                page = await self._read_nearby(node, ReadSeals(job=job, after=number - 1, limit=1), Seals)
+                if not page.seals:
+                    return self.seen.missing.append((job, number, node.name))
+                self._note_seal(number, page.seals[0])
+            detail = await self._read_nearby(node, ReadDetail(job=job, round=number), Detail)
+        except (NotFound, Expired) as error:
+            return self._note_missing(number, error)
+        people = [Work(job, origin, seat, detail.names[who]) for origin, seat, who in detail.rows().tolist()]
+        self.seen.contributors[job, number].append(people)
+
+    async def _read_all(self, node):
+        number = 0
+        while number < self.plan.rounds:
+            try:
+                page = await self._read_nearby(node, ReadSeals(job=self.plan.id, after=number), Seals)
+            except (NotFound, Expired) as error:
+                return self._note_missing(number + 1, error)
+            if not page.seals:
+                return self._note_missing(number + 1, node.name)
+            for seal in page.seals:
+                number += 1
+                self._note_seal(number, seal)
+                if self.random.random() < 0.15:
+                    self._spawn(node, self._read_one(node, number))
+
+    def _note_seal(self, number, seal, follower=None):
+        self.seen.seals[self.plan.id, number].append((self.world.clock.now, follower, seal))
+
+    def _note_missing(self, number, why):
+        if not self.plan.deleted:
+            self.seen.missing.append((self.plan.id, number, str(why)))
+
+
+async def watch_count(world, node):
+    while True:
+        await asyncio.sleep(world.random.uniform(0.1, 0.6))
+        asked = world.clock.now
+        live = await count_live(node.router, CountLive())
+        world.seen.counts.append((asked, world.clock.now, node.name, live.count, live.age))

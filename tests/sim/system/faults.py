@@ -1,0 +1,228 @@
+"""Any faults at all, except that only a minority of disks is old, empty or damaged at one time."""
+
+from msgspec.msgpack import decode
+
+from tallyhouse.rounds.entry import Entry
+from tests.sim.system.seen import Span
+
+LOOK_S = 0.05
+NETWORK_TAIL_S = 1.3  # after a cut or a reboot, for TCP to resend and to connect again
+TRAP_WRITES = 14  # a seal takes a leader about this many writes, from its proposal to the last reader
+
+
+class Faults:
+    """A seed uses only some kinds of fault, so that the rare ones get to meet."""
+
+    def __init__(self, world):
+        self.world, self.random, self.clock = world, world.random, world.clock
+        self.network, self.seen = world.network, world.seen
+        self.active = 0  # faults that are not yet undone
+        self._bad = {}  # nodes whose disks are yet to be repaired, and a count of the harm done to each
+        self._images = {node: [({}, {})] for node in world.nodes}
+        kinds = [name for name in dir(self) if name.startswith("fault_")]
+        self._kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
+        self._kinds += ["fault_mid_seal"] * self.random.randint(0, 2)
+
+    def inject(self):
+        nodes, kind = self.world.nodes, self.random.choice(self._kinds)
+        node = self.random.choice(nodes + [node for node in nodes if node.leads(1)] * len(nodes))
+        self.seen.tally[kind] += 1
+        self.world.note(f"{kind} {node.name}")
+        getattr(self, kind)(node)
+        if "fault_old_disk" in self._kinds:
+            node = self.random.choice(nodes)
+            self._images[node].append(node.image())
+
+    def _lasting(self, node, undo, tail_s=0.3, seconds=None):
+        """Undo a fault after a while. The node counts as troubled until it is whole again."""
+        span = Span(node and node.name, self.clock.now)
+        self.seen.trouble.append(span)
+        self.active += 1
+
+        def look():
+            if all(one.whole for one in ([node] if node else self.world.nodes)):
+                span.end = self.clock.now + tail_s
+            else:
+                self.clock.after(LOOK_S, look)
+
+        def end():
+            self.active -= 1
+            undo()
+            self.clock.after(LOOK_S, look)
+
+        self.clock.after(self._duration() if seconds is None else seconds, end)
+
+    def _duration(self):
+        return self.random.choice([0.01, 0.15, 0.5, 1.2, 2.5]) * self.random.uniform(0.5, 1)
+
+    def _some(self, things):
+        return self.random.sample(things, self.random.randint(1, len(things)))
+
+    def _block(self, node, pairs):
+        self.network.block(pairs)
+        self._lasting(node, lambda: self.network.unblock(pairs), NETWORK_TAIL_S, seconds := self._duration())
+        return seconds
+
+    def fault_kill(self, node):
+        node.kill(self.random.choice([node.parts, [("replica", 1)]]))
+        self._lasting(node, node.start)
+
+    def fault_kill_gateway(self, node):
+        node.kill([part for part in node.parts if part[0] == "gateway"])
+        self._lasting(node, node.start)
+
+    def fault_reboot(self, node):
+        node.lose_power()
+        self._lasting(node, node.start, NETWORK_TAIL_S)
+
+    def fault_power_cut(self, _):
+        for node in self.world.nodes:
+            self.fault_reboot(node)
+
+    def fault_pause(self, node):
+        seconds = self._duration()
+        for part in self.random.choice([node.parts, [("replica", 1)], [("gateway", 0)]]):
+            if part in node.running:
+                node.running[part].pause(seconds)
+        self._lasting(node, lambda: None, seconds=seconds)
+
+    def fault_isolate(self, node):
+        others = [one.name for one in self.world.nodes if one is not node]
+        self._block(node, [pair for other in others for pair in ((node.name, other), (other, node.name))])
+
+    def fault_cut_links(self, node):
+        """One way or both, to some of the other nodes."""
+        others = self._some([one.name for one in self.world.nodes if one is not node])
+        ways = self._some([1, -1])
+        seconds = self._block(node, [(node.name, other)[::way] for other in others for way in ways])
+        now = self.clock.now
+        self.seen.doubts += [Span(other, now, now + seconds + NETWORK_TAIL_S) for other in others]
+
+    def fault_reset(self, node):
+        if ends := [end for process in node.running.values() for end in process.ends]:
+            for end in self._some(ends):
+                end.reset()
+            self._lasting(node, lambda: None, seconds=0.1)
+
+    def fault_delay(self, _):
+        self.network.delay_s = self.random.choice([0.02, 0.08])
+        self._lasting(None, lambda: setattr(self.network, "delay_s", self.world.delay_s))
+
+    def fault_duplicates(self, node):
+        for host in node.hosts.values():
+            host.duplicates = self.random.choice([0.0, 0.1])
+
+    def fault_wall_clock(self, node):
+        node.wall += self.random.uniform(-3, 3)
+        self._lasting(node, lambda: None, seconds=1.1)
+
+    def fault_slow_disk(self, node):
+        host = node.hosts[1]
+        host.sync_s = self.random.choice([0.05, 0.6])
+        self._lasting(node, lambda: setattr(host, "sync_s", self.world.sync_s), tail_s=1.0)
+
+    def fault_full_disk(self, node):
+        disk = node.hosts[1].disk
+        disk.full = True
+        self._lasting(node, lambda: setattr(disk, "full", False))
+
+    def fault_old_disk(self, node):
+        self._spoil(node, lambda: node.roll_back(self.random.choice(self._images[node])))
+
+    def fault_wiped_disk(self, node):
+        self._spoil(node, lambda: node.roll_back(({}, {})))
+
+    def fault_damage(self, node):
+        def damage():
+            disk = node.hosts[1].disk
+            names, paths = [name for name, file in disk.files.items() if file], node.files()
+            if names and self.random.random() < 0.5:
+                disk.flip_byte(self.random.choice(names))
+            elif paths and (data := bytearray((path := self.random.choice(paths)).read_bytes())):
+                data[self.random.randrange(len(data))] ^= 0x10
+                path.write_bytes(data)
+                self._bad[node] = None  # it may lie unnoticed, so the disk never counts as repaired
+
+        self._spoil(node, damage)
+
+    def _spoil(self, node, harm):
+        if 2 * len(self._bad.keys() | {node}) > len(self.world.nodes):
+            return
+        mark = object()
+        self._bad[node] = self._bad.get(node, mark) and mark
+        node.kill(node.parts) if self.random.random() < 0.5 else node.lose_power()
+        harm()
+
+        def look():
+            if self._bad.get(node) is mark:
+                self._bad.pop(node) if node.whole else self.clock.after(LOOK_S, look)
+
+        self._lasting(node, lambda: (node.start(), look()), NETWORK_TAIL_S)
+
+    def fault_mid_seal(self, node):
+        """Strike a leader at one of the writes that follow its next proposal of a seal."""
+        if not node.leads(1) or (process := node.running["replica", 1]).on_write:
+            return
+        shard, log = node.apps[1].service, node.hosts[1].member._log
+        writes, sealed_at = self.random.randrange(TRAP_WRITES), []
+        strike = self.random.choice([self._crash, self.fault_reboot, self.fault_isolate, self._freeze])
+        fatal = strike in (self._crash, self.fault_reboot)
+
+        def propose(now):
+            entry = type(shard).propose(shard, now)
+            if entry and not sealed_at and decode(entry, type=Entry).seals:
+                sealed_at.append(log.last + 1)
+            return entry
+
+        def spring():
+            if process.alive:
+                process.on_write = None
+                self.world.note(f"mid-seal {strike.__name__} {node.name}")
+                strike(node)
+
+        def on_write():
+            nonlocal writes
+            writes -= bool(sealed_at)
+            if writes == -1:
+                stage = "committed" if log.commit >= sealed_at[0] else "uncommitted"
+                self.seen.tally[f"struck_with_seal_{stage}"] += 1
+                self.clock.at(0, spring)
+            return writes >= 0 or not fatal
+
+        shard.propose, process.on_write = propose, on_write
+
+    def _crash(self, node):
+        node.kill([("replica", 1)])
+        self._lasting(node, node.start)
+
+    def _freeze(self, node):
+        node.running["replica", 1].pause(seconds := self._duration())
+        self._lasting(node, lambda: None, seconds=seconds)
+
+    def fault_worker_deaths(self, _):
+        for worker in self._some(self.world.workers):
+            self.world.workers.remove(worker)
+            worker.die(resets=self.random.random() < 0.5)
+            self.clock.after(self._duration(), self.world.add_worker)
+        self.world.workers or self.world.add_worker()
+
+    def fault_worker_pauses(self, _):
+        seconds = self._duration()
+        for worker in self._some(self.world.workers):
+            worker.process.pause(seconds)
+            self.seen.absences.append(Span(worker.name, self.clock.now, self.clock.now + seconds))
+
+    def fault_worker_moves(self, _):
+        for worker in self._some(self.world.workers):
+            if worker.end:
+                worker.end.reset() if self.random.random() < 0.5 else worker.end.close(tells_peer=False)
+
+    def fault_lost_receipts(self, node):
+        """Workers are heard by a node, or hear it, but not both."""
+        way, seconds = self.random.choice([1, 1, -1]), self._duration()
+        workers = self._some(self.world.workers)
+        pairs = [(node.name, worker.name)[::way] for worker in workers]
+        self.network.block(pairs)
+        self.clock.after(seconds, self.network.unblock, pairs)
+        now = self.clock.now
+        self.seen.doubts += [Span(worker.name, now, now + seconds + 0.2) for worker in workers]

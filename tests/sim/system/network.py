@@ -1,0 +1,150 @@
+"""Fake TCP: ordered bytes that a partition holds back, and that a reset or a crash cuts short."""
+
+from collections import Counter, deque
+
+SYN_RETRY_S = 1.0
+RESEND_S = 0.2  # the most that held bytes wait once their path is open again
+CLOSED = None  # in place of bytes
+
+
+class End:
+    """One end of a connection, as an asyncio transport. `post` runs its protocol's callbacks."""
+
+    def __init__(self, network, process, post):
+        self.process, self.protocol, self.peer = process, None, None
+        self.closed = False
+        self.splits = False  # what it writes may arrive in pieces
+        self.held = deque()  # arrivals behind a partition
+        self._network, self._post = network, post
+        self._arrival = 0.0
+        self._early = []  # arrivals from before it had a protocol
+        process.ends[self] = None
+
+    def attach(self, protocol):
+        self.protocol = protocol
+        protocol.connection_made(self)
+        for data in self._early:
+            self._read(data)
+
+    def write(self, data):
+        if self.closed or not data or (self.process.on_write and not self.process.on_write()):
+            return
+        random = self._network.random
+        while self.splits and len(data) > 1 and random.random() < 0.2:
+            cut = random.randrange(1, len(data))
+            self._send(data[:cut])
+            data = data[cut:]
+        self._send(data)
+
+    def close(self, tells_peer=True):
+        if not self.closed:
+            self.closed = True
+            del self.process.ends[self]
+            if tells_peer:
+                self._send(CLOSED)
+            if self.protocol and self.process.alive:
+                self.process.call_soon(self.protocol.connection_lost, None)
+
+    abort = close
+
+    def reset(self):
+        """Lose whatever is on its way, in both directions."""
+        for end in self, self.peer:
+            end.close(tells_peer=False)
+
+    def is_closing(self):
+        return self.closed
+
+    def get_write_buffer_size(self):
+        return 0
+
+    def release(self):
+        held, self.held = self.held, deque()
+        for data in held:
+            self._arrive(data)
+
+    def _send(self, data):
+        network = self._network
+        self._arrival = max(self._arrival, network.clock.now + network.delay())
+        network.clock.at(self._arrival, self.peer._arrive, data)
+
+    def _arrive(self, data):
+        network = self._network
+        if self.held or network.cut[self.peer.process.machine.name, self.process.machine.name]:
+            if not self.held:
+                network.stuck.append(self)
+            self.held.append(data)
+        elif not self.closed:
+            self._post(self._read, data)
+        elif data is not CLOSED and self.process.machine.powered:
+            self._send(CLOSED)
+
+    def _read(self, data):
+        if self.closed:
+            return
+        if self.protocol is None:
+            self._early.append(data)
+        elif data is CLOSED:
+            self.close(tells_peer=False)
+        else:
+            self.protocol.data_received(data)
+
+
+class Network:
+    def __init__(self, clock, random, delay_s):
+        self.clock, self.random, self.delay_s = clock, random, delay_s
+        self.machines = {}
+        self.cut = Counter()  # by sending and receiving machine: how many faults block that way
+        self.stuck = []
+        self._listeners = {}
+
+    def delay(self):
+        return self.delay_s * (0.5 + self.random.random())
+
+    def block(self, pairs):
+        self.cut.update(pairs)
+
+    def unblock(self, pairs):
+        self.cut.subtract(pairs)
+        stuck, self.stuck = self.stuck, []
+        for end in stuck:
+            self.clock.after(self.random.uniform(0, RESEND_S), end.release)
+
+    def listen(self, process, port, factory, post):
+        self._listeners.setdefault((process.machine.name, port), []).append((process, factory, post))
+
+    def forget(self, process, resets):
+        """A crash closes its connections, and a power cut tells nobody."""
+        for listeners in self._listeners.values():
+            listeners[:] = [listener for listener in listeners if listener[0] is not process]
+        for end in list(process.ends):
+            end.close(tells_peer=resets)
+
+    def connect(self, process, host, port, given_up, done):
+        """Calls `done` in the process with an End, or with None if nobody listens."""
+
+        def finish(end):
+            if not given_up():
+                done(end)
+            elif end:
+                end.close()
+
+        def attempt():
+            me = process.machine.name
+            if not process.alive or given_up():
+                return
+            if self.cut[me, host] or self.cut[host, me] or not self.machines[host].powered:
+                self.clock.after(SYN_RETRY_S, attempt)
+            else:
+                process.feed(finish, self._accept(process, host, port))
+
+        self.clock.after(2 * self.delay(), attempt)
+
+    def _accept(self, process, host, port):
+        if not (listeners := self._listeners.get((host, port))):
+            return None
+        server, factory, post = self.random.choice(listeners)
+        near, far = End(self, process, process.feed), End(self, server, post)
+        near.peer, far.peer = far, near
+        post(lambda: far.closed or far.attach(factory()))
+        return near

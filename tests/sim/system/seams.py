@@ -1,0 +1,225 @@
+"""Stand-ins for the few parts of a node that touch threads, sockets or the system's clocks."""
+
+import asyncio
+import itertools
+import logging
+import random
+import sys
+import time
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from types import SimpleNamespace
+from unittest.mock import patch
+
+from tallyhouse.gateway import server as gateway_server
+from tallyhouse.replica import server as replica_server
+from tallyhouse.replica import shard as replica_shard
+from tallyhouse.replica.archive import Archive
+from tallyhouse.wire.link import Link
+from tests.sim.replica import SimReplica
+
+SHELLS = tuple(f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "wire.link"))
+CELLS = 16  # so that the pool has to grow
+SLOTS = 256
+
+here = asyncio.get_running_loop
+
+
+class Host(SimReplica):
+    """The real member and store on a fake disk. It outlives its processes, as the disk does."""
+
+    def __init__(self, name, group, nodes, random, tuning):
+        wiring = SimpleNamespace(endpoints={}, send=self._send_maybe_twice)
+        super().__init__(name, group, nodes, None, None, wiring, random, tuning, nodes)
+        self.duplicates = 0.0  # the share of messages that are sent again, up to a second later
+
+    @property
+    def now(self):
+        return self.process.time()
+
+    def boot(self, service, send, after_step):
+        self.process, self._send, self.after_step = here(), send, after_step
+        self._clock, self._make_service, self._poked = _LoopClock(here()), lambda: service, False
+        self.start()
+        return self
+
+    async def run(self):
+        await here().create_future()
+
+    def receive(self, node, message):
+        self.member.receive(node, message, self.now)
+        self.poke()
+
+    def disconnected(self, node):
+        self.member.disconnected(node, self.now)
+        self.poke()
+
+    def set_nodes(self, nodes):
+        self.member.set_nodes(nodes)
+
+    def poke(self):
+        if not self._poked:
+            self._poked = True
+            self.process.call_soon(self._run, self._life, self._step)
+
+    def _run(self, life, action, *arguments):
+        if self.process.alive:
+            super()._run(life, action, *arguments)
+
+    def _step(self):
+        self._poked = False
+        super()._step()
+
+    def _send_maybe_twice(self, _, node, message):
+        self._send(node, message)
+        if self.duplicates and self._random.random() < self.duplicates:
+            self.process.call_later(self._random.random(), self._send, node, message)
+
+
+class _LoopClock:
+    def __init__(self, process):
+        self.at, self.after, self._process = process.call_at, process.call_later, process
+
+    @property
+    def now(self):
+        return self._process.time()
+
+
+class InlineArchive(Archive):
+    """The real history in SQLite, without its thread."""
+
+    def flush(self):
+        self._history.flush()
+
+    async def _on_disk(self, work, *arguments):
+        await asyncio.sleep(0.001)
+        return work(*arguments)
+
+    def _measure_disk(self):
+        self.free_bytes, self.free_share = 1 << 40, 0.5
+
+
+class Sockets:
+    """A gateway's worker connections. Bytes gather here even while its process is paused."""
+
+    busy = False
+
+    def __init__(self, where, tls, slots, opened, closed):
+        self.epoll = SimpleNamespace(fileno=lambda: self)
+        self._opened, self._closed, self._process = opened, closed, here()
+        self._open, self._waiting, self._watcher = {}, [], None
+        here().network.listen(here(), where[1], self._accept, lambda action, *more: action(*more))
+
+    def poll(self, now):
+        reads = []
+        for slot, socket in list(self._open.items()):
+            if socket.unread:
+                reads.append((slot, socket.unread))
+                socket.unread = b""
+            elif socket.end.closed:
+                self.close(slot)
+                self._closed(slot)
+        while self._waiting:
+            slot = next(slot for slot in itertools.count(1) if slot not in self._open)
+            self._open[slot] = self._waiting.pop(0)
+            self._opened(slot, now)
+        return reads
+
+    def write(self, writes):
+        for slot, data in writes:
+            if slot in self._open:
+                self._open[slot].end.write(data)
+
+    def close(self, slot):
+        if socket := self._open.pop(slot, None):
+            socket.end.close()
+
+    def watch(self, action):
+        self._watcher = action
+        if self._waiting or any(socket.unread or socket.end.closed for socket in self._open.values()):
+            self.stir()
+
+    def stir(self):
+        if self._watcher:
+            self._process.call_soon(self._watcher)
+
+    def _accept(self):
+        self._waiting.append(_Socket(self))
+        return self._waiting[-1]
+
+
+class _Socket:
+    def __init__(self, sockets):
+        self.unread, self._stir = b"", sockets.stir
+
+    def connection_made(self, end):
+        self.end, end.splits = end, True
+        self._stir()
+
+    def data_received(self, data):
+        self.unread += data
+        self._stir()
+
+    def connection_lost(self, _):
+        self._stir()
+
+
+class _Failures(logging.Handler):
+    """A link logs an unexpected exception and goes on. Here it must end the run."""
+
+    def emit(self, record):
+        if record.exc_info:
+            here().clock.at(0, _raise, record.exc_info[1])
+
+
+def _raise(error):
+    raise error
+
+
+def _host(data, marks, cluster, group, me, nodes, service, send, after_step):
+    return here().machine.hosts[group].boot(service, send, after_step)
+
+
+def _stand_ins(module):
+    def seeded():
+        return random.Random(here().random.random())
+
+    def monotonic():
+        return here().time()
+
+    for name, value in vars(module).items():
+        if value is time.monotonic:
+            yield name, monotonic
+        elif value is time:
+            yield name, SimpleNamespace(monotonic=monotonic, time=lambda: here().wall_time())
+        elif value is random:
+            yield name, SimpleNamespace(Random=seeded, SystemRandom=seeded)
+
+
+@contextmanager
+def simulated():
+    """While this lasts, the product's shells run only inside a Process."""
+    serials = itertools.count()
+
+    def serial(thing):  # in place of its address, which differs from run to run
+        return thing.__dict__.get("serial") or thing.__dict__.setdefault("serial", next(serials) + 1)
+
+    log = logging.getLogger("tallyhouse")
+    changes = [
+        (replica_server, "Host", _host),
+        (replica_shard, "Archive", InlineArchive),
+        (replica_shard, "_ArchivedShard", partial(replica_shard._ArchivedShard, cells=CELLS)),
+        (gateway_server, "Sockets", Sockets),
+        (gateway_server, "Gateway", partial(gateway_server.Gateway, slots=SLOTS)),
+        (Link, "__hash__", serial),
+        (asyncio.Timeout, "__hash__", serial),
+        (log, "handlers", [_Failures()]),
+        (log, "propagate", False),
+    ]
+    for name, module in sys.modules.items():
+        if name.startswith(SHELLS):
+            changes += [(module, *change) for change in _stand_ins(module)]
+    with ExitStack() as stack:
+        for change in changes:
+            stack.enter_context(patch.object(*change))
+        yield

@@ -1,0 +1,77 @@
+"""What workers and readers saw, and when the faults were. The checkers get nothing else."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+
+class Work(NamedTuple):
+    job: int
+    origin: int
+    seat: int
+    worker: str
+
+
+class Sent(NamedTuple):
+    value: Any
+    fault: str | None  # the reason for which it must be refused
+    at: float
+
+
+@dataclass
+class Span:
+    who: str | None  # a node or a worker; None for all nodes
+    start: float
+    end: float = math.inf
+
+
+@dataclass
+class Plan:
+    """A job as its driver defined it."""
+
+    id: int
+    shard: int
+    kind: str  # of aggregate
+    spec: Any
+    fanouts: set[int]
+    inputs: list = field(default_factory=list)  # standing ones
+    rescheduled: bool = False  # its period was changed, or it was paused
+    ended_at: float = math.inf  # when a close or a delete was first asked for
+    deleted: bool = False
+    rounds: int | None = None  # as the reply to its close gave it
+
+
+def _lists():
+    return field(default_factory=lambda: defaultdict(list))
+
+
+@dataclass
+class Seen:
+    """All times are true ones. A round is a job's id and a number."""
+
+    nodes: list[str]
+    steady_clocks: bool
+    jobs: dict[int, Plan] = field(default_factory=dict)
+    submits: dict = _lists()  # by job, key, request and input: the rounds that it was given
+    offers: dict = _lists()  # by round: (input, deadline)
+    sent: dict[Work, Sent] = field(default_factory=dict)
+    outcomes: dict = _lists()  # by Work: (time, a round's number or a reason)
+    seals: dict = _lists()  # by round: (time, the following reader's node or None, seal)
+    contributors: dict = _lists()  # by round: a list of Work for each read
+    missing: list = field(default_factory=list)  # rounds that a node denied after they had been read
+    counts: list = field(default_factory=list)  # (time asked, time answered, node, count, age)
+    trouble: list[Span] = field(default_factory=list)  # of nodes
+    lives: list[Span] = field(default_factory=list)  # of workers
+    absences: list[Span] = field(default_factory=list)  # when a worker was frozen
+    doubts: list[Span] = field(default_factory=list)  # when some path of a worker or a node was cut
+    visits: list[tuple[str, Span]] = field(default_factory=list)  # a worker's connections, with their nodes
+    tally: Counter = field(default_factory=Counter)  # of faults injected and checks made
+
+    def troubled(self, start, end):
+        spans = [span for span in self.trouble if span.start <= end and span.end >= start]
+        return {node for span in spans for node in ([span.who] if span.who else self.nodes)}
+
+    def calm(self, start, end):
+        """Whether one majority of the nodes was well for all of this time."""
+        return self.steady_clocks and 2 * len(self.troubled(start, end)) < len(self.nodes)

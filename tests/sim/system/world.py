@@ -1,0 +1,114 @@
+"""One seed's cluster, workload and faults, from its founding until everything has settled."""
+
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.model.view import NodeInfo, View
+from tests.sim.clock import Clock
+from tests.sim.system import promises
+from tests.sim.system.clients import Clients, watch_count
+from tests.sim.system.faults import Faults
+from tests.sim.system.jobs import plan_job
+from tests.sim.system.network import Network
+from tests.sim.system.node import Node
+from tests.sim.system.seams import simulated
+from tests.sim.system.seen import Seen, Span
+from tests.sim.system.worker import Worker
+
+MEMORY = "/dev/shm"  # for the history's SQLite files
+FAULTS_S = 4.0
+SETTLE_S = 15.0
+
+
+class World:
+    def __init__(self, seed, folder, verbose):
+        self.random = random = Random(seed)
+        self.clock, self.folder, self.verbose = Clock(), folder, verbose
+        self.processes, self.workers, self.closing = [], [], False
+        self.delay_s, self.sync_s = random.choice([0.0003, 0.002, 0.005]), random.choice([0.001, 0.004, 0.01])
+        self.drift = random.choice([0.0, 0.001, 0.01, 0.01, 0.3])
+        self.resends = random.choice([0.0, 0.05, 0.2])  # the share of a worker's frames that carry some
+        self.tuning = replace(
+            Tuning(),
+            snapshot_entries=random.choice([15, 50, 20_000]),
+            chunk_bytes=random.choice([300, 1 << 18]),
+            memory_bytes=random.choice([500, 1 << 23]),
+            steady_s=random.choice([0.5, 5.0]),
+        )
+        self.network = Network(self.clock, random, self.delay_s)
+        names = list(random.choice(["abc"] * 4 + ["abcde"]))
+        catalog, shards = names if random.random() < 0.3 else [], random.choice([1] * 7 + [2])
+        self.view = View(1, {name: NodeInfo(f"{name}:0") for name in names}, [catalog] + [names] * shards)
+        self.seen = Seen(names, steady_clocks=self.drift <= 0.01)
+        self.nodes = [Node(self, name, 2 if random.random() < 0.1 else 1) for name in names]
+
+    def note(self, text):
+        if self.verbose:
+            print(f"{self.clock.now:8.3f} {text}")
+
+    def add_worker(self):
+        self.workers.append(Worker(self, f"w{len(self.seen.lives)}"))
+
+    def run(self):
+        jobs = self._found()
+        faults, random = Faults(self), self.random
+        gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
+        while self.clock.now < ends:
+            self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5))
+            faults.inject()
+        self._await("the nodes", lambda: not faults.active and all(node.whole for node in self.nodes))
+        self.closing = True
+        self._await("the jobs' last seals", lambda: all(task.done() for job in jobs for task in job.tasks))
+        for worker in self.workers:
+            worker.resend(3)
+        for job in jobs:
+            job.audit()
+        self._await("the last reads", lambda: all(task.done() for job in jobs for task in job.tasks))
+        self._await("the last outcomes", lambda: not any(worker.awaited for worker in self.workers))
+
+    def end(self):
+        for node in self.nodes:
+            node.kill(node.parts)
+        for process in self.processes:
+            process.kill()
+
+    def _found(self):
+        random, shards = self.random, len(self.view.groups) - 1
+        for node in self.nodes:
+            for host in node.hosts.values():
+                host.sync_s = self.sync_s
+            node.start()
+            if self.view.groups[0]:
+                node.front.run(watch_count(self, node))
+        for _ in range(random.randint(3, 8)):
+            self.add_worker()
+        for number in range(1, random.randint(shards, 3) + 1):
+            self.seen.jobs[number] = plan_job(random, number, 1 + number % shards, len(self.workers))
+        jobs = [Clients(self, plan) for plan in self.seen.jobs.values()]
+        self._await("the founding", lambda: all(j.created for j in jobs) and all(n.whole for n in self.nodes))
+        self.seen.trouble.append(Span(None, 0.0, self.clock.now))
+        return jobs
+
+    def _await(self, what, condition):
+        ends = self.clock.now + SETTLE_S
+        while not condition():
+            if self.clock.now > ends:
+                raise promises.Broken(7, f"{what} did not settle within {SETTLE_S} s")
+            self.clock.run(0.03)
+        self.note(f"settled: {what}")
+
+
+def simulate(seed, verbose=False):
+    """Returns what was seen. Raises Broken, or whatever the product raised."""
+    with simulated(), tempfile.TemporaryDirectory(dir=MEMORY) as folder:
+        world = World(seed, Path(folder), verbose)
+        try:
+            world.run()
+        finally:
+            world.end()
+    world.seen.tally["simulated_s"] = world.clock.now
+    promises.check(world.seen)
+    return world.seen
