@@ -46,7 +46,7 @@ class Front:
     def __init__(self, mesh: Mesh) -> None:
         self.mesh, self.config = mesh, mesh.config
         self.router = Router(mesh)
-        self._jobs = Jobs(self.router)
+        self.jobs = Jobs(self.router)
         self._calls = self._input_bytes = 0
 
     def authorize(self, token: str, role: str = "reader") -> Token:
@@ -80,7 +80,7 @@ class Front:
         if shard <= CATALOG:
             raise Invalid(f"shards are numbered from 1, not {shard}")
         if isinstance(call, ChangeJob):
-            return await self._jobs.change(shard, call)
+            return await self.jobs.change(shard, call)
         if forward.local and not isinstance(call, Submit):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
@@ -89,11 +89,11 @@ class Front:
         config, view = self.config, self.mesh.view
         match call:
             case api.OpenJob():
-                return await self._jobs.open(call)
+                return await self.jobs.open(call)
             case api.DeleteJob():
-                return await self._jobs.delete(call.name, call.job)
+                return await self.jobs.delete(call.name, call.job)
             case api.AllJobs():
-                return await self._jobs.all()
+                return await self.jobs.all()
             case api.CountLive():
                 return await count_live(self.router, call)
             case api.DescribeCluster():
@@ -136,5 +136,5 @@ class Front:
             raise Unavailable("a replica did not answer the order to recover") from None
         groups = sorted({group for group, _ in stuck})
         if CATALOG in groups:
-            await self._jobs.relist(RECOVER_S)
+            await self.jobs.relist(RECOVER_S)
         return groups

@@ -12,7 +12,8 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.front.steward import tend
-from tallyhouse.model.view import FRONT_PORT, View
+from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, View
+from tallyhouse.web.server import Web
 from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall
 from tallyhouse.wire.link import Handler, Link, listen
 
@@ -89,10 +90,16 @@ class Clients(Handler):
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
     mesh = Mesh(config, "front")
     front = Front(mesh)
-    clients = Clients(front)
-    mesh.on_view = clients.cut_revoked
+    clients, web = Clients(front), Web(front)
+
+    def cut_revoked(view: View) -> None:
+        clients.cut_revoked(view)
+        web.cut_revoked()
+
+    mesh.on_view = cut_revoked
+    http = await web.listen(config.listen(HTTP_PORT))
     server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)
-    with contextlib.closing(server):
+    with contextlib.closing(server), contextlib.closing(http):
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(work) for work in (mesh.run(), clients.run(), tend(front.router))]
             await stop.wait()

@@ -63,6 +63,8 @@ class Shard:
                 self.counters["results_fresh"] += seal.fresh
                 self.counters["results_late"] += seal.late
                 self.counters["seal_seconds"] += seal.elapsed
+                self.counters["overdue_seals"] += seal.elapsed > seal.deadline + 1
+                self.counters["skipped_starts"] += seal.skipped
 
     def snapshot(self) -> Callable[[], bytes]:
         return snapshot.capture(self.machine)

@@ -1,0 +1,94 @@
+"""One HTTP connection. Outside an authorised request it always has a timer running, and is cut at its end."""
+
+import asyncio
+from typing import Any
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from tallyhouse.errors import Invalid
+from tallyhouse.web.replies import refusal
+
+CONNECTIONS = 4000
+STRANGERS = 512  # connections that have shown no token yet; one more pushes out the oldest
+GREET_S = 5.0  # to show a token, and to read a last reply
+IDLE_S = 60.0  # between a connection's requests
+LINGER_S = 1.0  # spent discarding a refused body, so that its sender gets to see the refusal
+LINE_BYTES = 4096
+HEADERS = 48
+
+BAD_HTTP = HttpProcessingError, web.RequestPayloadError
+
+
+class Connections:
+    def __init__(self) -> None:
+        self.open: set[Connection] = set()
+        self.strangers: dict[Connection, None] = {}  # oldest first
+
+
+class Connection(web.RequestHandler):
+    def __init__(self, server: web.Server, others: Connections) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            max_line_size=LINE_BYTES,
+            max_field_size=LINE_BYTES,
+            max_headers=HEADERS,
+            lingering_time=LINGER_S,
+            read_bufsize=1 << 16,
+            auto_decompress=False,
+        )
+        self._others = others
+        self._timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        assert self.transport
+        self._socket = self.transport  # aiohttp forgets it while a close still waits for the peer to read
+        others = self._others
+        others.open.add(self)
+        others.strangers[self] = None
+        self.cut_in(GREET_S)
+        if len(others.strangers) > STRANGERS or len(others.open) > CONNECTIONS:
+            next(iter(others.strangers)).cut()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self.keep()
+        self._others.open.discard(self)
+        super().connection_lost(exc)
+
+    def keep(self) -> None:
+        """An authorised request has begun, and watches the time itself."""
+        self._others.strangers.pop(self, None)
+        if self._timer:
+            self._timer.cancel()
+
+    def cut_in(self, seconds: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if self in self._others.open:
+            self._timer = asyncio.get_running_loop().call_later(seconds, self.cut)
+
+    def cut(self) -> None:
+        self.keep()
+        self._socket.abort()
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp would log and echo the offending bytes, which may hold a token."""
+        if not isinstance(exc, BAD_HTTP):
+            return super().handle_error(request, status, exc, message)
+        limit = f"at most {HEADERS} headers and lines of {LINE_BYTES:,} bytes"
+        response = refusal(Invalid(f"this is not an HTTP/1.1 request with {limit} ({type(exc).__name__})"))
+        response.force_close()
+        return response
+
+    def log_exception(self, *args: Any, **fields: Any) -> None:
+        if not isinstance(fields.get("exc_info"), BAD_HTTP):
+            super().log_exception(*args, **fields)

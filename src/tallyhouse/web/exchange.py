@@ -1,0 +1,122 @@
+"""One request and its reply: its arguments, its body, the bytes that it holds and the time that it has."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from tallyhouse import limits
+from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
+from tallyhouse.model.job import encode_input
+from tallyhouse.web.connection import BAD_HTTP
+from tallyhouse.web.replies import HEADERS, Refused
+from tallyhouse.web.shapes import WAIT_S
+from tallyhouse.web.site import Site
+from tallyhouse.wire import values
+from tallyhouse.wire.api import ApiCall
+
+BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
+BODY_S = 10.0
+ANSWER_S = WAIT_S + 10.0
+UNREAD_S = 30.0  # for the client to take one chunk of its reply
+CHUNK_BYTES = 64 << 10
+
+T = TypeVar("T")
+
+_STUCK = "the answer took too long"
+
+
+class Exchange:
+    path: Any  # these three are instances of the classes that the route names
+    query: Any
+    body: Any
+
+    def __init__(self, site: Site, request: web.BaseRequest) -> None:
+        self.site, self.request = site, request
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        self.token = token.strip() if scheme.lower() == "bearer" else ""
+        self.response = web.StreamResponse(headers=HEADERS)
+        self.between_writes = True  # no write was left half done
+        self._held_bytes = 0
+        self._why: TallyhouseError = Unavailable(_STUCK)
+
+    @contextlib.asynccontextmanager
+    async def bounded(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(ANSWER_S) as self._timeout:
+                yield
+        except TimeoutError:
+            raise self._why from None
+        finally:
+            self.release()
+
+    def allow(self, seconds: float, otherwise: TallyhouseError) -> None:
+        """End the request with that error in so many seconds, unless this is called again."""
+        if not self._timeout.expired():
+            self._why = otherwise
+            self._timeout.reschedule(asyncio.get_running_loop().time() + seconds)
+
+    def hold(self, size: int) -> None:
+        self.site.load.resize(self._held_bytes, self._held_bytes + size)
+        self._held_bytes += size
+
+    def release(self) -> None:
+        self.site.load.resize(self._held_bytes, 0)
+        self._held_bytes = 0
+
+    async def ask(self, call: ApiCall) -> Any:
+        return await self.site.front.answer(self.token, call)
+
+    async def convert(self, size: int, work: Callable[[], T]) -> T:
+        self.hold(size)
+        return await self.site.load.convert(size, work)
+
+    async def read(self, shape: type) -> None:
+        """Take the body as that shape, with its `input` encoded."""
+        limits.check_size("the body", self.request.content_length or 0, BODY_BYTES)
+        if self.request.headers.get("Content-Encoding", "identity") != "identity":
+            raise Invalid("send the body uncompressed")
+        self.allow(BODY_S, Refused(Invalid(f"the body did not arrive within {BODY_S:g} s"), 408))
+        if self.request.headers.get("Expect", "").lower() == "100-continue" and self.request.transport:
+            self.request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        data = bytearray()
+        try:
+            async for chunk in self.request.content.iter_any():
+                limits.check_size("the body so far", len(data) + len(chunk), BODY_BYTES)
+                self.hold(len(chunk))
+                data += chunk
+        except BAD_HTTP:
+            raise Invalid("the body's chunks are malformed") from None
+        self.allow(ANSWER_S, Unavailable(_STUCK))
+        self.body = await self.site.load.convert(len(data), lambda: _parse(data, shape))
+
+    async def reply(self, body: bytes, media: str) -> None:
+        self.hold(len(body))
+        self.response.content_length = len(body)
+        await self.begin(media)
+        await self.write(body)
+
+    async def begin(self, media: str) -> None:
+        self.response.headers["Content-Type"] = media
+        await self.response.prepare(self.request)
+
+    async def write(self, data: bytes) -> None:
+        for start in range(0, len(data), CHUNK_BYTES):
+            self.allow(UNREAD_S, Unavailable("cut off for not reading"))
+            self.between_writes = start + CHUNK_BYTES >= len(data)
+            await self.response.write(data[start : start + CHUNK_BYTES])
+        self.allow(ANSWER_S, Unavailable(_STUCK))
+
+
+def _parse(data: bytearray, shape: type) -> Any:
+    try:
+        body: Any = msgspec.json.decode(data.removeprefix(b"\xef\xbb\xbf"), type=shape)
+        given = body.input is not msgspec.UNSET
+        value = values.from_json(body.input) if given else None
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise Invalid(f"bad body: {error}") from None
+    body.input = encode_input(value) if given else None
+    return body

@@ -1,0 +1,48 @@
+"""Operations on the cluster as a whole, and this node's health checks."""
+
+from typing import Any
+
+from tallyhouse.errors import Unavailable
+from tallyhouse.web.exchange import Exchange
+from tallyhouse.wire.api import CountLive, Status
+
+
+async def count_live(x: Exchange) -> Any:
+    """How many workers are live, or how many of them have a handler, version and tags."""
+    query = x.query
+    tags = tuple(query.tags)
+    return await x.ask(
+        CountLive(handler=query.handler, version=query.version, tags=tags, detail=query.detail)
+    )
+
+
+async def get_status(x: Exchange) -> Status:
+    """The nodes and their replicas as this node saw them, at most a second ago."""
+    return await x.site.status.get()
+
+
+async def get_overview(x: Exchange) -> bytes:
+    """What the dashboard shows. Every viewer shares one reading a second."""
+    return await x.site.overview.get()
+
+
+async def check_health(x: Exchange) -> bytes:
+    """Liveness. It asks nothing of any other process, so a busy or recovering node passes."""
+    return b"ok\n"
+
+
+async def check_ready(x: Exchange) -> bytes:
+    """Readiness. It fails while this node is recovering, cut off or leaving."""
+    if why := unready(await x.site.status.get()):
+        raise Unavailable(f"this node is {why}")
+    return b"ready\n"
+
+
+def unready(status: Status) -> str:
+    """One leaderless group is not held against a node, or it would take every node out of service."""
+    own = next((node for node in status.nodes if node.name == status.node), None)
+    if own is None or own.leaving:
+        return "leaving"
+    if own.state != "serving":
+        return "recovering"
+    return "" if any(status.leaders) else "cut off from every leader"

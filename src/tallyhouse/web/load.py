@@ -1,0 +1,38 @@
+"""Bounds what HTTP requests take from the front: its memory, and its loop, which carries readers' seals."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from tallyhouse import limits
+from tallyhouse.errors import Unavailable
+
+HELD_BYTES = 96 * limits.MIB  # bodies and replies of all requests together
+FREE_BYTES = 16 << 10  # of each request, outside that bound, so that large ones cannot crowd out small ones
+INLINE_BYTES = 4 << 10  # converting more than this is left to a thread
+LARGE_BYTES = 256 << 10  # and more than this to another, so that a seal never queues behind an export
+DETAILS = 2  # contributor lists being read at once; their size is not known until they are here
+
+T = TypeVar("T")
+
+
+class Load:
+    def __init__(self) -> None:
+        self.held_bytes = 0
+        self.details = asyncio.Semaphore(DETAILS)
+        self._usual, self._large = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+
+    def resize(self, old: int, new: int) -> None:
+        """Change what one request holds, or refuse."""
+        more = max(0, new - FREE_BYTES) - max(0, old - FREE_BYTES)
+        if more > 0 and self.held_bytes + more > HELD_BYTES:
+            raise Unavailable("this node holds too many large HTTP requests; try again")
+        self.held_bytes += more
+
+    async def convert(self, size: int, work: Callable[[], T]) -> T:
+        """Do work whose cost grows with `size` bytes."""
+        if size <= INLINE_BYTES:
+            return work()
+        thread = self._large if size > LARGE_BYTES else self._usual
+        return await asyncio.get_running_loop().run_in_executor(thread, work)

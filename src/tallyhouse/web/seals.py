@@ -1,0 +1,153 @@
+"""Operations on rounds: submitting them, and reading their seals one by one, in pages or as a stream."""
+
+import contextlib
+import os
+import re
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from msgspec.json import encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound, Unavailable
+from tallyhouse.model.explain import explain
+from tallyhouse.model.export import contributions, export, summary
+from tallyhouse.model.job import JobInfo
+from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.web.exchange import Exchange
+from tallyhouse.web.jobs import find, on_job
+from tallyhouse.web.replies import EVENTS
+from tallyhouse.web.shapes import PAGE
+from tallyhouse.wire.api import Forward
+from tallyhouse.wire.calls import ReadDetail, ReadSeals, Seals, Submit
+from tallyhouse.wire.link import decoder
+
+KEEP_ALIVE_S = 10.0
+DETAIL_BYTES = 8 * limits.MIB  # as stored; JSON takes several times as much
+
+T = TypeVar("T")
+
+
+@on_job
+async def submit(x: Exchange, job: JobInfo) -> bytes:
+    """Start a round, or find the one that has this key. With `wait`, also wait for its seal."""
+    call = Submit(job=job.id, input=x.body.input, request=os.urandom(16), key=x.body.key, after=x.body.after)
+    number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
+
+    def render(page: Seals) -> bytes:
+        seal = summary(page.seals[0], job.spec.aggregate) if page.seals else None
+        return encode({"round": number, "seal": seal})
+
+    if x.query.wait:
+        with contextlib.suppress(Unavailable, NotFound):  # the round was taken, and the caller must hear so
+            return await _page(x, job, number - 1, 1, x.query.wait, render)
+    return render(Seals([], False))
+
+
+@on_job
+async def list_seals(x: Exchange, job: JobInfo) -> bytes:
+    """The seals after a round, in order. A page may be cut short; only an empty one means no more yet."""
+
+    def render(page: Seals) -> bytes:
+        return encode({"seals": [summary(s, job.spec.aggregate) for s in page.seals], "ended": page.ended})
+
+    return await _page(x, job, x.query.after, x.query.limit, x.query.wait, render)
+
+
+@on_job
+async def get_seal(x: Exchange, job: JobInfo) -> bytes:
+    """One round's seal. It is not found until the round has sealed."""
+    return await _seal(x, job, x.query.wait, lambda seal: encode(summary(seal, job.spec.aggregate)))
+
+
+async def explain_seal(x: Exchange) -> bytes:
+    """What became of every seat of a round, and when its results arrived."""
+    job = await find(x)
+    return await _seal(x, job, 0.0, lambda seal: encode(explain(seal, job.spec)))
+
+
+@on_job
+async def list_contributors(x: Exchange, job: JobInfo) -> bytes:
+    """Everyone whose result is in a round's value, by origin and then seat."""
+    return await _detail(x, job, x.query.values, lambda detail: encode(contributions(detail)))
+
+
+@on_job
+async def export_seal(x: Exchange, job: JobInfo) -> bytes:
+    """A round with all that `tallyhouse verify` needs. Contributors that have expired are left out."""
+    seal = await _seal(x, job, 0.0, lambda seal: seal)
+
+    def render(detail: Detail | None = None) -> bytes:
+        return encode(export(x.site.front.config.cluster, seal, job.spec.aggregate, detail))
+
+    if x.query.contributors:
+        with contextlib.suppress(Expired):
+            return await _detail(x, job, True, render)
+    return await x.convert(len(seal.result or b""), render)
+
+
+async def stream_seals(x: Exchange) -> None:
+    """Server-sent events: a `seal` for each round, in order, and then `end` once the job is closed.
+
+    After an `error` event or a lost connection, send the last `id` to any node as `Last-Event-ID`.
+    """
+    if last := x.request.headers.get("Last-Event-ID"):
+        if not (match := re.fullmatch("([0-9]{1,9})-([0-9]{1,9})", last)):
+            raise Invalid("Last-Event-ID must be the id of an event of this stream, such as 7-120")
+        x.query.id, x.query.after = map(int, match.groups())
+    job, after, wait = await find(x), x.query.after, 0.0
+
+    def render(page: Seals) -> tuple[bytes, int, bool]:
+        events = [
+            b"id: %d-%d\n" % (job.id, seal.round) + event("seal", encode(summary(seal, job.spec.aggregate)))
+            for seal in page.seals
+        ]
+        return b"".join(events), len(events), page.ended
+
+    while True:
+        events, count, ended = await _page(x, job, after, PAGE, wait, render)
+        if not x.response.prepared:  # only now, so that a bad start gets a status of its own
+            x.response.headers["X-Accel-Buffering"] = "no"
+            await x.begin(EVENTS)
+        x.hold(len(events))
+        await x.write(events or b": keep-alive\n\n")
+        x.release()
+        if ended:
+            return await x.write(event("end", b"{}"))
+        after, wait = after + count, KEEP_ALIVE_S
+
+
+def event(name: str, json: bytes) -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (name.encode(), json)
+
+
+async def _page(
+    x: Exchange, job: JobInfo, after: int, limit: int, wait: float, render: Callable[[Seals], T]
+) -> T:
+    raw = await x.ask(
+        Forward(shard=job.shard, call=ReadSeals(job=job.id, after=after, limit=limit, wait=wait))
+    )
+    return await x.convert(len(raw), lambda: render(decoder(Seals).decode(raw)))
+
+
+async def _seal(x: Exchange, job: JobInfo, wait: float, render: Callable[[SealRecord], T]) -> T:
+    def first(page: Seals) -> T:
+        if page.seals:
+            return render(page.seals[0])
+        if page.ended:
+            raise JobClosed(f"job {job.name!r} was closed before round {x.path.round} could open")
+        raise NotFound(f"round {x.path.round} of {job.name!r} has not sealed")
+
+    return await _page(x, job, x.path.round - 1, 1, wait, first)
+
+
+async def _detail(x: Exchange, job: JobInfo, values: bool, render: Callable[[Detail], Any]) -> bytes:
+    """It is read from this node's own replica if that has it, which spares the leader."""
+    call = ReadDetail(job=job.id, round=x.path.round, values=values)
+    async with x.site.load.details:
+        raw = await x.ask(Forward(shard=job.shard, call=call, local=True))
+        if values:
+            what = "with its values (`tallyhouse job export` has no such limit), the list"
+            limits.check_size(what, len(raw), DETAIL_BYTES)
+        body: bytes = await x.convert(len(raw), lambda: render(decoder(Detail).decode(raw)))
+    return body

@@ -1,0 +1,118 @@
+"""The HTTP listener: checks each request's token before anything else, and runs its operation."""
+
+import asyncio
+import contextlib
+from importlib.resources import files
+
+from aiohttp import web
+from msgspec.json import encode
+
+from tallyhouse.errors import TallyhouseError, Unauthorized
+from tallyhouse.front.api import Front
+from tallyhouse.web.connection import GREET_S, IDLE_S, Connection
+from tallyhouse.web.exchange import Exchange
+from tallyhouse.web.openapi import describe
+from tallyhouse.web.replies import EVENTS, JSON, Refused, problem, refusal
+from tallyhouse.web.routes import API, Route, choose, fixed
+from tallyhouse.web.seals import event
+from tallyhouse.web.site import Site
+
+_MEDIA = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+
+
+class Web:
+    def __init__(self, front: Front) -> None:
+        self.site = Site(front)
+        self._routes = [*API, fixed("/openapi.json", JSON, encode(describe())), *_dashboard()]
+        self._authorized: set[Exchange] = set()
+
+    async def listen(self, where: tuple[str, int]) -> asyncio.Server:
+        server = web.Server(self._handle, handler_cancellation=True)
+        tls = self.site.front.config.server_tls()
+        return await asyncio.get_running_loop().create_server(
+            lambda: Connection(server, self.site.connections),
+            *where,
+            ssl=tls,
+            ssl_handshake_timeout=GREET_S if tls else None,
+            backlog=1024,
+        )
+
+    def cut_revoked(self) -> None:
+        for x in self._authorized:
+            try:
+                self.site.front.authorize(x.token)
+            except Unauthorized as error:
+                x.allow(0, error)
+
+    async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
+        x, connection, name = Exchange(self.site, request), request.protocol, "none"
+        assert isinstance(connection, Connection)
+        raw_path, _, raw_query = request.raw_path.partition("?")
+        response, trusted = x.response, False
+        try:
+            route = choose(self._routes, request.method, raw_path)
+            name = route.operation.__name__
+            if route.role:
+                self._authorize(x.token, route.role)
+                connection.keep()
+                trusted = True
+            else:
+                response.force_close()
+            x.path, x.query = route.arguments(raw_path, raw_query)
+            await self._run(route, x)
+        except TallyhouseError as error:
+            response = await _refuse(x, connection, error)
+        except ConnectionError:
+            connection.cut()
+        finally:
+            self.site.answered[name, response.status] += 1
+        if not trusted or not request.content.is_eof():
+            response.force_close()
+        if trusted:
+            connection.cut_in(GREET_S if response.keep_alive is False else IDLE_S)
+        return response
+
+    def _authorize(self, token: str, role: str) -> None:
+        front = self.site.front
+        if not token:
+            raise Unauthorized("send a profile's token in the header `Authorization: Bearer TOKEN`")
+        front.config.authorize(token, front.mesh.view)
+        try:
+            front.authorize(token, role)
+        except Unauthorized as error:
+            raise Refused(error, 403) from None
+
+    async def _run(self, route: Route, x: Exchange) -> None:
+        async with x.bounded():
+            try:
+                if route.role:
+                    self._authorized.add(x)
+                if route.body:
+                    await x.read(route.body)
+                answer = await route.operation(x)
+                if answer is not None:
+                    await x.reply(answer if isinstance(answer, bytes) else encode(answer), route.media)
+            finally:
+                self._authorized.discard(x)
+
+
+async def _refuse(x: Exchange, connection: Connection, error: TallyhouseError) -> web.StreamResponse:
+    """Once a reply has begun, only a stream that is between events has a way to say why it ends."""
+    if not x.response.prepared:
+        return refusal(error)
+    x.response.force_close()
+    if x.response.content_type == EVENTS and x.between_writes:
+        connection.cut_in(GREET_S)
+        with contextlib.suppress(ConnectionError):
+            await x.response.write(event("error", problem(error)))
+    else:
+        connection.cut()
+    return x.response
+
+
+def _dashboard() -> list[Route]:
+    routes = []
+    for file in (files(__package__) / "static").iterdir():
+        media = _MEDIA[file.name.rpartition(".")[2]] + "; charset=utf-8"
+        routes.append(fixed("/" + file.name.removesuffix("index.html"), media, file.read_bytes()))
+    return routes

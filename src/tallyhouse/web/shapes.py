@@ -1,0 +1,170 @@
+"""The JSON that the HTTP API takes and gives. The OpenAPI description is made from these classes."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType, defstruct
+from msgspec.structs import fields
+
+from tallyhouse.aggregates import Aggregate
+from tallyhouse.model.export import Contribution
+from tallyhouse.model.job import JobSpec
+from tallyhouse.model.seal import Status
+from tallyhouse.wire import api
+
+WAIT_S = 30.0
+PAGE = 256
+
+Count = Annotated[int, Meta(ge=0, le=2**32 - 1)]
+Wait = Annotated[float, Meta(ge=0, le=WAIT_S, description="Seconds to wait for a seal.")]
+Delay = Annotated[float, Meta(ge=0, le=1e8, description="Seconds to a periodic job's next start.")]
+Value = Annotated[Any, Meta(description="Any JSON. Bytes and arrays are tagged, as `$bytes` and `$array`.")]
+
+
+class Strict(Struct, forbid_unknown_fields=True):
+    pass
+
+
+class JobPath(Strict):
+    job: Annotated[str, Meta(description="The job's name, percent-encoded.")]
+
+
+class RoundPath(JobPath):
+    round: Annotated[int, Meta(ge=1, le=2**32 - 2)]
+
+
+class JobQuery(Strict):
+    id: Annotated[Count, Meta(description="Insist on this job id, not a later job of that name.")] = 0
+
+
+class WaitQuery(JobQuery):
+    wait: Wait = 0.0
+
+
+class StreamQuery(JobQuery):
+    after: Annotated[Count, Meta(description="Start after this round.")] = 0
+
+
+class PageQuery(StreamQuery):
+    limit: Annotated[int, Meta(ge=1, le=4 * PAGE)] = PAGE
+    wait: Wait = 0.0
+
+
+class ContributorsQuery(JobQuery):
+    values: Annotated[bool, Meta(description="Add each one's value, if the job keeps them.")] = False
+
+
+class ExportQuery(JobQuery):
+    contributors: bool = True
+
+
+class LiveQuery(Strict):
+    handler: str | None = None
+    version: str | None = None
+    tags: list[str] = []
+    detail: Annotated[bool, Meta(description="Also count by zone and node.")] = False
+
+
+class NewJob(Strict):
+    """All but `spec` count only when the job is created."""
+
+    spec: JobSpec
+    input: Value = UNSET
+    paused: bool = False
+    start_in: Delay = 0.0
+
+
+SpecChange = defstruct(
+    "SpecChange",
+    [
+        (field.name, (Count if field.type is int else field.type) | UnsetType, UNSET)
+        for field in fields(JobSpec)
+        if field.name not in ("handler", "aggregate")
+    ],
+    bases=(Strict,),
+)
+
+
+class JobChange(Strict):
+    """It counts from the next round that opens. What is left out stays as it is."""
+
+    spec: SpecChange | None = None  # type: ignore[valid-type]
+    input: Value = UNSET
+    state: Literal["running", "paused", "closed"] | None = None
+    start_in: Delay | None = None
+
+
+class NewRound(Strict):
+    """The same key gives the same round. With `after`, it is a conflict unless that is the latest round."""
+
+    input: Value
+    key: str | None = None
+    after: Count | None = None
+
+
+class Seal(Struct, kw_only=True):
+    """A short round's `value` is null, and what there is of it is in `unchecked_value`."""
+
+    job: str
+    round: int
+    key: str | None
+    status: Status
+    value: Value
+    unchecked_value: Value = UNSET
+    fresh: int
+    late: int
+    quorum: int
+    floor: int
+    fanout: int
+    digest: str
+
+
+class Export(Seal, kw_only=True):
+    """A line for `tallyhouse verify`."""
+
+    cluster: str
+    aggregate: Aggregate
+    record: bytes
+    contributors: list[Contribution] | UnsetType = UNSET
+
+
+class Submitted(Struct):
+    """`seal` is null unless the round sealed within `wait`."""
+
+    round: int
+    seal: Seal | None
+
+
+class Page(Struct):
+    """`ended` says that the job is closed and has no round after these."""
+
+    seals: list[Seal]
+    ended: bool
+
+
+class JobBrief(Struct):
+    """`recent` has the status and seconds of the last few rounds, oldest first."""
+
+    name: str
+    id: int
+    state: str
+    deadline: float
+    sealed: int
+    short: int
+    partial: int
+    recent: list[tuple[str, float]]
+    blocked: str
+
+
+class Overview(Struct):
+    """`time` is the node's Unix time. `jobs` is null while some shard has no leader."""
+
+    time: float
+    status: api.Status
+    jobs: list[JobBrief] | None
+
+
+class Problem(Struct):
+    """`error` is the name of the Python client's exception."""
+
+    error: str
+    message: str

@@ -1,0 +1,74 @@
+"""What all requests share. However many ask, each survey of the cluster is made once a second at most."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, TypeVar
+
+from msgspec.json import encode
+
+from tallyhouse.errors import Unavailable
+from tallyhouse.front.api import Front
+from tallyhouse.front.status import read_status
+from tallyhouse.model.job import JobInfo
+from tallyhouse.web.connection import Connections
+from tallyhouse.web.load import Load
+from tallyhouse.web.shapes import JobBrief, Overview
+from tallyhouse.wire.api import Status
+
+FRESH_S = 0.9  # a little under the dashboard's period
+JOBS_PER_S = 1000  # the most that overviews ask the shard leaders to list
+KNOWN_JOBS = 4096
+BRIEF_BYTES = 200
+
+T = TypeVar("T")
+
+
+class Shared(Generic[T]):
+    """One answer for all who ask while it is being made, or is fresh."""
+
+    def __init__(self, make: Callable[[], Coroutine[Any, Any, T]]) -> None:
+        self.fresh_s = FRESH_S
+        self._make = make
+        self._task: asyncio.Task[T] | None = None
+        self._begun = 0.0
+
+    async def get(self) -> T:
+        if self._task is None or (self._task.done() and time.monotonic() - self._begun > self.fresh_s):
+            self._task, self._begun = asyncio.create_task(self._make()), time.monotonic()
+        return await asyncio.shield(self._task)
+
+
+class Site:
+    def __init__(self, front: Front) -> None:
+        self.front = front
+        self.load = Load()
+        self.connections = Connections()
+        self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
+        self.jobs: dict[str, JobInfo] = {}  # spares a request the two commits that finding its job takes
+        self.status: Shared[Status] = Shared(lambda: read_status(front.router))
+        self.overview: Shared[bytes] = Shared(self._overview)
+
+    def remember(self, job: JobInfo) -> None:
+        self.jobs[job.name] = job
+        if len(self.jobs) > KNOWN_JOBS:
+            del self.jobs[next(iter(self.jobs))]
+
+    async def _overview(self) -> bytes:
+        status, jobs = await self.status.get(), None
+        with contextlib.suppress(Unavailable):
+            jobs = await self.front.jobs.all()
+        count, now = len(jobs or ()), time.time()
+        self.overview.fresh_s = max(FRESH_S, count / JOBS_PER_S)
+
+        def render() -> bytes:
+            return encode(Overview(now, status, None if jobs is None else list(map(_brief, jobs))))
+
+        return await self.load.convert(count * BRIEF_BYTES, render)
+
+
+def _brief(job: JobInfo) -> JobBrief:
+    counts = job.sealed, job.short, job.partial
+    return JobBrief(job.name, job.id, job.state, job.spec.deadline, *counts, job.recent, job.blocked)

@@ -1,0 +1,117 @@
+// Each panel, drawn afresh from what it is given.
+
+import { $, arrivals, bar, ceiling, count, el, legend, percent, seconds, table, timeline } from "./draw.js";
+
+const ROWS = 50;
+const CLOSED = { quorum: "on its quorum", deadline: "at its deadline", decided: "once the vote was decided" };
+
+const pill = (text, kind = text) => el("span", `pill ${kind}`, text);
+const note = (text) => el("p", "dim", text);
+
+export function showTiles(status, jobs, trend) {
+  const [{ live, suspect }, lately] = [trend.points.at(-1), trend.lately()];
+  const serving = status.nodes.filter((node) => node.state === "serving").length;
+  const share = (part) => (lately.seals ? percent(part / lately.seals) : "–");
+  const running = jobs.filter((job) => job.state === "running").length;
+  const tiles = [
+    ["Live workers", live === null ? "unknown" : count(live), live === null ? "no majority is heard" : `counted ${seconds(status.live.age)} ago`],
+    ["Suspect workers", suspect === null ? "unknown" : count(suspect), "connected, but silent", suspect ? "suspect" : ""],
+    ["Seals a second", lately.rate === null ? "–" : `${+lately.rate.toPrecision(3)}`, `${count(running)} of ${count(jobs.length)} jobs running`],
+    ["Answer time, p99", lately.p99 === undefined ? "–" : seconds(lately.p99), "in the last 10 s"],
+    ["Short rounds", share(lately.short), lately.seals ? `and ${share(lately.partial)} partial` : "in the last 10 s", lately.short ? "short" : ""],
+    ["Nodes serving", `${serving} of ${status.nodes.length}`, `${status.leaders.filter(Boolean).length} of ${status.leaders.length} groups have a leader`, serving < status.nodes.length ? "short" : ""],
+  ];
+  const tile = ([name, value, under, kind]) => el("div", "card", el("span", "dim", name), el("b", kind, value), el("span", "dim", under));
+  $("tiles").replaceChildren(...tiles.map(tile));
+}
+
+export function showTimes({ points }) {
+  const top = Math.max(1.05, ...points.map((point) => point.slowest ?? 0));
+  const ticks = top > 2.5 ? [0, 1, top] : [0, 0.25, 0.5, 0.75, 1];
+  const label = (share) => (share === 1 ? "deadline" : percent(share));
+  timeline($("times"), points, [["slowest", "slowest"], ["median", "median"]], { height: 222, top, ticks, label, limit: 1 });
+}
+
+export function showWorkers(live, { points }) {
+  const top = ceiling(Math.max(...points.flatMap((point) => [point.live, point.suspect])));
+  const shape = { height: 110, top, ticks: [0, top / 2, top], label: count };
+  timeline($("fleet"), points, [["live", "live"], ["suspect", "suspect"]], shape);
+  const zones = Object.entries(live.zones ?? {}).sort(([a], [b]) => a.localeCompare(b));
+  const most = zones.reduce((size, [, [heard, silent]]) => Math.max(size, heard + silent), 0);
+  const rows = zones.slice(0, ROWS).map(([zone, [heard, silent]]) => [
+    el("span", "name", zone || "(none)"), count(heard), count(silent), bar([["live", heard], ["suspect", silent]], most),
+  ]);
+  const more = zones.length > ROWS ? [note(`and ${count(zones.length - ROWS)} more zones`)] : [];
+  $("zones").replaceChildren(table(["Zone", ">Live", ">Suspect", ""], rows), ...more);
+}
+
+/** Worst first: by the share of short rounds, then of partial ones. */
+export function rank(jobs, filter) {
+  const share = (job, key) => job[key] / (job.sealed || 1);
+  return jobs
+    .filter((job) => job.name.toLowerCase().includes(filter.toLowerCase()))
+    .sort((a, b) => share(b, "short") - share(a, "short") || share(b, "partial") - share(a, "partial"));
+}
+
+export function showJobs(ranked, picked) {
+  const focused = document.activeElement.dataset.job;
+  const rows = ranked.slice(0, ROWS).map((job) => {
+    const name = el("button", "name", job.name);
+    name.dataset.job = name.title = job.name;
+    name.ariaPressed = job.name === picked;
+    const state = job.blocked ? pill("blocked", "short") : el("span", "dim", job.state);
+    state.title = job.blocked;
+    const elapsed = job.recent.at(-1)?.[1];
+    return [
+      name, state, count(job.sealed), percent(job.short / (job.sealed || 1)),
+      bar([["short", job.short], ["partial", job.partial]], job.sealed),
+      el("span", "dots", ...job.recent.map(([status]) => Object.assign(el("i", status), { title: status }))),
+      el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", ` of ${seconds(job.deadline)}`)),
+    ];
+  });
+  const headings = ["Job", "State", ">Rounds", ">Short", "Short and partial", "Last rounds", ">Answer time"];
+  const more = ranked.length > ROWS ? [note(`and ${count(ranked.length - ROWS)} more; filter to find one`)] : [];
+  $("jobs").replaceChildren(ranked.length ? table(headings, rows) : note("No jobs."), ...more);
+  if (focused) rows.find(([name]) => name.dataset.job === focused)?.[0].focus({ preventScroll: true });
+}
+
+/** `round` is an explanation, or the reason why there is none. */
+export function showRound(round) {
+  if (typeof round === "string") return $("round").replaceChildren(note(round));
+  const seats = Object.entries(round.seats);
+  const zones = Object.entries(round.zones).slice(0, ROWS).map(([zone, states]) => [
+    el("span", "name", zone || "(none)"), ...Object.values(states).map(count),
+  ]);
+  const key = round.key === null ? "" : ` Key: ${round.key}`;
+  $("round").replaceChildren(
+    el("p", "", pill(round.status), ` Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
+      el("span", "dim", `Quorum ${count(round.quorum)}, floor ${count(round.floor)}, ${count(round.late)} late.${key}`)),
+    arrivals(round, $("round").clientWidth),
+    bar(seats, round.fanout),
+    legend(seats.map(([state, amount]) => [state, `${count(amount)} ${state}`])),
+    ...round.causes.map((cause) => el("p", "", cause)),
+    table(["Zone", ...seats.map(([state]) => `>${state}`)], zones),
+    ...round.errors.map((error) => el("pre", "", error)),
+  );
+}
+
+export function showNodes({ nodes, leaders }) {
+  const rows = nodes.map((node) => [
+    el("b", "", node.name), el("span", "dim", node.address), pill(node.leaving ? "leaving" : node.state, node.state),
+    node.workers === null ? "–" : count(node.workers), count(node.jobs_led),
+    ...leaders.map((_, group) => replica(node.replicas.find((each) => each.group === group), nodes)),
+    el("span", node.alarms.length ? "short" : "dim", [...node.alarms, ...node.waiting].join("; ")),
+  ]);
+  const groups = leaders.map((_, group) => (group ? `Shard ${group}` : "Catalog"));
+  $("nodes").replaceChildren(table(["Node", "Address", "State", ">Workers", ">Jobs led", ...groups, ""], rows));
+}
+
+function replica(status, nodes) {
+  if (!status) return el("span", "dim", "–");
+  const { member, group } = status;
+  const peers = nodes.flatMap((node) => node.replicas).filter((each) => each.group === group);
+  const behind = Math.max(...peers.map((each) => each.member.applied)) - member.applied;
+  const sound = member.voting && status.whole && !member.waiting;
+  const kind = status.alarm ? "short" : !sound ? "recovering" : member.role === "leader" ? "live" : "dim";
+  return el("span", "", pill(sound ? member.role : "recovering", kind), behind > 20 ? ` ${count(behind)} behind` : "");
+}
