@@ -1,0 +1,167 @@
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec.msgpack import encode
+
+from tallyhouse.errors import ProtocolError, Unauthorized
+from tallyhouse.gateway.roster import PROBE_S, STRIKES
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import HEADER, frame
+from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Sealed, Update, round_key
+from tallyhouse.wire.values import BLOB, INT
+from tallyhouse.worker.results import NO_WORD, pack_row
+from tests.gateway.bench import SHARD, Bench
+
+
+def test_a_result_gets_its_receipt_only_from_the_shard():
+    bench = Bench()
+    tasks = bench.ask(1, 3)
+    bench.finish(tasks)
+    assert [task.outcome for task in tasks.values()] == [0, 0, 0]
+    bench.answer(1)
+    assert [task.outcome for task in tasks.values()] == [1, 1, 1]
+
+
+def test_workers_take_turns_and_none_gets_two_seats_of_a_round():
+    bench = Bench(4)
+    assert {*bench.ask(1, 2), *bench.ask(2, 2)} == {1, 2, 3, 4}
+    assert len(bench.ask(3, 6)) == 4
+    assert bench.claims[-2:] == [(4, VACANT), (5, VACANT)]
+
+
+def test_a_worker_gets_no_more_tasks_than_it_has_slots():
+    bench = Bench(1, slots=1)
+    tasks = bench.ask(1, 1)
+    assert not bench.ask(2, 1)
+    bench.finish(tasks)
+    assert bench.ask(3, 1)
+
+
+def test_a_new_leader_is_sent_results_and_claims_again_and_the_old_one_is_ignored():
+    bench = Bench()
+    tasks = bench.ask(1, 3)
+    bench.finish({1: tasks[1]})
+    [sent], old = bench.rows, bench.session
+    bench.rows, bench.claims, bench.session = [], [], (2, 1)
+    bench.update(start=[round_key(1, 1)])
+    bench.gateway.update(SHARD, Update(old, start=[], outcomes=[np.ones(1, "<u4").tobytes()]), bench.now)
+    bench.run(0.05)
+    assert [rows.tolist() for rows in bench.rows] == [sent.tolist()]
+    assert (sorted(bench.claims), tasks[1].outcome) == ([(0, OWED), (1, OWED), (2, OWED)], 0)
+
+
+def test_a_waiting_result_is_sent_again_when_its_job_opens_a_round():
+    bench = Bench(1)
+    tasks = bench.ask(1, 1)
+    bench.finish(tasks)
+    bench.answer(Code.WAIT)
+    assert not bench.rows
+    bench.ask(2, 1)
+    bench.answer(2)
+    assert tasks[1].outcome == 2
+
+
+def test_a_silent_worker_is_reported_and_loses_nothing_when_it_returns():
+    bench = Bench()
+    tasks = bench.ask(1, 3)
+    bench.frozen.add(2)
+    bench.run(1.2)
+    assert (bench.live(), bench.claims[-1]) == (2, (tasks[2].seat, SILENT))
+    bench.frozen.clear()
+    bench.finish({2: tasks[2]})
+    bench.answer(1)
+    assert (bench.live(), bench.claims[-1], tasks[2].outcome) == (3, (tasks[2].seat, OWED), 1)
+
+
+def test_a_worker_that_connects_again_is_counted_once_and_keeps_its_seat():
+    bench = Bench(1)
+    tasks = bench.ask(1, 1)
+    core = bench.workers[1]
+    bench.join(2, core)
+    bench.workers[1] = type(core)(core.hello, lambda welcome: None)  # takes what the old connection is told
+    bench.run(0.1)
+    assert (bench.live(), bench.dropped, bench.claims[-1]) == (1, [1], (tasks[1].seat, OWED))
+
+
+@pytest.mark.parametrize("at", [0, 4, 8, 12, 14, 21])
+def test_a_changed_ticket_never_reaches_a_shard(at):
+    bench = Bench()
+    ticket = bytearray(bench.ask(1, 3)[1].ticket)
+    ticket[at] ^= 1
+    bench.gateway.receive([(1, frame(wire.NUMBERS, pack_row(bytes(ticket), INT, NO_WORD)))])
+    bench.run(0.05)
+    assert not bench.rows
+    assert ticket[:12] + int(Code.NOT_OFFERED).to_bytes(4, "little") in bench.heard[1]
+
+
+def test_a_worker_cannot_answer_for_another():
+    bench = Bench()
+    ticket = bench.ask(1, 3)[1].ticket
+    bench.gateway.receive([(2, frame(wire.NUMBERS, pack_row(ticket, INT, NO_WORD)))])
+    bench.run(0.05)
+    assert not bench.rows
+
+
+def test_a_made_up_identity_is_refused():
+    bench = Bench(1, identity=bytes(24))
+    assert isinstance(bench.workers[1].hangup, Unauthorized)
+    assert not bench.live()
+
+
+BAD_FRAMES = {
+    "unknown type": lambda ticket: frame(99),
+    "oversize": lambda ticket: HEADER.pack(1 << 30, wire.VALUES, 0),
+    "part of a row": lambda ticket: frame(wire.NUMBERS, ticket),
+    "a blob's row without it": lambda ticket: frame(wire.NUMBERS, pack_row(ticket, BLOB, NO_WORD)),
+    "a number with a blob": lambda t: frame(wire.VALUES, encode([pack_row(t, INT, NO_WORD), [b"x"]])),
+    "too few blobs": lambda ticket: frame(wire.VALUES, encode([pack_row(ticket, BLOB, NO_WORD), []])),
+    "not msgpack": lambda ticket: frame(wire.VALUES, b"\xc1"),
+    "a second hello": lambda ticket: frame(wire.HELLO, b"\x80"),
+}
+
+
+@pytest.mark.parametrize("name", BAD_FRAMES)
+def test_a_bad_frame_harms_only_its_sender(name):
+    bench = Bench()
+    tasks = bench.ask(1, 3)
+    bench.gateway.receive([(1, BAD_FRAMES[name](tasks.pop(1).ticket))])
+    bench.finish(tasks, "text")
+    assert sorted(slot for rows in bench.rows for slot in rows["slot"].tolist()) == [2, 3]
+    bench.answer(1)
+    assert (bench.dropped, [task.outcome for task in tasks.values()]) == ([1], [1, 1])
+    assert isinstance(bench.workers[1].hangup, ProtocolError)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_rows_with_good_tickets_harm_nobody_else(seed):
+    bench, random = Bench(2), Random(seed)
+    tasks = bench.ask(1, 2)
+    rows = b"".join(pack_row(tasks[1].ticket, random.randrange(9), random.randbytes(8)) for _ in range(2))
+    frames = [
+        frame(wire.NUMBERS, rows),
+        frame(wire.VALUES, encode([rows, [b"", b"\xc1"]])),
+        frame(wire.DRAIN),
+    ]
+    bench.gateway.receive([(1, data) for data in random.choices(frames, k=2)])
+    bench.finish({2: tasks[2]}, "text")
+    bench.answer(1)
+    assert tasks[2].outcome == 1
+
+
+def test_a_worker_that_keeps_failing_gets_only_probes_until_it_answers():
+    bench = Bench(2)
+    for number in range(1, STRIKES + 1):
+        tasks = bench.ask(number, 2)
+        seat = tasks[1].seat.to_bytes(4, "little")
+        bench.update(sealed=[Sealed(round_key(1, number), b"", seat, "no_answer")])
+        bench.run(0.05)
+    assert bench.gateway.census(bench.now).benched == [("w1", "no_answer")]
+    assert list(bench.ask(10, 2)) == [2]
+    bench.run(PROBE_S)
+    probe = bench.ask(11, 2)[1]
+    assert list(bench.ask(12, 2)) == [2]
+    bench.finish({1: probe})
+    bench.answer(11)
+    assert (list(bench.ask(13, 2)), bench.gateway.census(bench.now).benched) == ([1, 2], [])

@@ -1,0 +1,64 @@
+from random import Random
+
+import numpy as np
+
+from tallyhouse.liveness.detector import CAP_S, Detector
+from tallyhouse.wire.worker import BEAT_S
+
+TICK_S = 0.02
+
+
+class Fleet:
+    def __init__(self, size, jitter_s=0.0):
+        self.detector, self.now, self.silent = Detector(size), 0.0, 0  # the first `silent` send nothing
+        self.live = np.ones(size, bool)
+        self._random, self._jitter_s = Random(0), jitter_s
+        self._beat_at = np.linspace(0, BEAT_S, size)
+        self.run(10)
+
+    def run(self, seconds):
+        """The fewest workers that were live at any time."""
+        fewest = len(self.live)
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            due = np.flatnonzero(self._beat_at <= self.now)
+            due = due[due >= self.silent]
+            self._beat_at[due] = [self.now + BEAT_S + self._random.uniform(0, self._jitter_s) for _ in due]
+            self.detector.hear(due, self.now)
+            self.live = self.detector.judge(np.ones(len(self.live), bool), self.live, self.now)
+            fewest = min(fewest, int(self.live.sum()))
+        return fewest
+
+
+def test_one_worker_is_forgiven_a_missed_beat_but_never_past_the_cap():
+    fleet = Fleet(100)
+    fleet.silent = 1
+    assert fleet.run(2 * BEAT_S) == 100
+    assert fleet.run(CAP_S - 2 * BEAT_S) == 99
+
+
+def test_a_wave_is_believed_sooner_than_one_silence():
+    fleet = Fleet(100)
+    fleet.silent = 30
+    assert fleet.run(2 * BEAT_S) == 70
+
+
+def test_a_suspect_is_live_again_when_next_heard():
+    fleet = Fleet(100)
+    fleet.silent = 30
+    fleet.run(2)
+    fleet.silent = 0
+    assert fleet.run(TICK_S) == 100
+
+
+def test_late_beats_widen_the_margin_and_cause_no_suspicion():
+    fleet = Fleet(100, jitter_s=0.2)
+    assert fleet.detector.margin > Fleet(100).detector.margin
+    assert fleet.run(10) == 100
+
+
+def test_after_its_own_stall_it_gives_workers_a_beat_to_be_heard():
+    fleet = Fleet(100)
+    fleet.now, fleet.silent = fleet.now + 0.5, 100
+    assert fleet.run(0.2) == 100
+    assert fleet.run(0.2) == 0

@@ -1,0 +1,67 @@
+from itertools import pairwise
+
+import pytest
+
+from tallyhouse.errors import Conflict, JobClosed
+from tests.rounds.bench import Bench
+
+
+def periodic():
+    bench = Bench(input=1, every=0.25, deadline=0.2)
+    bench.run(1)
+    return bench
+
+
+def periods(bench):
+    return [round((b.started - a.started) / 0.25, 6) for a, b in pairwise(bench.seals)]
+
+
+def test_an_election_neither_shifts_the_schedule_nor_skips_a_start():
+    bench = periodic()
+    bench.now += 0.6
+    bench.elect(2)
+    bench.run(1)
+    assert periods(bench) == [1] * 9
+    assert not any(seal.skipped for seal in bench.seals)
+
+
+def test_starts_missed_in_an_outage_are_skipped_and_reported():
+    bench = periodic()
+    bench.now += 10
+    bench.elect(2)
+    bench.run(1)
+    assert periods(bench) == [1 + seal.skipped for seal in bench.seals[1:]]
+    assert 39 <= sum(seal.skipped for seal in bench.seals) == bench.shard.machine.jobs[1].skipped <= 40
+    assert [seal.round for seal in bench.seals] == list(range(1, len(bench.seals) + 1))
+
+
+def test_a_pause_keeps_the_phase_and_misses_nothing():
+    bench = periodic()
+    bench.change(state="paused")
+    bench.run(2.07)
+    bench.change(state="running")
+    bench.run(1)
+    assert max(periods(bench)) > 8
+    assert all(gap == round(gap) for gap in periods(bench))
+    assert not any(seal.skipped for seal in bench.seals)
+
+
+def test_submitted_inputs_of_a_periodic_job_start_one_a_period():
+    bench = Bench(every=0.25, deadline=0.2)
+    assert [bench.submit(n) for n in range(3)] == [1, 2, 3]
+    bench.run(1.5)
+    assert periods(bench) == [1, 1]
+
+
+@pytest.mark.parametrize(("input", "answer"), [("a", 1), ("b", Conflict)])
+def test_a_key_gives_its_round_again_only_for_the_same_input(input, answer):
+    bench = Bench()
+    bench.submit("a", key="k")
+    got = bench.submit(input, key="k")
+    assert answer in (got, type(got))
+
+
+def test_a_closed_job_takes_no_input():
+    bench = Bench()
+    bench.change(state="closed")
+    assert isinstance(bench.submit(), JobClosed)

@@ -1,0 +1,109 @@
+import pytest
+
+from tallyhouse.aggregates import Vote
+from tallyhouse.wire.mesh import SILENT
+from tests.rounds.bench import Bench
+
+
+def asked(**fields):
+    bench = Bench(**fields)
+    bench.submit()
+    return bench
+
+
+@pytest.mark.parametrize(
+    ("fresh", "status", "closed_by"),
+    [
+        (8, "complete", "quorum"),
+        (7, "partial", "deadline"),
+        (4, "short", "deadline"),
+        (0, "short", "deadline"),
+    ],
+)
+def test_the_status_follows_the_fresh_count(fresh, status, closed_by):
+    bench = asked()
+    if fresh:
+        bench.send(1, range(fresh))
+    bench.run(2.1)
+    [seal] = bench.seals
+    assert (seal.status, seal.closed_by, seal.fresh, seal.owed) == (status, closed_by, fresh, 10 - fresh)
+    assert (seal.elapsed >= 2, seal.result is None) == (closed_by == "deadline", not fresh)
+
+
+def test_silent_seats_lower_the_quorum():
+    bench = asked()
+    bench.send(1, range(6))
+    bench.claim(1, [7, 8, 9], SILENT)
+    [seal] = bench.seals
+    assert (seal.status, seal.quorum, seal.owed, seal.silent) == ("complete", 6, 1, 3)
+
+
+def test_silent_seats_never_lower_the_floor():
+    bench = asked()
+    bench.workers = 0
+    bench.send(1, range(4))
+    bench.claim(1, range(4, 10), SILENT)
+    bench.run(2)
+    [seal] = bench.seals
+    assert (seal.status, seal.quorum, seal.silent) == ("short", 5, 6)
+
+
+def test_lost_seats_are_offered_again_only_when_the_floor_needs_them():
+    bench = asked(workers=20)
+    bench.claim(1, [8, 9], SILENT)
+    bench.run(0.3)
+    assert len(bench.asks) == 1
+    bench.claim(1, range(3, 8), SILENT)
+    bench.run(0.3)
+    assert len(bench.asks) == 2
+
+
+def test_a_fan_out_above_the_fleet_leaves_seats_unoffered():
+    bench = asked(workers=6)
+    bench.send(1, range(6))
+    [seal] = bench.seals
+    assert (seal.status, seal.fresh, seal.unoffered) == ("complete", 6, 4)
+
+
+def test_a_round_stays_open_until_the_one_before_it_seals():
+    bench = asked()
+    bench.submit()
+    bench.send(2, range(8))
+    assert not bench.seals
+    assert bench.send(2, [8]) == [2]
+    bench.send(1, range(8))
+    assert [(seal.round, seal.fresh) for seal in bench.seals] == [(1, 8), (2, 9)]
+
+
+def test_grace_keeps_a_round_open_past_its_quorum():
+    bench = asked(grace=0.5)
+    bench.send(1, range(8))
+    bench.send(1, [8])
+    bench.run(0.5)
+    assert [(seal.fresh, seal.closed_by) for seal in bench.seals] == [(9, "quorum")]
+
+
+def test_a_vote_closes_once_the_missing_seats_cannot_change_it():
+    bench = asked(aggregate=Vote(), close="decided")
+    bench.send(1, range(5), "yes")
+    assert not bench.seals
+    bench.send(1, [5], "yes")
+    assert [seal.closed_by for seal in bench.seals] == ["decided"]
+
+
+def test_closing_a_job_lets_its_open_round_seal_with_what_it_confirmed():
+    bench = asked()
+    assert bench.send(1, range(5)) == [1] * 5
+    bench.change(state="closed")
+    bench.run(2)
+    assert [seal.fresh for seal in bench.seals] == [5]
+
+
+def test_the_order_of_arrival_changes_neither_result_nor_contributors():
+    seals = []
+    for order in range(8), range(7, -1, -1):
+        bench = asked()
+        for seat in order:
+            bench.send(1, [seat], 10.0 ** (5 * seat) * (-1) ** seat)
+        seals.append((bench.seals[0].result, bench.seals[0].contributors))
+    assert seals[0] == seals[1]

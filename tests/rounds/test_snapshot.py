@@ -1,0 +1,78 @@
+"""`python -m tests.rounds.test_snapshot` writes the stored sample for a new format. Old ones stay."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.msgpack import decode, encode
+
+from tallyhouse.aggregates import Collect
+from tallyhouse.errors import Invalid
+from tallyhouse.model.outcome import Code
+from tallyhouse.rounds import records
+from tallyhouse.rounds.entry import FORMAT
+from tests.rounds.bench import Bench, new_shard
+
+SAMPLES = Path(__file__).parent
+
+
+def midway():
+    """Round 1 is sealed. Round 2 is open, with a fresh result, a late one and a refusal."""
+    bench = Bench(aggregate=Collect(), late="carry")
+    bench.submit("first", key="k")
+    bench.send(1, range(8), "one")
+    bench.submit("second")
+    assert bench.send(1, [8], "late") + bench.send(2, [0], 2.5) == [2, 2]
+    assert bench.send(2, [0], worker=7) == [Code.SEAT_TAKEN]
+    return bench
+
+
+def snapshot_and_later_entries(bench):
+    snapshot, taken = bench.shard.snapshot(), len(bench.entries)
+    bench.send(2, range(1, 8), "two")
+    bench.change(state="closed")
+    bench.run(34)
+    return snapshot(), bench.entries[taken:]
+
+
+def replay(snapshot, entries):
+    shard = new_shard()
+    shard.restore(snapshot, 0.0)
+    for entry in entries:
+        shard.apply(entry, 0.0)
+    return shard
+
+
+def test_a_restored_replica_writes_the_same_history_as_one_that_applied_everything():
+    bench = midway()
+    history = replay(*snapshot_and_later_entries(bench)).machine.records
+    assert records.ledger_key(1, 2) in [record.key for record in history]
+    assert history == bench.follower.machine.records[-len(history) :]
+
+
+def test_a_restored_leader_remembers_outcomes_and_keys():
+    bench = midway()
+    bench.shard.follow(bench.now)
+    bench.shard.restore(bench.follower.snapshot()(), bench.now)
+    bench.elect(2)
+    assert bench.send(1, [0, 8]) + bench.send(2, [0], worker=7) == [1, 2, Code.SEAT_TAKEN]
+    assert bench.submit("first", key="k") == 1
+
+
+def test_the_stored_sample_of_format_1_keeps_opening():
+    shard = replay(*decode((SAMPLES / "shard-v1.msgpack").read_bytes()))
+    [seal] = shard.seals
+    items = [item.item for item in Collect().read(seal.result, seal.names)]
+    assert (seal.round, seal.fresh, seal.late, items) == (2, 8, 1, ["late", 2.5, *["two"] * 7])
+    assert (shard.machine.jobs[1].state, shard.machine.jobs[1].retired) == ("closed", 2)
+
+
+def test_a_newer_format_is_refused_by_name():
+    with pytest.raises(Invalid, match="format 99"):
+        new_shard().restore(encode((99, [])), 0.0)
+    with pytest.raises(Invalid, match="format 99"):
+        new_shard().apply(encode((99, 0.0)), 0.0)
+
+
+if __name__ == "__main__":
+    with open(SAMPLES / f"shard-v{FORMAT}.msgpack", "xb") as file:
+        file.write(encode(snapshot_and_later_entries(midway())))

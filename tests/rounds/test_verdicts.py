@@ -1,0 +1,130 @@
+import math
+
+import pytest
+
+from tallyhouse.aggregates import Stats
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire import values
+from tallyhouse.wire.mesh import VACANT
+from tests.rounds.bench import Bench
+
+
+def one_sealed(**fields):
+    """Round 1 is sealed, and still owed seats 8 and 9."""
+    bench = Bench(**fields)
+    bench.submit("question")
+    assert bench.send(1, range(8)) == [1] * 8
+    assert len(bench.seals) == 1
+    return bench
+
+
+def test_a_resend_gets_its_first_receipt_before_the_seal_after_it_and_after_an_election():
+    bench = Bench(late="carry")
+    bench.submit()
+    bench.submit()
+    assert bench.send(1, [0]) == bench.send(1, [0]) == [1]
+    bench.send(1, range(1, 8))
+    assert bench.send(1, [0]) == [1]
+    bench.elect(2)
+    assert bench.send(1, [0]) == [1]
+    bench.run(2)
+    assert [(seal.fresh, seal.late) for seal in bench.seals] == [(8, 0), (0, 0)]
+
+
+def test_a_seat_counts_once_even_within_one_batch():
+    bench = Bench()
+    bench.submit()
+    assert sorted(bench.send(1, [3, 3])) == [1, Code.AGAIN]
+    assert bench.send(1, [3], worker=7) == [Code.SEAT_TAKEN]
+    assert bench.send(1, [3]) == [1]
+
+
+def test_a_failed_seat_may_be_filled_by_another_worker_and_both_outcomes_stay():
+    bench = Bench()
+    bench.submit()
+    assert bench.send(1, [0], "text") == [Code.WRONG_TYPE]
+    assert bench.send(1, [0], worker=7) == bench.send(1, [0], worker=7) == [1]
+    assert bench.send(1, [0], "text") == [Code.WRONG_TYPE]
+
+
+def test_a_worker_counts_once_in_a_round_whose_seats_were_offered_again():
+    bench = Bench()
+    bench.submit()
+    bench.claim(1, [1], VACANT)
+    bench.run(0.1)
+    assert len(bench.asks) == 2
+    assert bench.send(1, [0], worker=7) == [1]
+    assert bench.send(1, [1], worker=7) == [Code.SECOND_SEAT]
+
+
+@pytest.mark.parametrize(
+    ("value", "code"),
+    [
+        (math.nan, Code.NOT_FINITE),
+        (math.inf, Code.NOT_FINITE),
+        (11, Code.OUT_OF_RANGE),
+        (None, Code.WRONG_TYPE),
+        ("6", Code.WRONG_TYPE),
+        (True, Code.WRONG_TYPE),
+    ],
+)
+def test_a_bad_value_fails_its_seat_with_a_reason(value, code):
+    bench = Bench(aggregate=Stats(lo=0, hi=10))
+    bench.submit()
+    assert bench.send(1, [9], value) == [code]
+    bench.send(1, range(8), 6)
+    [seal] = bench.seals
+    assert (seal.failures, bench.spec.aggregate.read(seal.result, {}).mean) == ({code.reason: 1}, 6)
+
+
+@pytest.mark.parametrize(
+    ("late", "next_input", "key", "outcome"),
+    [
+        ("auto", "question", None, 2),
+        ("auto", "another", None, Code.OTHER_QUESTION),
+        ("auto", "question", "key", Code.OTHER_QUESTION),
+        ("carry", "another", "key", 2),
+        ("refuse", "question", None, Code.LATE_REFUSED),
+    ],
+)
+def test_late_work_follows_the_policy(late, next_input, key, outcome):
+    bench = one_sealed(late=late)
+    bench.submit(next_input, key)
+    assert bench.send(1, [8], 100) == [outcome]
+    bench.send(2, range(8))
+    assert [values.decode(seal.result) for seal in bench.seals] == [8, 108 if outcome == 2 else 8]
+
+
+def test_late_work_waits_for_a_round_until_it_is_too_old_or_the_job_closes():
+    bench = one_sealed(late_window=1)
+    assert bench.send(1, [8]) == [Code.WAIT]
+    bench.run(3)
+    assert bench.send(1, [8]) == [Code.TOO_OLD]
+    bench = one_sealed()
+    bench.change(state="closed")
+    assert bench.send(1, [8]) == [Code.JOB_CLOSED]
+
+
+def test_a_refusal_stands_when_a_later_round_would_have_room():
+    bench = one_sealed(late="carry", late_share=0.1)
+    bench.submit()
+    assert bench.send(1, [8, 9]) == [2, Code.LATE_SHARE]
+    bench.send(2, range(8))
+    bench.submit()
+    assert bench.send(1, [8, 9]) == [2, Code.LATE_SHARE]
+
+
+def test_history_gives_the_outcomes_of_a_retired_round():
+    bench = one_sealed(late="carry", late_window=0.1)
+    bench.submit()
+    assert bench.send(1, [8]) + bench.send(1, [0], worker=7) == [2, Code.SEAT_TAKEN]
+    bench.run(3.5)
+    assert bench.send(1, [0]) == [Code.RETIRED]
+    assert bench.recall(1, [0, 8, 9]) == [1, 2, Code.TOO_OLD]
+    assert bench.recall(1, [0], worker=7) == [Code.SEAT_TAKEN]
+
+
+def test_a_seat_past_the_fan_out_is_refused():
+    bench = Bench()
+    bench.submit()
+    assert bench.send(1, [10]) == [Code.NOT_OFFERED]
