@@ -95,15 +95,16 @@ function row(ticket, kind, word = 0) {
   return Buffer.concat([ticket, rest]);
 }
 
-async function onTask(ticket, [, handler, , input, remainingMs]) {
+async function onTask(ticket, [, handler, , input, startMs, remainingMs]) {
   const held = tasks.get(keyOf(ticket));
   if (held || draining) {
     done++;
     if (!held?.ticket.equals(ticket)) send(NUMBERS, row(ticket, RELEASED));
     return;
   }
-  const task = { ticket: Buffer.from(ticket), deadline: performance.now() + remainingMs };
+  const task = { ticket: Buffer.from(ticket), deadline: performance.now() + startMs + remainingMs };
   tasks.set(keyOf(ticket), task);
+  if (startMs) await new Promise((start) => setTimeout(start, startMs));
   try {
     task.frame = [NUMBERS, row(task.ticket, FLOAT, await handlers[handler](unpack(input)))];
   } catch (error) {

@@ -21,14 +21,15 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.batches import take_results
 from tallyhouse.wire.frames import HEADER
-from tallyhouse.wire.mesh import RESULT, Census, Report, Update
+from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Census, Report, Update
 from tallyhouse.wire.values import BLOB, FLOAT, INT
 from tallyhouse.wire.worker import ABSTAINED, BEAT, ERROR, HELD, NUMBERS, RELEASED, ROW, UNANSWERED_ROWS
 
 Column = NDArray[Any]
 
 SLOTS = 1 << 16
-JUDGE_S = 0.02
+JUDGE_S = 0.013
+SUPPLY_S = 0.05
 UPKEEP_S = 0.1
 HELD_BYTES = 512 * limits.MIB  # of results that await outcomes
 
@@ -63,15 +64,17 @@ class Gateway:
         self._judged = self._kept = self._counted = -math.inf
 
     @property
-    def open_rounds(self) -> int:
-        return sum(len(lane.holdings.open) for lane in self.lanes.values())
+    def gather_s(self) -> float:
+        """How long to leave between steps, so that each handles a batch: as long as the shards can afford."""
+        pace = min((lane.pace for lane in self.lanes.values() if lane.holdings.open), default=0.0)
+        return max(pace * 0.6, min(JUDGE_S, 1e-6 * len(self.roster.hellos)))
 
     @property
     def wake_at(self) -> float:
         """When to step next if nothing arrives. A time past means as soon as is convenient."""
         if self.door.gone or any(lane.busy for lane in self.lanes.values()):
             return -math.inf
-        return min(self._dispatch.wake_at, self._judged + JUDGE_S)
+        return min(self._dispatch.wake_at, self._judged + LEAD_BEAT_S)
 
     def lane(self, shard: int) -> Lane:
         if shard not in self.lanes:
@@ -119,7 +122,7 @@ class Gateway:
         self._dispatch.run(now)
         self.mail.flush(now)
         needs = sum(len(lane.needs) for lane in self.lanes.values())
-        if now - self._counted >= min(2 * JUDGE_S, 2e-6 * (self.roster.top + 20) * needs):
+        if now - self._counted >= min(SUPPLY_S, 4e-6 * (self.roster.top + 20) * needs):
             self._counted = now
             every = list(dict.fromkeys(need for lane in self.lanes.values() for need in lane.needs))
             self._supply = self.roster.supply(every, now)

@@ -24,7 +24,8 @@ Column = NDArray[Any]
 STACK = 8  # tasks in a frame; more would pile aligned jobs onto a few workers
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
 SHARED_BYTES = 4 << 10  # offers larger than this are written from one buffer, not copied for each worker
-GAP_S = 0.02  # between dispatches, at most
+EARLY_S = 0.025  # before its start, a task must be on its way
+GAP_S = 0.014  # between dispatches, at most
 FRAME_S = 0.00008  # and for each frame of the last, so that a quiet gateway dispatches at once
 FRAMES = 3000  # in one dispatch, so that results are read in between
 
@@ -46,7 +47,8 @@ class Dispatch:
 
     @property
     def wake_at(self) -> float:
-        return max(self._next, min((item.at + item.ask.start for item in self._queue), default=math.inf))
+        """Tasks that are not yet due wait for enough company to fill a frame."""
+        return self._next if len(self._queue) >= STACK else max(self._next, _due(self._queue))
 
     def add(self, shard: int, holdings: Holdings, asks: list[Ask], now: float) -> None:
         self._queue += [_Asked(shard, holdings, ask, now) for ask in asks]
@@ -58,19 +60,19 @@ class Dispatch:
         stacks: list[list[_Asked]] = []
         filling: dict[Need, list[_Asked]] = {}
         for item in queue:
-            if item.at + item.ask.start > now:
-                self._queue.append(item)
-            elif item.ask.key in item.holdings.open:
+            if item.ask.key in item.holdings.open:
                 stack = filling.get(item.ask.need)
                 if not stack or len(stack) == STACK or _input_bytes([*stack, item]) > STACK_BYTES:
                     stacks.append(stack := [])
                     filling[item.ask.need] = stack
                 stack.append(item)
         frames = 0
-        while stacks and frames < FRAMES:
-            frames += self._offer(stacks.pop(0), now)
-        self._queue[:0] = [item for stack in stacks for item in stack]
-        self._next = now if stacks else now + min(GAP_S, frames * FRAME_S)
+        for stack in stacks:
+            if frames < FRAMES and (len(stack) == STACK or _due(stack) <= now):
+                frames += self._offer(stack, now)
+            else:
+                self._queue += stack
+        self._next = now if frames >= FRAMES else now + min(GAP_S, frames * FRAME_S)
 
     def _offer(self, stack: list[_Asked], now: float) -> int:
         roster, need = self._roster, stack[0].ask.need
@@ -131,14 +133,21 @@ class Dispatch:
         return len(workers)
 
 
+def _due(asked: list[_Asked]) -> float:
+    return min((item.at + item.ask.start for item in asked), default=math.inf) - EARLY_S
+
+
 def _input_bytes(stack: list[_Asked]) -> int:
     return sum(len(item.ask.input) for item in stack)
 
 
 def _encode_offer(item: _Asked, now: float) -> Raw:
     ask = item.ask
-    times = (max(0, int((t + item.at - now) * 1000)) for t in (ask.remaining, ask.hold, ask.expires))
-    return Raw(encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, *times)))
+    start_ms = max(0, math.ceil((ask.start + item.at - now) * 1000))
+    times = (
+        max(0, int((t + item.at - now) * 1000) - start_ms) for t in (ask.remaining, ask.hold, ask.expires)
+    )
+    return Raw(encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times)))
 
 
 def _shape(offers: list[Raw]) -> tuple[bytes, bytes, bytes]:

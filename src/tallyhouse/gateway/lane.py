@@ -20,13 +20,13 @@ from tallyhouse.wire.values import BLOB
 Column = NDArray[Any]
 
 FRESH_ROWS = 8192  # in one report
-LATE_ROWS = 768  # in one report, behind those
+LATE_ROWS = 1536  # in one report, behind those
 REPORT_BYTES = 2 * limits.MIB  # of blobs, for each of the two
 FLIGHT_ROWS = 16_384
 FLIGHT_REPORTS = 16
-WAKE_S = 0.025  # between looks at the waiting results
+WAKE_S = 0.06  # between looks at the waiting results
 RETRY_S = 2.0  # waiting results are sent again this often, so that they can become too old
-TIDY_S = 0.2
+TIDY_S = 0.3
 RECALL_ROWS = 4096
 
 
@@ -34,6 +34,7 @@ class Lane:
     def __init__(self, roster: Roster, mail: Mail) -> None:
         self.session: tuple[int, int] | None = None
         self.needs: list[Need] = []
+        self.pace = 0.0
         self.holdings = Holdings(roster)
         self._roster, self._mail = roster, mail
         self._fresh: list[Batch] = []
@@ -74,6 +75,7 @@ class Lane:
             self.holdings.restart(update.start)
         if update.session != self.session:
             return False
+        self.pace = update.pace
         if update.needs is not None:
             self.needs = update.needs
         if update.outcomes:
@@ -159,7 +161,7 @@ class Lane:
             self._waiting.clear()
             for queue in self._fresh, self._late, self._retired:
                 queue[:] = [self._present(join_results(queue))] if queue else []
-        if self._woken and now - self._woke >= WAKE_S:
+        if self._woken and now - self._woke >= min(WAKE_S, 3 * self.pace):
             if self._waiting:
                 batch = join_results(self._waiting)
                 woken, rest = split_results(

@@ -20,7 +20,6 @@ from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import CENSUS_S, Crowd, Update
 
-POLL_S = 0.008  # between steps of a busy gateway, so that each handles a batch
 ADRIFT_S = 1.0  # without any leader, after which workers are sent elsewhere
 
 
@@ -42,9 +41,7 @@ class Server:
         loop, epoll = asyncio.get_running_loop(), self.sockets.epoll.fileno()
         while True:
             began = self._step()
-            # The more there is going on, the longer arrivals are left to gather.
-            pause = min(POLL_S, POLL_S / 6 * self.core.open_rounds + 4e-6 * len(self.core.roster.hellos))
-            pause += began - monotonic()
+            pause = began + self.core.gather_s - monotonic()
             await asyncio.sleep(pause if pause >= 0.001 else 0)
             idle = self.core.wake_at - monotonic()
             if self._wake.is_set() or (idle <= 0 and pause >= 0.001):

@@ -54,5 +54,5 @@ class Detector:
         if len(gaps) >= SAMPLES:
             self._lateness = []
             rank = len(gaps) * 9 // 10
-            wanted = LEAST_MARGIN_S + 3 * (float(np.partition(gaps, rank)[rank]) - BEAT_S)
+            wanted = LEAST_MARGIN_S + 2 * (float(np.partition(gaps, rank)[rank]) - BEAT_S)
             self.margin += (wanted - self.margin) * (0.2 if wanted > self.margin else 0.05)

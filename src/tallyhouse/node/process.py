@@ -21,7 +21,9 @@ Main = Callable[[NodeConfig, asyncio.Event], Awaitable[None]]
 TITLE = "th-"  # begins each child's name in ps and top
 GC_THRESHOLDS = 50_000, 20, 100  # a collection stalls the loop, and little here makes cycles
 SWITCH_S = 0.001  # the longest that a disk thread may keep the interpreter from the loop
-_PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15
+MAP_BYTES = 16 << 20
+_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_THP_DISABLE = 1, 15, 41
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +62,11 @@ def _tune() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     gc.set_threshold(*GC_THRESHOLDS)
     sys.setswitchinterval(SWITCH_S)
+    # Touching fresh memory is slow on virtual machines, so what is freed is kept for the next batch.
+    libc = ctypes.CDLL(None)
+    libc.mallopt(_M_MMAP_THRESHOLD, MAP_BYTES)
+    libc.mallopt(_M_TRIM_THRESHOLD, 2 * MAP_BYTES)
+    libc.prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # one huge page can take milliseconds
 
 
 async def _run(config: NodeConfig, main: Main) -> None:

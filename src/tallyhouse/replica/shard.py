@@ -87,7 +87,10 @@ class ShardApp(App):
         clock = ShardClock(time.time() + self._anchored - monotonic())
         self.service = shard = _ArchivedShard(config.cluster, clock, random.Random())
         self.archive = shard.archive = Archive(
-            config.data / "history", replica.group, self._ask_peers, lambda: shard.machine.clock
+            config.data / "history",
+            replica.group,
+            self._ask_peers,
+            lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
         self._reads = Reads(shard, self.archive, self._barrier)
         self._gateways: dict[Name, Link] = {}

@@ -12,6 +12,10 @@ class ShardClock:
     def read(self, now: float) -> float:
         return now + self.offset
 
+    def trusted(self, applied: float, now: float) -> float:
+        """The time to expire history by. The first guess must not delete anything."""
+        return self.read(now) if self._term else applied
+
     def heard(self, term: int, clock: float, now: float) -> None:
         """A reading is old by its transit, so the highest is the best."""
         self.offset = max(clock - now, self.offset - DRIFT_S) if term == self._term else clock - now

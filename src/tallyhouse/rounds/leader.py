@@ -29,7 +29,7 @@ from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.mesh import CLAIM, LEAD_BEAT_S, LEAD_SILENT_S, RESULT, Report, Sealed, Update, round_key
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
-PACE_S = 0.012  # between entries on a busy shard; a quiet one logs sooner
+PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
@@ -66,7 +66,9 @@ class Leader:
         self.offers = Offers(self.seats, rng)
         self._cluster, self._machine = cluster, machine
         self._schedule = Schedule(machine.jobs)
-        self._needs = self._current_needs()
+        self._needs: list[Need] = []
+        self._slowest_pace = PACE_S
+        self._review_jobs()
         self._sessions_started = 0
         self._reports: deque[tuple[Session, Report]] = deque()
         self._commands: deque[tuple[Command, Reply]] = deque()
@@ -168,7 +170,7 @@ class Leader:
         retiring = self._machine.retiring
         busy = pending.outcomes or pending.replies or entry.seals or entry.opens or entry.skips or entry.mixed
         if not busy and not (retiring and retiring[0][0] + 1 < clock):
-            self._next_entry = clock + self._pace(clock) / 4
+            self._next_entry = clock + self._pace(clock) / 2
             return None
         self._pending = pending
         self._next_entry = clock + self._pace(clock)
@@ -195,8 +197,11 @@ class Leader:
         for job_id in touched & jobs.keys():
             self._schedule.review(jobs[job_id])
         changed = any(not isinstance(command, CheckedSubmit) for command in entry.commands)
-        needs = self._current_needs() if changed else self._needs
+        needs = self._needs
+        if changed:
+            self._review_jobs()
         ended = [job_id for job_id in touched if changed and job_id in jobs and jobs[job_id].ended]
+        pace = self._pace(clock)
         for session in sessions:
             if session.silent:
                 continue
@@ -206,8 +211,9 @@ class Leader:
                 session.next_update.opened += keys
                 session.next_update.ended += ended
             if needs != self._needs:
-                session.next_update.needs = needs
-        self._needs = needs
+                session.next_update.needs = self._needs
+            if session.update:
+                session.update.pace = pace
         self._next_look = min(
             self._next_look, self._schedule.next_at, clock + REFILL_S if opened else math.inf
         )
@@ -219,11 +225,15 @@ class Leader:
     def _pace(self, clock: float) -> float:
         """Batches gather for longer when many rounds share them, and when those can afford the wait."""
         oldest = next((seating.round.started for seating in self.seats.open.values()), clock)
-        return max(0.0, min(PACE_S, PACE_S / 4 * len(self.seats.open), (clock - oldest) / 16))
+        return max(0.0, min(self._slowest_pace, PACE_S / 8 * len(self.seats.open), (clock - oldest) / 16))
 
-    def _current_needs(self) -> list[Need]:
+    def _review_jobs(self) -> None:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
-        return list(dict.fromkeys(s.need for s in (*specs, *(r.spec for r in self._machine.open.values()))))
+        specs += [round_.spec for round_ in self._machine.open.values()]
+        self._needs = list(dict.fromkeys(spec.need for spec in specs))
+        self._slowest_pace = min(
+            [PACE_S, *(min(spec.deadline, spec.every or math.inf) / 20 for spec in specs)]
+        )
 
     def _give_up(self, session: Session) -> None:
         session.silent = True

@@ -60,7 +60,6 @@ class Machine:
         return answers
 
     def admit(self, round_: Round) -> None:
-        round_.base = self.pool.take(round_.spec.fanout)
         self.seats_held += round_.spec.fanout
         self.rounds[round_.key] = round_
         if not round_.sealed:
@@ -85,7 +84,7 @@ class Machine:
             kept, other = (second, first) if second[1] < FIRST_CODE else (first, second)
             worker[i], outcome[i] = kept
             self.rounds[int(keys[i])].others[int(rows["seat"][i]), other[0]] = other[1]
-        workers[cells], outcomes[cells] = worker, outcome
+        self.pool.write(cells, worker, outcome)
 
     def _seal(self, seal: SealRecord) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
@@ -133,10 +132,9 @@ class Machine:
         job.next_start = opening.started + (job.spec.every or 0.0)
         question = short_hash(asked.input, asked.key, job.spec.version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
+        base, planned = self.pool.take(job.spec.fanout), opening.planned
         self.admit(
-            Round(
-                key, job.spec, asked, question, opening.started, opening.planned, opening.eligible, skipped, 0
-            )
+            Round(key, job.spec, asked, question, opening.started, planned, opening.eligible, skipped, base)
         )
         job.unreported_skips = 0
 

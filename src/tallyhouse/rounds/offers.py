@@ -44,14 +44,13 @@ class Offers:
         """Marks seats as owed. Ask for them only once the log says that the round is mixed."""
         round_, state = seating.round, self._seats.state(seating)
         spec = round_.spec
-        seating.refill_at = clock + REFILL_MAX_S / 4
-        counts = np.bincount(state, minlength=FRESH + 1).tolist()
+        seating.refill_at = clock + REFILL_MAX_S / 3
         # With fewer than this, the floor would make the round wait for its slowest workers.
         enough = min(spec.fanout, math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))
-        lacking = enough - counts[FRESH] - counts[OWED] - counts[UNOFFERED]
-        if counts[FRESH] >= spec.floor_count:
-            lacking = 0
-        if not counts[UNOFFERED] and (lacking <= 0 or not counts[SILENT]):
+        vacant, lacking = not state.all(), 0
+        if round_.haul.fresh < spec.floor_count and (silent := int(np.count_nonzero(state == SILENT))):
+            lacking = min(silent, enough - spec.fanout + silent + int(np.count_nonzero(state > FRESH)))
+        if not vacant and lacking <= 0:
             return []
         if round_.due - clock < min(hold_s(job), spec.deadline / 4):
             return []

@@ -10,7 +10,7 @@ from tallyhouse.rounds.entry import Skip
 from tallyhouse.rounds.jobs import Jobs
 from tallyhouse.rounds.state import Job
 
-AHEAD_S = 0.02  # a periodic round is logged this early, so that its tasks can leave on time
+AHEAD_S = 0.08  # a periodic round opens this early at most, so that its tasks can wait to share frames
 ELECTION_S = 1.0  # starts delayed by less than this all run; after a longer gap at most the last one does
 
 
@@ -31,7 +31,7 @@ class Schedule:
     def review(self, job: Job, not_before: float = 0.0) -> None:
         if job.state != "running" or not job.has_input:
             return
-        at = max(not_before, job.next_start - AHEAD_S if job.spec.every else 0.0)
+        at = max(not_before, job.next_start - _ahead(job.spec.every) if job.spec.every else 0.0)
         if at < self._at.get(job.id, math.inf):
             self._at[job.id] = at
             heapq.heappush(self._heap, (at, job.id))
@@ -46,7 +46,7 @@ class Schedule:
             job = self._jobs.get(job_id)
             if job is None or job.state != "running" or not job.has_input:
                 continue
-            if job.spec.every and job.next_start - AHEAD_S > clock:
+            if job.spec.every and job.next_start - _ahead(job.spec.every) > clock:
                 self.review(job)
             else:
                 yield job
@@ -60,7 +60,7 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
         room = min(room, len(job.queue))
     if spec.every is None:
         return None, [clock] * room
-    count = max(1, math.floor((clock + AHEAD_S - job.next_start) / spec.every) + 1)
+    count = max(1, math.floor((clock + _ahead(spec.every) - job.next_start) / spec.every) + 1)
     times = range(count)
     if not room:
         times = range(count, count)
@@ -69,6 +69,11 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
         times = range(count - 1 if clock - last < spec.deadline / 2 else count, count)
     skip = Skip(job.id, times.start) if times.start else None
     return skip, [job.next_start + k * spec.every for k in times[:room]]
+
+
+def _ahead(every: float) -> float:
+    """Short, next to the period, since a new standing input misses a round that has opened."""
+    return min(AHEAD_S, every / 10)
 
 
 def hold_s(job: Job) -> float:

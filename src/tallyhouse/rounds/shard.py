@@ -75,6 +75,7 @@ class Shard:
 
     def lead(self, term: int, now: float) -> None:
         self.clock.at_least(self.machine.clock, now)
+        self.clock.heard(term, self.clock.read(now), now)
         self.leader = Leader(
             self._cluster, term, self.machine, self._gateways, self.clock.read(now), self._rng
         )

@@ -2,9 +2,8 @@
 
 from collections.abc import Callable
 
-import numpy as np
 import zstandard
-from msgspec import Struct
+from msgspec import Raw, Struct
 from msgspec.msgpack import decode, encode
 
 from tallyhouse.errors import Invalid
@@ -12,6 +11,7 @@ from tallyhouse.rounds.entry import FORMAT
 from tallyhouse.rounds.jobs import inputs_size
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.names import Names
+from tallyhouse.rounds.pool import Image
 from tallyhouse.rounds.state import Job, Round
 
 
@@ -32,30 +32,23 @@ def capture(machine: Machine) -> Callable[[], bytes]:
             machine.clock, machine.seq, list(machine.jobs.values()), rounds, machine.names, machine.retiring
         )
     )
-    stretches = [slice(0, 0), *(round_.seats for round_ in rounds)]
-    columns = [np.concatenate([machine.pool[name][s] for s in stretches]) for name in ("worker", "outcome")]
-    parts = [memoryview(live), *(column.data for column in columns)]
-    return lambda: encode((FORMAT, [zstandard.compress(part, 1) for part in parts]))
+    image = machine.pool.freeze()
+    return lambda: encode((FORMAT, (zstandard.compress(live, 1), image())))
 
 
 def restore(data: bytes, cells: int) -> Machine:
-    version, parts = decode(data, type=tuple[int, list[bytes]])
+    version, body = decode(data, type=tuple[int, Raw])
     check_format(version)
-    head, workers, outcomes = map(zstandard.decompress, parts)
-    live = decode(head, type=_Live)
+    head, image = decode(body, type=tuple[bytes, Image])
+    live = decode(zstandard.decompress(head), type=_Live)
     machine = Machine(cells)
     machine.clock, machine.seq = live.clock, live.seq
     machine.names, machine.retiring = live.names, live.retiring
     machine.jobs.update((job.id, job) for job in live.jobs)
     machine.jobs.input_bytes = sum(map(inputs_size, live.jobs))
-    worker, outcome = np.frombuffer(workers, "<u8"), np.frombuffer(outcomes, "<u4")
-    at = 0
+    machine.pool.load(image)
     for round_ in live.rounds:
         machine.admit(round_)
-        stretch = slice(at, at + round_.spec.fanout)
-        machine.pool["worker"][round_.seats] = worker[stretch]
-        machine.pool["outcome"][round_.seats] = outcome[stretch]
-        at = stretch.stop
     return machine
 
 

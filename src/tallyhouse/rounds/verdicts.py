@@ -147,17 +147,22 @@ class _Batch:
 
     def check_workers(self) -> None:
         """A worker counts once. Only in a mixed round can it hold two seats: see wire.mesh.Ask."""
-        for index, round_ in enumerate(self.rounds):
-            if round_ is None or not round_.mixed:
-                continue
-            picked = np.flatnonzero((self.origin == index) & self.new & (self.outcome < FIRST_CODE))
-            outcome = self.machine.pool["outcome"][round_.seats]
-            counted = self.machine.pool["worker"][round_.seats][(outcome != 0) & (outcome < FIRST_CODE)]
-            workers = self.rows["worker"][picked]
-            repeat = np.ones(len(picked), bool)
-            repeat[np.unique(workers, return_index=True)[1]] = False
-            self.outcome[picked[repeat]] = Code.AGAIN
-            self.outcome[picked[np.isin(workers, counted, kind="sort")]] = Code.SECOND_SEAT
+        mixed = np.array([round_ is not None and round_.mixed for round_ in self.rounds], bool)
+        picked = np.flatnonzero(mixed[self.origin] & self.new & (self.outcome < FIRST_CODE))
+        workers, pool = self.rows["worker"][picked], self.machine.pool
+        for start, stop in pairwise(_edges(self.origin[picked])):
+            seats, some = self.round_of(picked[start]).seats, workers[start:stop]
+            holders = pool["worker"][seats]
+            # Ids end in a serial number, so a table of their last 16 bits rules out nearly every seat.
+            likely = np.zeros(1 << 16, bool)
+            likely[some.view("u2")[::4]] = True
+            hits = np.flatnonzero(likely.take(holders.view("u2")[::4]))
+            counted = set(holders[hits[pool["outcome"][seats][hits] < FIRST_CODE]].tolist())
+            seen = set()
+            for i, worker in enumerate(some.tolist(), start):
+                if worker in counted or worker in seen:
+                    self.outcome[picked[i]] = Code.SECOND_SEAT if worker in counted else Code.AGAIN
+                seen.add(worker)
 
     def share_out(self) -> dict[int, Haul]:
         """Group what is counted by the round that takes it, refusing what that round has no room for."""

@@ -55,7 +55,7 @@ class Ask(Struct, array_like=True):
     need: Need
     job: str
     input: bytes
-    start: float  # offer no sooner
+    start: float
     remaining: float
     hold: float
     expires: float
@@ -82,6 +82,7 @@ class Update(Notice):
     sealed: list[Sealed] = []
     opened: list[int] = []  # rounds; their jobs' waiting results should be sent again
     ended: list[int] = []  # jobs; likewise
+    pace: float = 0.0  # seconds between the leader's entries; results may gather for about as long
 
 
 class Report(Notice):

@@ -23,7 +23,7 @@ OUTCOMES = 19  # OUTCOME rows
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
 
 BEAT_S = 0.25  # a worker sends some frame at least this often
-GATEWAY_BEAT_S = 0.6  # and a gateway this often
+GATEWAY_BEAT_S = 0.75  # and a gateway this often
 GATEWAY_SILENT_S = 1.5  # after which a worker tries another node
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
@@ -68,12 +68,13 @@ class Reject(Struct, kw_only=True):
 
 
 class Offer(Struct, array_like=True, gc=False):
-    """What all tasks of a round share. Times count from when the frame arrives."""
+    """What all tasks of a round share. The last three times count from the task's start."""
 
     job: str
     handler: str
     version: str | None
     input: bytes  # as wire.values encodes it
+    start_ms: int  # from the frame's arrival. A periodic round's tasks are sent a little ahead.
     remaining_ms: int  # to the round's deadline
     hold_ms: int  # until then a result cannot decide the answer time, and may wait for the next frame
     expires_ms: int  # after this a result would be refused

@@ -85,7 +85,7 @@ class WorkerCore:
         return why
 
     def receive(self, data: bytes, now: float) -> tuple[list[Task], list[Task]]:
-        """Tasks to start, and tasks that now have their `outcome`. Stop one of those that has no `row`."""
+        """Tasks to run from their `starts`, and those that now have an `outcome`: stop any with no `row`."""
         started: list[Task] = []
         ended: list[Task] = []
         try:
@@ -113,9 +113,9 @@ class WorkerCore:
         if self.welcome is None:
             return
         offer = task.offer
-        if (now - task.arrived) * 1000 < offer.remaining_ms:
+        if (now - task.starts) * 1000 < offer.remaining_ms:
             self._fresh.append(task)
-            due = task.arrived + offer.hold_ms / 1000
+            due = task.starts + offer.hold_ms / 1000
         else:
             self._late.append(task)
             due = inf
@@ -160,7 +160,7 @@ class WorkerCore:
         old = [
             task
             for task in self.tasks.values()
-            if not task.row and (now - task.arrived) * 1000 > task.offer.expires_ms
+            if not task.row and (now - task.starts) * 1000 > task.offer.expires_ms
         ]
         for task in old:
             self.release(task, Code.TOO_OLD, now)
@@ -180,7 +180,7 @@ class WorkerCore:
             if key in tasks or len(tasks) >= room:
                 self._decline(ticket, now)
             else:
-                tasks[key] = task = Task(ticket, offer, now)
+                tasks[key] = task = Task(ticket, offer, now + offer.start_ms / 1000)
                 started.append(task)
                 self.running += 1
         if self._done != self._told and self.running + self._done - self._told >= self._crowded:

@@ -31,7 +31,7 @@ class Isolated:
                 replies.flush()
 
     def request(self, task: Task) -> bytes:
-        return _message((task.ticket, task.offer, task.arrived))
+        return _message((task.ticket, task.offer, task.starts))
 
     def reply(self, output: bytearray) -> Result | None:
         end = 4 + int.from_bytes(output[:4], "little")

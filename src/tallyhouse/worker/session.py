@@ -176,11 +176,17 @@ class Session:
             task.note = runner = self._runners.get((task.offer.handler, task.offer.version))
             if runner is None:
                 self._finish(task, of_text(ERROR, "this worker does not have that handler"))
+            elif task.offer.start_ms:
+                self._loop.call_later(task.offer.start_ms / 1000, self._start, task)
             else:
-                runner.start(task, self._finish)
+                self._start(task)
         if ended:
             self._ended(ended)
         self._follow()
+
+    def _start(self, task: Task) -> None:
+        if not task.outcome:
+            task.note.start(task, self._finish)
 
     def _ended(self, tasks: list[Task]) -> None:
         for task in tasks:

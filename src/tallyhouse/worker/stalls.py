@@ -11,7 +11,7 @@ SHOWN = 5
 
 
 def describe(tasks: list[Task]) -> str:
-    oldest = sorted(tasks, key=lambda task: task.arrived)[:SHOWN]
+    oldest = sorted(tasks, key=lambda task: task.starts)[:SHOWN]
     names = ", ".join(f"{task.offer.handler!r} (job {task.job!r}, round {task.round})" for task in oldest)
     places = sorted({_place(frame) for frame in sys._current_frames().values() if _in_handler(frame)})
     return f"{len(tasks)} running: {names}" + "".join(f"; at {place}" for place in places[:SHOWN])

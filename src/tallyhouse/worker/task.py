@@ -24,16 +24,16 @@ class Task:
     Nothing is decoded until it is asked for, because a busy process makes 50,000 of these a second.
     """
 
-    __slots__ = ("_input", "arrived", "blob", "note", "offer", "outcome", "row", "sent", "ticket")
+    __slots__ = ("_input", "blob", "note", "offer", "outcome", "row", "sent", "starts", "ticket")
 
     _input: Any
     blob: bytes | None  # set with `row`
     note: Any  # free for the core's host
 
-    def __init__(self, ticket: bytes, offer: Offer, arrived: float) -> None:
+    def __init__(self, ticket: bytes, offer: Offer, starts: float) -> None:
         self.ticket = ticket
         self.offer = offer
-        self.arrived = arrived
+        self.starts = starts  # the host must not run it sooner
         self.row = b""  # the result as it is sent; empty while the task runs
         self.sent = False
         self.outcome = 0  # a model.outcome number, once there is one
@@ -70,7 +70,7 @@ class Task:
     @property
     def deadline(self) -> float:
         """The round's deadline on this process's monotonic clock."""
-        return self.arrived + self.offer.remaining_ms / 1000
+        return self.starts + self.offer.remaining_ms / 1000
 
     @property
     def remaining(self) -> float:

@@ -87,7 +87,7 @@ class Worker(Link):
             # Cache misses are most of this process's time, so tasks share what they can.
             offer.input, offer.job, offer.handler = question.input, question.name, workload.HANDLER
             task.note = Work(self, question, flags, twice, self.frozen_s)
-            finish_at(now + work_s * self._factor, task)
+            finish_at(task.starts + work_s * self._factor, task)
         for task in ended:
             self._record(task, now)
         if self.core.draining and not self.core.tasks and not self.dead:
@@ -96,7 +96,7 @@ class Worker(Link):
     def _record(self, task: Task, answered: float, flags: int = 0) -> None:
         work, site, epoch = task.note, self.site, self.site.epoch
         site.tasks += records.pack_task(
-            work.question.job, task.ticket[4:12], self.number, task.arrived - epoch, work.finished - epoch,
+            work.question.job, task.ticket[4:12], self.number, task.starts - epoch, work.finished - epoch,
             work.sent - epoch, answered - epoch, task.outcome, work.flags | flags,
         )  # fmt: skip
 
