@@ -13,16 +13,17 @@ def epoch(term: int) -> int:
 
 
 class Ballot:
-    def __init__(self, me: str, membership: Membership, term: int, trial: bool, forced: bool) -> None:
+    def __init__(self, me: str, own: Vote, membership: Membership, forced: bool) -> None:
         self.membership = membership
-        self.term = term
         self.forced = forced
-        self.votes: dict[str, Vote] = {}
+        self.votes = {me: own}
+        self.roll: dict[str, int] = {}  # the identities that granted the trial before it
         self._me = me
-        self._trial = trial
+        self._own = own
 
     def add(self, node: str, vote: Vote) -> None:
-        if vote.request_term == self.term and (node in self.membership.seats or node == self._me):
+        asked = (vote.request_term, vote.candidate) == (self._own.request_term, self._own.identity)
+        if asked and node in self.membership.seats:
             self.votes[node] = vote
 
     @property
@@ -42,8 +43,9 @@ class Ballot:
         quorum = membership.is_quorum(granted)
         if quorum and membership.holds(self._me, granted[self._me]):
             return membership
-        everyone = granted.keys() == membership.seats.keys()
-        risk_accepted = self.forced and not self._trial  # a forced trial runs its time, to hear everyone
+        # An identity newer than the ballot may stand for a disk lost since, after it confirmed something.
+        everyone = granted.keys() == membership.seats.keys() and (self._own.trial or granted == self.roll)
+        risk_accepted = self.forced and not self._own.trial  # a forced trial runs its time, to hear everyone
         if everyone and (risk_accepted or not (self._too_many_lost() or (quorum and patient))):
             return Membership(granted, unanimous=True)
         return None

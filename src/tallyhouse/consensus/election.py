@@ -87,7 +87,7 @@ class Election:
             if granted:
                 self._writer.change(vote=request.identity)
                 self.postpone(None, now)
-        self._output.sends.append((node, self._vote(request.trial, request.term, granted)))
+        self._output.sends.append((node, self._vote(request, granted)))
 
     def count(self, node: str, vote: Vote) -> None:
         if ballot := self.trial if vote.trial else self.ballot:
@@ -107,24 +107,27 @@ class Election:
             self.stand(now)
         return None
 
-    def stand(self, now: float, forced_among: list[str] | None = None) -> None:
+    def stand(self, now: float, forced: bool = False) -> None:
         term, membership = self._writer.state.term + 1, self.membership
-        if forced_among:
+        roll = self.trial.granted if self.trial else {}
+        if forced:
             term = (epoch(term) + self._random.randint(1, EPOCH_SPREAD)) << EPOCH_SHIFT
-            membership = Membership(dict.fromkeys(forced_among, VACANT))
+            membership = Membership(dict.fromkeys(roll, VACANT))
         self._writer.change(term=term, vote=self._writer.state.identity)
         self.trial = None
-        self.ballot = self._open(membership, trial=False, forced=bool(forced_among))
+        self.ballot = self._open(membership, trial=False, forced=forced)
+        self.ballot.roll = roll
         self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, None)
 
     def _time_out(self, fit: bool, now: float) -> None:
         trial, forced = self.trial, now < self._forced_until
-        self.trial, self._gave_way = None, False
+        self._gave_way = False
         if trial:
             self.obstacle = trial.obstacle()
         if fit and trial and trial.forced and trial.unopposed:
-            self.stand(now, forced_among=list(trial.granted))
+            self.stand(now, forced=True)
             return
+        self.trial = None
         wait_s = self._tuning.force_ballot_s if forced else self._tuning.retry_s
         self.stand_at = now + wait_s * self._random.uniform(1, 1.5)
         if self._placement.me not in self.membership.seats and not forced:
@@ -139,15 +142,15 @@ class Election:
 
     def _open(self, membership: Membership, trial: bool, forced: bool) -> Ballot:
         me, state = self._placement.me, self._writer.state
-        ballot = Ballot(me, membership, state.term, trial, forced)
-        ballot.add(me, self._vote(trial, state.term, granted=True))
         request = VoteRequest(state.term, state.identity, trial, self._log.last, self._log.last_term)
         self._output.sends += [(node, request) for node in membership.seats if node != me]
-        return ballot
+        return Ballot(me, self._vote(request, granted=True), membership, forced)
 
-    def _vote(self, trial: bool, request_term: int, granted: bool) -> Vote:
+    def _vote(self, request: VoteRequest, granted: bool) -> Vote:
         state = self._writer.state
-        return Vote(state.term, state.identity, trial, request_term, granted, state.lost)
+        return Vote(
+            state.term, state.identity, request.trial, request.term, request.identity, granted, state.lost
+        )
 
     def _delay_s(self, first_s: float, rank_s: float, leader: str | None) -> float:
         rank = min(self._placement.rank(self._placement.me, leader), 2)

@@ -71,6 +71,7 @@ class Vote(_Message, frozen=True, tag="raft.vote"):
     identity: int
     trial: bool
     request_term: int
+    candidate: int  # the identity that asked: after a rollback, its node may stand in that term again
     granted: bool
     lost: bool  # its disk was visibly old, empty or damaged, and has not caught up
 

@@ -36,7 +36,7 @@ class Replay:
     base_term: int = 0
     entries: list[Entry] = field(default_factory=list)
     last_write: Write | None = None
-    stamps: list[Stamp] = field(default_factory=list)  # of the last two writes
+    stamps: list[Stamp] = field(default_factory=list)  # of the last two writes, if one identity made both
 
     def has(self, index: int, term: int) -> bool:
         if index == self.base:
@@ -47,6 +47,8 @@ class Replay:
         if not self.has(write.prev_index, write.prev_term):  # it follows a snapshot, or a removed segment
             self.base, self.base_term = write.prev_index, write.prev_term
         self.entries[write.prev_index - self.base :] = write.entries
+        if self.last_write and self.last_write.state.identity != write.state.identity:
+            self.stamps = []  # a mark left on a former host says nothing of what this identity did next
         self.last_write, self.stamps = write, [*self.stamps[-1:], stamp]
 
 
