@@ -63,6 +63,17 @@ def test_a_waiting_result_is_sent_again_when_its_job_opens_a_round():
     assert tasks[1].outcome == 2
 
 
+def test_no_result_reaches_a_shard_without_its_workers_name():
+    bench = Bench(1)
+    tasks = bench.ask(1, 1)
+    bench.finish(tasks)
+    bench.answer(Code.WAIT)
+    bench.gateway.door.close(1)
+    bench.frozen.add(1)
+    bench.ask(2, 1)
+    assert not bench.rows
+
+
 def test_a_silent_worker_is_reported_and_loses_nothing_when_it_returns():
     bench = Bench()
     tasks = bench.ask(1, 3)

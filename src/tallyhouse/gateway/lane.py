@@ -151,7 +151,7 @@ class Lane:
             parts.append(_take(self._late, LATE_ROWS))
         if not parts:
             return None
-        batch = parts[0] if len(parts) == 1 else join_results(parts)
+        batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
         return batch if len(batch[0]) else None
 
     def _upkeep(self, now: float) -> None:
@@ -193,16 +193,16 @@ class Lane:
         return keys[found], seats[found], self.holdings.slots_at(rows), which[found]
 
     def _present(self, batch: Batch) -> Batch:
-        """A worker that has gone sends its results again by itself."""
+        """A worker that has gone took its name with it, and sends its results again by itself."""
         rows = batch[0]
-        return take_results(batch, np.flatnonzero(self._roster.worker[rows["slot"]] == rows["worker"]))
+        present = self._roster.worker[rows["slot"]] == rows["worker"]
+        return batch if present.all() else take_results(batch, np.flatnonzero(present))
 
     def _names(self, rows: Column, now: float) -> dict[int, str]:
         slots, roster = rows["slot"], self._roster
-        due = np.flatnonzero(self._told[slots] < now - RETELL_S)
-        if not len(due):
+        slots = slots[self._told[slots] < now - RETELL_S]
+        if not len(slots):
             return {}
-        slots = slots[due[roster.worker[slots[due]] == rows["worker"][due]]]
         self._told[slots] = now
         workers = zip(roster.worker[slots].tolist(), slots.tolist(), strict=True)
         return {worker: roster.hellos[slot].name for worker, slot in workers}
