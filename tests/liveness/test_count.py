@@ -2,6 +2,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.wire.api import CountLive
@@ -11,7 +12,7 @@ A, B = ("a", 0), ("b", 0)
 
 
 def census(ids, pools=(), **fields):
-    fields = {"zones": {}, "benched": [], "counters": {}} | fields
+    fields = {"zones": {}, "benched": [], "counters": {}, "stamp": 0.0} | fields
     return Census(np.array(ids, "<u8").tobytes(), 0.02, pools=list(pools), **fields)
 
 
@@ -28,7 +29,7 @@ class Replica:
             self.now += 0.05
             self.contact = self.now if in_touch else self.contact
             for gateway, sent in gateways.items() if self.step % 4 == 0 else ():
-                self.count.hear(gateway, sent, self.now)
+                self.count.hear(gateway, replace(sent, stamp=500 + self.now), self.now)
             counts.append(self.read().live.count)
         return counts
 
@@ -101,3 +102,17 @@ def test_filters_and_detail(replica):
     assert live.benched == [("w", "fails")]
     replica.run(1, {A: first, B: census([1, 2], [judges])})
     assert replica.read(tags=("judge",)).live.count == 2
+
+
+def test_a_census_that_a_partition_held_up_is_not_taken_for_a_new_one(replica):
+    held = census([3, 4], stamp=500 + replica.now)
+    replica.run(2, {A: BOTH[A]})
+    replica.count.hear(B, held, replica.now)
+    assert set(replica.run(0.5, {A: BOTH[A]})) == {3}
+    assert replica.run(0.5, BOTH)[-1] == 4
+
+
+def test_a_gateway_that_connects_again_may_have_another_clock(replica):
+    replica.count.connected(B)
+    replica.count.hear(B, census([7, 8, 9], stamp=0.0), replica.now)
+    assert replica.run(0.3, {A: BOTH[A]})[-1] == 6

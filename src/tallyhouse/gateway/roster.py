@@ -128,7 +128,7 @@ class Roster:
             self.rests_until[slots] = 0
             self.causes = {slot: cause for slot, cause in self.causes.items() if self.strikes[slot]}
 
-    def census(self, age: float, counters: dict[str, float]) -> Census:
+    def census(self, age: float, counters: dict[str, float], now: float) -> Census:
         top = slice(self.top)
         live, suspect = self.live[top], self.ready[top] & ~self.live[top]
         counts = (
@@ -145,7 +145,8 @@ class Roster:
             )
         )
         pools = [(list(hs), list(tags), sizes[n]) for (hs, tags), n in self._pools.items() if n in sizes]
-        return Census(np.sort(self.worker[top][live]).tobytes(), age, zones, pools, benched[:100], counters)
+        workers = np.sort(self.worker[top][live]).tobytes()
+        return Census(workers, age, zones, pools, benched[:100], counters, now)
 
     def _match(self, need: Need) -> Column:
         if need not in self._matches:

@@ -13,6 +13,7 @@ MAX_AGE_S = 0.6  # of a census; with 1.1 s to detect a silence, this leaves 0.3 
 CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
+DRIFT = 0.05  # how much faster than a gateway's this clock may run
 BENCHED = 100  # workers listed
 
 Gateway = tuple[str, int]  # its node and index
@@ -44,13 +45,22 @@ class LiveCount:
 
     def __init__(self, now: float) -> None:
         self._heard: dict[Gateway, _Heard] = {}
+        self._sent: dict[Gateway, tuple[float, float]] = {}  # its last census, by its clock and by ours
         self._merged: _Merged | None = None
         self._ticked = now
         self._trusted_from = now + SETTLE_S
         self._lost_at = -np.inf  # when a census last expired
 
+    def connected(self, gateway: Gateway) -> None:
+        """It may have rebooted, and so have another clock."""
+        self._sent.pop(gateway, None)
+
     def hear(self, gateway: Gateway, census: Census, now: float) -> None:
-        self._heard[gateway] = _Heard(census, now - census.age)
+        """A partition's end lets through censuses that are seconds old, so their own stamps date them."""
+        stamp, sent = self._sent.get(gateway, (census.stamp, now))
+        sent = min(now, sent + (census.stamp - stamp) * (1 + DRIFT))
+        self._sent[gateway] = census.stamp, sent
+        self._heard[gateway] = _Heard(census, sent - census.age)
 
     def tick(self, now: float, contact_age: float) -> None:
         """Call more often than STALL_S, and before each read, with the time since a majority was heard."""

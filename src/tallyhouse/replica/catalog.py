@@ -45,6 +45,8 @@ class CatalogApp(App):
                 self._send_crowd(now)
 
     def opened(self, link: Link) -> None:
+        if link.greeting.role == "gateway":
+            self._count.connected((link.greeting.node, link.greeting.index))
         if self._told.nodes:
             link.send(NewView(self._told))
 

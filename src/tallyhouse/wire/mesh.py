@@ -108,6 +108,7 @@ class Census(Notice):
     pools: list[tuple[list[tuple[str, str | None]], list[str], int]]  # handlers, tags, live workers
     benched: list[tuple[str, str]]  # name and cause, of the first hundred
     counters: dict[str, float]  # totals since the process started, such as drained and lost workers
+    stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
 
 
 class Crowd(Notice):
