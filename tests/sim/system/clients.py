@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from msgspec.msgpack import decode
 
-from tallyhouse.errors import Expired, NotFound, Unavailable
+from tallyhouse.errors import Expired, JobClosed, NotFound, Unavailable
 from tallyhouse.front.live import count_live
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire import values
@@ -101,7 +101,7 @@ class Clients:
     async def _submit_again(self, node, call, rounds):
         await asyncio.sleep(self.random.uniform(0, 1.5))
         if self.world.clock.now < self.plan.ended_at:
-            with suppress(NotFound):  # it may have been deleted since
+            with suppress(NotFound, JobClosed):  # either may have happened since
                 rounds.append(decode(await self._call(call, node)))
 
     async def _follow(self, node):
@@ -110,7 +110,8 @@ class Clients:
             try:
                 reply = await self._call(ReadSeals(job=self.plan.id, after=after, wait=5.0), node)
             except NotFound:
-                return self._note_missing(after + 1, "the job")
+                self._note_missing(after + 1, "the job")
+                return
             page = decode(reply, type=Seals)
             for seal in page.seals:
                 after += 1
@@ -130,11 +131,13 @@ class Clients:
             if self.random.random() < 0.5:
                 page = await self._read_nearby(node, ReadSeals(job=job, after=number - 1, limit=1), Seals)
                 if not page.seals:
-                    return self.seen.missing.append((job, number, node.name))
+                    self._note_missing(number, node.name)
+                    return
                 self._note_seal(number, page.seals[0])
             detail = await self._read_nearby(node, ReadDetail(job=job, round=number), Detail)
         except (NotFound, Expired) as error:
-            return self._note_missing(number, error)
+            self._note_missing(number, error)
+            return
         people = [Work(job, origin, seat, detail.names[who]) for origin, seat, who in detail.rows().tolist()]
         self.seen.contributors[job, number].append(people)
 
@@ -144,9 +147,11 @@ class Clients:
             try:
                 page = await self._read_nearby(node, ReadSeals(job=self.plan.id, after=number), Seals)
             except (NotFound, Expired) as error:
-                return self._note_missing(number + 1, error)
+                self._note_missing(number + 1, error)
+                return
             if not page.seals:
-                return self._note_missing(number + 1, node.name)
+                self._note_missing(number + 1, node.name)
+                return
             for seal in page.seals:
                 number += 1
                 self._note_seal(number, seal)

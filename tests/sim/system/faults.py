@@ -13,7 +13,7 @@ TRAP_WRITES = 14  # a seal takes a leader about this many writes, from its propo
 class Faults:
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
-    def __init__(self, world):
+    def __init__(self, world, only):
         self.world, self.random, self.clock = world, world.random, world.clock
         self.network, self.seen = world.network, world.seen
         self.active = 0  # faults that are not yet undone
@@ -22,6 +22,7 @@ class Faults:
         kinds = [name for name in dir(self) if name.startswith("fault_")]
         self._kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
         self._kinds += ["fault_mid_seal"] * self.random.randint(0, 2)
+        self._kinds = [f"fault_{name}" for name in only] or self._kinds
 
     def inject(self):
         nodes, kind = self.world.nodes, self.random.choice(self._kinds)
@@ -145,7 +146,24 @@ class Faults:
 
         self._spoil(node, damage)
 
-    def _spoil(self, node, harm):
+    def fault_last_copies(self, _):
+        """Only a bare majority stores some entries. All die, and just one returns, with an older disk."""
+        nodes = sorted(self.world.nodes, key=lambda node: not node.leads(1))
+        *gone, witness = nodes[: len(nodes) // 2 + 1]
+        image = self.random.choice([witness.image(), ({}, {})])
+        for node in nodes[len(gone) + 1 :]:
+            node.kill(node.parts)
+            self._lasting(node, node.start, seconds=0.5)
+
+        def strike():
+            for node in gone:
+                node.kill(node.parts)
+                self._lasting(node, node.start, seconds=1.0)
+            self._spoil(witness, lambda: witness.roll_back(image), seconds=0.0)
+
+        self.clock.after(0.49, strike)
+
+    def _spoil(self, node, harm, seconds=None):
         if 2 * len(self._bad.keys() | {node}) > len(self.world.nodes):
             return
         mark = object()
@@ -157,7 +175,7 @@ class Faults:
             if self._bad.get(node) is mark:
                 self._bad.pop(node) if node.whole else self.clock.after(LOOK_S, look)
 
-        self._lasting(node, lambda: (node.start(), look()), NETWORK_TAIL_S)
+        self._lasting(node, lambda: (node.start(), look()), NETWORK_TAIL_S, seconds)
 
     def fault_mid_seal(self, node):
         """Strike a leader at one of the writes that follow its next proposal of a seal."""

@@ -23,6 +23,8 @@ class End:
     def attach(self, protocol):
         self.protocol = protocol
         protocol.connection_made(self)
+        if self.closed:
+            self.process.call_soon(protocol.connection_lost, None)
         for data in self._early:
             self._read(data)
 
@@ -146,5 +148,5 @@ class Network:
         server, factory, post = self.random.choice(listeners)
         near, far = End(self, process, process.feed), End(self, server, post)
         near.peer, far.peer = far, near
-        post(lambda: far.closed or far.attach(factory()))
+        post(lambda: far.attach(factory()))
         return near

@@ -1,4 +1,4 @@
-"""One checker for each promise. They judge only what was seen from outside, and import nothing of the product.
+"""One checker for each promise. They judge what was seen from outside, and import nothing of the product.
 
 Promise 7 is that the other six hold under faults, and that all settles once the faults are undone.
 """
@@ -23,6 +23,12 @@ def check(seen):
     ):
         for text in checker(seen):
             raise Broken(promise, text)
+
+
+def check_so_far(seen):
+    """What can be judged of a run that was cut short."""
+    for text in same_seals(seen):
+        raise Broken(2, text)
 
 
 def exactly_once(seen):
@@ -52,11 +58,20 @@ def exactly_once(seen):
 def one_seal(seen):
     for missing in seen.missing:
         yield f"a sealed round was reported missing: {missing}"
+    yield from same_seals(seen)
+    yield from _results(seen)
+    yield from _inputs(seen)
+
+
+def same_seals(seen):
     for (job, number), reads in seen.seals.items():
         seal = reads[0][2]
         seen.tally[f"seals_{seal.status}"] += 1
         if (seal.job_id, seal.round) != (job, number) or any(other != seal for *_, other in reads):
             yield f"round {job, number} was read as {[other for *_, other in reads]}"
+
+
+def _results(seen):
     for (job, number), reads in seen.contributors.items():
         if any(other != reads[0] for other in reads):
             yield f"round {job, number} has the contributors {reads}"
@@ -64,7 +79,6 @@ def one_seal(seen):
         got = seal.result and _result(plan.kind, plan.spec.aggregate.read(seal.result, seal.names))
         if got != (wanted := _expected(plan.kind, [(w, seen.sent[w].value) for w in reads[0]])):
             yield f"round {job, number} has the result {got}, not {wanted}"
-    yield from _inputs(seen)
 
 
 def _inputs(seen):
@@ -117,7 +131,7 @@ def _schedule(seen, plan, before, seal):
         return
     if seal.skipped:
         yield f"{seal.skipped} starts were skipped before round {plan.id, seal.round}, with a majority"
-    if due - first < gap_s - SLACK_S and not seen.troubled(first - seal.deadline, first):
+    if due - first < gap_s - SLACK_S and not _may_be_late(seen, first, seal.deadline):
         yield f"round {plan.id, seal.round} was due {due - first:.3f} s after the last, not {gap_s}"
 
 
@@ -180,8 +194,7 @@ def _is_just(seen, work, reason, at, counted):
     spec, due = plan.spec, _deadline(seen, work.job, work.origin)
     rivals = [other for other in counted if other[:2] == work[:2]]
     return {
-        "too_old": at > due + spec.late_window - SLACK_S or bool(seen.troubled(due - spec.deadline - 1, at))
-        or not seen.steady_clocks or _was_away(seen, work.worker),
+        "too_old": at > due + spec.late_window - SLACK_S or _may_be_late(seen, due, spec.deadline),
         "late_refused": spec.late == "refuse",
         "other_question": spec.late == "auto",
         "late_share": spec.late != "refuse",
@@ -216,8 +229,12 @@ def _surely_live(seen, node, since, at):
     }
 
 
-def _was_away(seen, worker):
-    return any(span.who == worker for span in seen.absences + seen.doubts)
+def _may_be_late(seen, due, deadline_s):
+    """Whether tasks may have been held up on their way, so that workers reckoned the deadline too late."""
+    spans = seen.trouble + seen.absences + seen.doubts
+    return not seen.steady_clocks or any(
+        s.start <= due and s.end >= due - deadline_s - SLACK_S for s in spans
+    )
 
 
 def _is_readable(seen, job, number):

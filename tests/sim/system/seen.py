@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
 
 
@@ -42,8 +43,7 @@ class Plan:
     rounds: int | None = None  # as the reply to its close gave it
 
 
-def _lists():
-    return field(default_factory=lambda: defaultdict(list))
+_lists = partial(defaultdict, list)
 
 
 @dataclass
@@ -53,12 +53,12 @@ class Seen:
     nodes: list[str]
     steady_clocks: bool
     jobs: dict[int, Plan] = field(default_factory=dict)
-    submits: dict = _lists()  # by job, key, request and input: the rounds that it was given
-    offers: dict = _lists()  # by round: (input, deadline)
+    submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds
+    offers: dict = field(default_factory=_lists)  # by round: (input, deadline)
     sent: dict[Work, Sent] = field(default_factory=dict)
-    outcomes: dict = _lists()  # by Work: (time, a round's number or a reason)
-    seals: dict = _lists()  # by round: (time, the following reader's node or None, seal)
-    contributors: dict = _lists()  # by round: a list of Work for each read
+    outcomes: dict = field(default_factory=_lists)  # by Work: (time, a round's number or a reason)
+    seals: dict = field(default_factory=_lists)  # by round: (time, a following reader's node, seal)
+    contributors: dict = field(default_factory=_lists)  # by round: a list of Work for each read
     missing: list = field(default_factory=list)  # rounds that a node denied after they had been read
     counts: list = field(default_factory=list)  # (time asked, time answered, node, count, age)
     trouble: list[Span] = field(default_factory=list)  # of nodes

@@ -52,9 +52,9 @@ class World:
     def add_worker(self):
         self.workers.append(Worker(self, f"w{len(self.seen.lives)}"))
 
-    def run(self):
+    def run(self, only):
         jobs = self._found()
-        faults, random = Faults(self), self.random
+        faults, random = Faults(self, only), self.random
         gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
         while self.clock.now < ends:
             self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5))
@@ -101,12 +101,15 @@ class World:
         self.note(f"settled: {what}")
 
 
-def simulate(seed, verbose=False):
-    """Returns what was seen. Raises Broken, or whatever the product raised."""
+def simulate(seed, verbose=False, only=()):
+    """Returns what was seen. Raises Broken, or whatever the product raised. `only` names kinds of fault."""
     with simulated(), tempfile.TemporaryDirectory(dir=MEMORY) as folder:
         world = World(seed, Path(folder), verbose)
         try:
-            world.run()
+            world.run(only)
+        except Exception:
+            promises.check_so_far(world.seen)
+            raise
         finally:
             world.end()
     world.seen.tally["simulated_s"] = world.clock.now

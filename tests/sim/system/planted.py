@@ -1,0 +1,119 @@
+"""Bugs to plant in the product, each with the faults that bring it out.
+
+`python -m tests.sim.system.planted` prints how many of 40 seeds catch each one.
+"""
+
+from collections import Counter
+from typing import Any, NamedTuple
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from tallyhouse.consensus.election import Election
+from tallyhouse.consensus.leader import Leader as RaftLeader
+from tallyhouse.liveness.detector import Detector
+from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds import machine, records, snapshot, verdicts
+from tallyhouse.rounds.leader import Leader
+from tallyhouse.storage.store import Store
+from tests.sim.system.promises import Broken
+from tests.sim.system.world import simulate
+
+BUGS = {}
+
+
+class Bug(NamedTuple):
+    owner: Any
+    name: str
+    wrong: Any  # takes the right function, then its arguments
+    faults: tuple[str, ...]
+
+    def broken_promise(self, seed):
+        """The number of the promise that this seed shows to be broken, or None."""
+        right = getattr(self.owner, self.name)
+        with patch.object(self.owner, self.name, lambda *arguments: self.wrong(right, *arguments)):
+            try:
+                simulate(seed, only=self.faults)
+            except Broken as broken:
+                return broken.promise
+            except Exception:  # one of the product's own guards came first
+                return 7
+        return None
+
+
+def bug(owner, name, *faults):
+    return lambda wrong: BUGS.setdefault(wrong.__name__, Bug(owner, name, wrong, faults))
+
+
+@bug(Leader, "propose", "isolate", "slow_disk")
+def receipt_before_the_sync(propose, leader, clock):
+    entry = propose(leader, clock)
+    while entry and leader._pending.outcomes:
+        session, outcomes = leader._pending.outcomes.pop(0)
+        session.next_update.outcomes.append(outcomes)
+    return entry
+
+
+@bug(RaftLeader, "_commit", "isolate")
+def seal_by_a_deposed_leader(commit, leader):
+    """Once it has begun, it takes its own disk for a majority."""
+    commit(leader)
+    if leader.serving:
+        leader._log.commit = max(leader._log.commit, leader._log.synced)
+
+
+@bug(machine.Machine, "_record_outcomes", "worker_moves")
+def forgotten_refusal(record, state, entry):
+    record(state, replace(entry, refused=b""))
+
+
+@bug(snapshot, "restore", "kill", "power_cut")
+def snapshot_without_outcomes(restore, data, cells):
+    state = restore(data, cells)
+    for round_ in state.rounds.values():
+        if round_.sealed:
+            state.pool["outcome"][round_.seats] = 0
+    return state
+
+
+@bug(records, "recall", "worker_moves")
+def old_resend_is_not_looked_up(recall, number, detail, ledger, rows):
+    return recall(number + 1, detail, ledger, rows)
+
+
+@bug(verdicts._Batch, "check_workers", "worker_moves")
+def worker_counts_twice(check, batch):
+    pass
+
+
+@bug(verdicts, "destination", "worker_pauses")
+def late_work_joins_another_question(destination, state, origin, clock):
+    spec = replace(origin.spec, late="carry") if origin.spec.late == "auto" else origin.spec
+    return destination(state, replace(origin, spec=spec), clock)
+
+
+@bug(JobSpec, "quorum_count", "worker_deaths")
+def deaths_lower_the_floor(quorum_count, spec, base):
+    return min(quorum_count(spec, base), max(base, 1))
+
+
+@bug(Store, "_judge", "last_copies")
+def old_disk_is_trusted(judge, store, replay, stored):
+    stored.proven = bool(replay.stamps)
+
+
+@bug(Election, "postpone", "pause", "isolate")
+def slow_election(postpone, election, leader, now):
+    postpone(election, leader, now + 1.5 * bool(leader))
+
+
+@bug(Detector, "judge", "worker_deaths")
+def silent_workers_stay_live(judge, detector, connected, live, now):
+    return connected.copy()
+
+
+if __name__ == "__main__":
+    for name, planted in BUGS.items():
+        verdict = [planted.broken_promise(seed) for seed in range(40)]
+        caught = [seed for seed, promise in enumerate(verdict) if promise]
+        print(f"{name}: seeds {caught}, promises {dict(Counter(filter(None, verdict)))}", flush=True)
