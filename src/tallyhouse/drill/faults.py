@@ -65,6 +65,7 @@ class Saboteur:
         self._clock, self._say = clock, say
         self._faults: list[Fault] = []
         self._held: set[str] = set()  # nodes under a fault
+        self._restarting = asyncio.Lock()
 
     async def run(self, scenario: Scenario) -> Troubles:
         events, random = scenario.node_events(), Random(scenario.seed)
@@ -78,6 +79,9 @@ class Saboteur:
                 )
                 await asyncio.to_thread(self._usage.sample)
                 await self._clock.until(event.at_s)
+                if isinstance(event, keys.RestartNode):
+                    group.create_task(self._restart(event))
+                    continue
                 for node in self._aim(event, jobs_led, random):
                     self._held.add(node)
                     group.create_task(self._strike(event, node))
@@ -94,6 +98,23 @@ class Saboteur:
             "all": ranked,
             "gateway": random.sample(free, min(len(free), 1)),
         }[event.target]
+
+    async def _restart(self, event: keys.RestartNode) -> None:
+        """As an operator would: one at a time, and only a node that is well."""
+        node, cluster = event.target, self._cluster
+        async with self._restarting:
+            while node in self._held:
+                await asyncio.sleep(AIM_S)
+            self._held.add(node)
+            start = self._clock.now()
+            self._say(f"{event.do}: SIGTERM to node {node}")
+            await asyncio.to_thread(cluster.terminate, node)
+            self._say(f"node {node} has exited, and is starting")
+            cluster.restart(node)
+            await self._watch.wait_for(node, serving=True)
+            self._say(f"node {node} is ready")
+            self._held.remove(node)
+            self._faults.append(Fault(do=event.do, node=node, whole=True, start=start, end=self._clock.now()))
 
     async def _strike(self, event: keys.NodeEvent, node: str) -> None:
         whole = event.target != "gateway"

@@ -151,14 +151,17 @@ class Part:
         """Audit this part's jobs, given the pattern of the files that hold all their tasks."""
         self.display.say("Reading every seal and contributor list from each node, and auditing")
         status, found = await self.watch.settled(), Findings()
-        for node in status.nodes:
+        nodes = status.nodes if status else []
+        if not nodes:
+            found.broke(7, "a node did not recover", "no node answers")
+        for node in nodes:
             if node.state != "serving" and self.orders.part == 0:
                 found.broke(
                     7,
                     "a node did not recover",
                     f"node {node.name} is {node.state}: {'; '.join(node.waiting)}",
                 )
-        self.drivers.send(Audit(tasks, logs, troubles, holders(status)))
+        self.drivers.send(Audit(tasks, logs, troubles, holders(nodes)))
         await self.drivers.reach("done")
         for index in range(self.orders.drivers):
             found.absorb(restore(self.folder / f"findings-{index}.msgpack", Findings))

@@ -32,6 +32,10 @@ class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class Cluster(Table, frozen=True):
     replicas: Literal[3, 5] = 3
 
+    @property
+    def names(self) -> list[str]:
+        return list("abcde"[: self.replicas])
+
 
 class WorkTime(Table, frozen=True):
     median: Annotated[float, Meta(ge=0, le=1e8)]
@@ -148,19 +152,27 @@ class SlowWorkers(WorkerSpell, frozen=True, kw_only=True, tag="slow_workers"):
 
 
 class NodeEvent(Event, frozen=True):
-    target: Literal["leader", "follower", "majority", "all", "gateway"]
+    target: str
     for_s: Seconds
 
 
-class KillNode(NodeEvent, frozen=True, tag="kill_node"):
+class RestartNode(NodeEvent, frozen=True, tag="restart_node"):
+    """SIGTERM, then a start as soon as it has exited. `target` is a name or "each", and `for_s` one turn."""
+
+
+class NodeFault(NodeEvent, frozen=True):
+    target: Literal["leader", "follower", "majority", "all", "gateway"]
+
+
+class KillNode(NodeFault, frozen=True, tag="kill_node"):
     disk: Literal["kept", "empty", "old"] = "kept"
 
 
-class PauseNode(NodeEvent, frozen=True, tag="pause_node"):
+class PauseNode(NodeFault, frozen=True, tag="pause_node"):
     pass
 
 
-class IsolateNode(NodeEvent, frozen=True, tag="isolate_node"):
+class IsolateNode(NodeFault, frozen=True, tag="isolate_node"):
     one_way: bool = False
 
 
@@ -176,7 +188,7 @@ class ReplaceJobs(Event, frozen=True, tag="replace_jobs"):
 
 AnyEvent = (
     KillWorkers | AddWorkers | PauseWorkers | MuteHeartbeats | PartitionWorkers | SlowWorkers
-    | KillNode | PauseNode | IsolateNode | StallReaders | ReplaceJobs
+    | KillNode | PauseNode | IsolateNode | RestartNode | StallReaders | ReplaceJobs
 )  # fmt: skip
 
 
@@ -205,10 +217,18 @@ class Scenario(Table, frozen=True):
         """Every happening of every event, in order."""
         happenings = [
             replace(event, at_s=event.at_s + turn * event.every_s, repeat=1)
-            for event in self.events
+            for listed in self.events
+            for event in self.turns(listed)
             for turn in range(event.repeat)
         ]
         return sorted(happenings, key=lambda event: event.at_s)
+
+    def turns(self, event: AnyEvent) -> list[AnyEvent]:
+        """A restart of each node is one event for each."""
+        if not isinstance(event, RestartNode) or event.target != "each":
+            return [event]
+        names = enumerate(self.cluster.names)
+        return [replace(event, target=name, at_s=event.at_s + turn * event.for_s) for turn, name in names]
 
     def node_events(self) -> list[NodeEvent]:
         return [event for event in self.timeline() if isinstance(event, NodeEvent)]
@@ -250,12 +270,14 @@ def _check_bounds(expect: object) -> None:
 
 
 def _check_event(scenario: Scenario, event: AnyEvent, where: str) -> None:
-    if event.at_s + (event.repeat - 1) * event.every_s > scenario.duration_s:
+    if scenario.turns(event)[-1].at_s + (event.repeat - 1) * event.every_s > scenario.duration_s:
         raise Invalid(f"`{where}`: at_s, with any repeat, is past duration_s")
     if isinstance(event, AddWorkers) and event.pool >= len(scenario.workers):
         raise Invalid(
             f"`{where}.pool` is {event.pool}, but pools count from 0 and there are {len(scenario.workers)}"
         )
+    if isinstance(event, RestartNode) and event.target not in ("each", *scenario.cluster.names):
+        raise Invalid(f"`{where}.target` must be each, or one of {', '.join(scenario.cluster.names)}")
     if isinstance(event, KillNode) and event.target == "gateway" and event.disk != "kept":
         raise Invalid(f"`{where}.disk` must be kept, since a gateway has no disk")
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
+from collections.abc import Callable
 
 import numpy as np
 
@@ -12,7 +13,7 @@ from tallyhouse.drill import records
 from tallyhouse.drill.clock import Clock
 from tallyhouse.drill.records import Interval, Rows
 from tallyhouse.errors import TallyhouseError
-from tallyhouse.wire.api import Status
+from tallyhouse.wire.api import NodeStatus, Status
 
 SAMPLE_S = 0.1
 CALL_S = 1.0
@@ -26,7 +27,7 @@ class Watch:
     def __init__(self, profile: Profile) -> None:
         self.nodes = list(profile.nodes)
         self.latest_count: int | None = None
-        self._clients = {node: aio.connect(profile, node=node, timeout=CALL_S) for node in self.nodes}
+        self._clients = {node: aio.connect(profile, node=node) for node in self.nodes}
         self._any = aio.connect(profile)
 
     async def open(self, stack: contextlib.AsyncExitStack) -> None:
@@ -41,7 +42,7 @@ class Watch:
             while (asked := clock.now()) < end:
                 count, age = records.NO_ANSWER, 0.0
                 with contextlib.suppress(*FAILURES):
-                    live = await client.live()
+                    live = await asyncio.wait_for(client.live(), CALL_S)
                     count, age = records.UNKNOWN if live.count is None else live.count, live.age
                     self.latest_count = live.count or self.latest_count
                 samples.append((index, asked, clock.now(), count, age))
@@ -88,35 +89,40 @@ class Watch:
     async def jobs_led(self, asked: list[str]) -> dict[str, int]:
         for node in asked:
             with contextlib.suppress(*FAILURES):
-                return {each.name: each.jobs_led for each in (await self._clients[node].status()).nodes}
+                status = await asyncio.wait_for(self._clients[node].status(), CALL_S)
+                return {each.name: each.jobs_led for each in status.nodes}
         return {}
 
     async def wait_for(self, node: str, serving: bool) -> None:
         """Until a restarted node answers, and if asked has also recovered. It gives up in the end."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RECOVERY_S):
-                while True:
-                    with contextlib.suppress(*FAILURES):
-                        status = await self._clients[node].status()
-                        if not serving or any(
-                            it.name == node and it.state == "serving" for it in status.nodes
-                        ):
-                            return
-                    await asyncio.sleep(SAMPLE_S)
 
-    async def settled(self) -> Status:
-        """The status once every node is serving, or when it is clear that one will not."""
-        for _ in range(int(RECOVERY_S / SAMPLE_S / 10)):
-            status = await self._any.status()
-            if all(node.state == "serving" for node in status.nodes):
-                break
-            await asyncio.sleep(SAMPLE_S * 5)
-        return status
+        def back(status: Status) -> bool:
+            return not serving or any(each.name == node and each.state == "serving" for each in status.nodes)
+
+        await _status_once(self._clients[node], back)
+
+    async def settled(self) -> Status | None:
+        """The status once every node is serving, or else the last that could be had."""
+        return await _status_once(
+            self._any, lambda status: all(node.state == "serving" for node in status.nodes)
+        )
 
 
-def holders(status: Status) -> dict[int, dict[str, str]]:
+async def _status_once(client: aio.Client, good: Callable[[Status], bool]) -> Status | None:
+    status = None
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(RECOVERY_S):
+            while True:
+                with contextlib.suppress(*FAILURES):
+                    if good(status := await client.status()):
+                        break
+                await asyncio.sleep(SAMPLE_S)
+    return status
+
+
+def holders(nodes: list[NodeStatus]) -> dict[int, dict[str, str]]:
     found: defaultdict[int, dict[str, str]] = defaultdict(dict)
-    for node in status.nodes:
+    for node in nodes:
         for replica in node.replicas:
             found[replica.group][node.name] = node.address
     return dict(found)

@@ -53,8 +53,8 @@ def finish(task: Task, now: float) -> None:
 
 class Worker(Link):
     __slots__ = (
-        "_cut_until", "_factor", "_fates", "_frozen_until", "_held_up", "_muted_until", "_resends", "frozen_s",
-        "working",
+        "_cut_until", "_factor", "_fates", "_frozen_until", "_held_up", "_muted_until", "_resends",
+        "frozen_s", "working",
     )  # fmt: skip
 
     def __init__(self, site: Site, number: int, now: float) -> None:
