@@ -1,42 +1,41 @@
 """Real workers in processes of their own, which write down all that they are asked, answer and told.
 
-A task's input says how to behave. Each line is written before what it describes can be seen by the
-cluster, and unbuffered, so the record of a killed process is whole.
+A task's input says how to behave. A result is written down before the cluster can see it.
 """
 
 import asyncio
-import os
+import logging
 import random
+import re
 import signal
-import subprocess
 import sys
-import threading
 import time
+from functools import partial
 from pathlib import Path
 
-import msgspec
-
 import tallyhouse as th
+from tests.promises.child import end, obey, spawn, write_line
 
-ROOT = Path(__file__).parents[2]
 HANDLER = "answer"
 TOP = 10**9  # good values are from 0 to this
+BAD = {None: "handler_error", "6": "wrong_type"}  # and the reason that each must be refused with
 
 
-def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0):
+def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0):
     """An input. Most answer within `work_s`, a share `slow` within `slow_s`, and a share `bad` wrongly."""
-    return {"name": name, "work_s": work_s, "slow": slow, "slow_s": slow_s, "bad": bad}
+    return {"name": name, "work_s": work_s, "slow": slow, "slow_s": slow_s, "bad": bad, "least_s": least_s}
 
 
 class Fleet:
-    """One process with `count` workers. It ends when its parent does."""
+    """One process with `count` workers, named NAME-0 and up."""
 
     def __init__(self, profile, folder, name, count):
         self.name, self.count, self.log = name, count, Path(folder) / f"{name}.fleet"
-        self.log.touch()
-        command = [sys.executable, "-m", "tests.promises.fleet", profile, self.log, name, str(count)]
-        with self.log.with_suffix(".stderr").open("ab") as errors:
-            self.process = subprocess.Popen(command, cwd=ROOT, stdin=subprocess.PIPE, stderr=errors)
+        self.process = spawn("fleet", profile, self.log, name, count, errors=self.log.with_suffix(".stderr"))
+
+    def wait(self):
+        """Until its workers begin to connect."""
+        assert self.process.stdout.readline(), f"see {self.log.with_suffix('.stderr')}"
 
     def freeze(self):
         self.process.send_signal(signal.SIGSTOP)
@@ -45,15 +44,7 @@ class Fleet:
         self.process.send_signal(signal.SIGCONT)
 
     def kill(self):
-        self.process.kill()
-        self.process.wait()
-        self.process.stdin.close()
-
-
-def read_lines(path):
-    """The whole lines of a record, which may still be growing."""
-    data = Path(path).read_bytes()
-    return msgspec.json.Decoder().decode_lines(data[: data.rfind(b"\n") + 1])
+        end(self.process)
 
 
 def _worker(profile, name, write):
@@ -63,9 +54,10 @@ def _worker(profile, name, write):
     async def answer(task):
         ask, seat = task.input, (name, task.job, task.round, task.seat)
         write("task", *seat, time.monotonic(), task.remaining, ask["name"])
-        await asyncio.sleep(random.uniform(0, ask["slow_s" if random.random() < ask["slow"] else "work_s"]))
+        most_s = ask["slow_s" if random.random() < ask["slow"] else "work_s"]
+        await asyncio.sleep(ask["least_s"] + random.uniform(0, most_s))
         # Drawn afresh on each run, so that only the value really sent can explain a seal.
-        value = random.choice([None, "6"]) if random.random() < ask["bad"] else random.randrange(TOP)
+        value = random.choice(list(BAD)) if random.random() < ask["bad"] else random.randrange(TOP)
         write("result", *seat, time.monotonic(), value)
         if value is None:
             raise RuntimeError("asked to fail")
@@ -79,20 +71,28 @@ def _worker(profile, name, write):
     return worker
 
 
+class _Connections(logging.Handler):
+    """The library's log is the one place that says which node a worker is on."""
+
+    def __init__(self, write):
+        super().__init__()
+        self._write = write
+
+    def emit(self, entry):
+        if found := re.fullmatch(r"worker '(.*)' is connected to node '(.*)'", entry.getMessage()):
+            self._write("connected", *found.groups(), time.monotonic())
+        elif "failed round" not in entry.getMessage():
+            print(f"{time.monotonic():.3f}", self.format(entry), file=sys.stderr)
+
+
 async def _serve(profile, log, name, count):
-    out = os.open(log, os.O_WRONLY | os.O_APPEND)
-
-    def write(*fields):
-        os.write(out, msgspec.json.encode(fields) + b"\n")
-
-    await asyncio.gather(*(_worker(profile, f"{name}-{n}", write).serve() for n in range(int(count))))
-
-
-def _die_with_parent():
-    os.read(0, 1)
-    os._exit(1)
+    with open(log, "ab", buffering=0) as file:
+        logging.basicConfig(level=logging.INFO, handlers=[_Connections(partial(write_line, file))])
+        workers = [_worker(profile, f"{name}-{n}", partial(write_line, file)) for n in range(int(count))]
+        print(flush=True)
+        await asyncio.gather(*(worker.serve() for worker in workers))
 
 
 if __name__ == "__main__":
-    threading.Thread(target=_die_with_parent, daemon=True).start()
+    obey(print)
     asyncio.run(_serve(*sys.argv[1:]))

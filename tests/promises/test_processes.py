@@ -5,7 +5,8 @@ from collections import defaultdict
 from contextlib import ExitStack
 
 import tallyhouse as th
-from tests.promises.fleet import HANDLER, Fleet, question, read_lines
+from tests.promises.child import read_lines
+from tests.promises.fleet import HANDLER, Fleet, question
 
 WORKERS = 8
 
@@ -37,7 +38,7 @@ def test_every_receipt_is_in_one_seal_on_every_node(cluster, tmp_path):
         job.close()
         last = list(job.seals())[-1].round
 
-    lines = [line for fleet in fleets for line in read_lines(fleet.log)]
+    lines = [line for fleet in fleets for line in read_lines(fleet.log) if line[0] != "connected"]
     sent = {(w, origin, seat): rest[1] for kind, w, _, origin, seat, *rest in lines if kind == "result"}
     told = {(w, origin, seat): rest for kind, w, _, origin, seat, *rest in lines if kind == "outcome"}
     receipts = {who: at for who, (at, state, _, _) in told.items() if state == "counted"}

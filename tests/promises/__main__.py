@@ -1,0 +1,89 @@
+"""`python -m tests.promises chaos|failover|check FOLDER`: the long trials, and checking a kept record."""
+
+import argparse
+import math
+import random
+import sys
+import time
+from pathlib import Path
+
+from tests.promises import faults, report
+from tests.promises.fleet import question
+from tests.promises.record import Record, read_folder
+from tests.promises.trial import Trial, mixed_jobs
+
+FLEETS = [20] * 6
+SHARDS = 3
+CALM_S = 3
+
+
+def chaos(folder, count, only=()):
+    """Every kind of fault in turn, mostly on a leader, while workers freeze, die and are replaced."""
+    kinds = [getattr(faults, name) for name in only] or faults.ALL
+    deck = [kind for _ in range(math.ceil(count / len(kinds))) for kind in random.sample(kinds, len(kinds))]
+    with Trial(folder, mixed_jobs(80, 0.1), FLEETS, shards=SHARDS, gateways=2, proxies=True) as trial:
+        for fault in deck[:count]:
+            time.sleep(CALM_S)
+            fleet, action = random.choice(trial.fleets), random.choice(["freeze", "kill", None, None])
+            if action:
+                trial.signal(fleet, action)
+            fault(trial, trial.leader(random.randrange(SHARDS + 1)), random.choice([0.4, 3, 3, 6]))
+            if action == "freeze":
+                trial.signal(fleet, "thaw")
+            elif action == "kill":
+                trial.hire(fleet.count)
+        time.sleep(CALM_S)
+        return trial.finish()
+
+
+def failover(folder, count, only=()):
+    """Kills and freezes a shard's leader, or its whole node, just as it seals a round."""
+    targets = {
+        f"target-{n}": {"aggregate": "sum", "fanout": 40, "every": 0.25, "deadline": 0.25, "late": "carry"}
+        | {"close": "deadline", "input": question("q", work_s=0.3)}
+        for n in range(2 * SHARDS)
+    }
+    kinds = only or ("kill", "freeze", "kill_process", "freeze_process")
+    with Trial(
+        folder, targets | mixed_jobs(60, 0.1), FLEETS, shards=SHARDS, gateways=2, probes=True
+    ) as trial:
+        time.sleep(CALM_S)
+        for n in range(count):
+            name, kind = random.choice(list(targets)), kinds[n % len(kinds)]
+            job = trial.jobs[name]
+            leader = trial.leader(job["shard"])
+            round = math.ceil((time.monotonic() + 0.1 - job["first"]) / job["every"])
+            aim = {"at": job["first"] + round * job["every"] + random.uniform(0, 0.01), "aim": (name, round)}
+            if kind.endswith("process"):
+                aim["process"] = f"replica-{job['shard']}"
+            getattr(faults, kind)(trial, leader, random.uniform(0.6, 1.6), **aim)
+            time.sleep(random.uniform(0.2, 0.8))
+        time.sleep(CALM_S)
+        return trial.finish()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("trial", choices=["chaos", "failover", "check"])
+    parser.add_argument("folder", type=Path, help="for the record and the nodes' files")
+    parser.add_argument("--faults", type=int, default=len(faults.ALL))
+    parser.add_argument("--only", nargs="+", default=(), help="names from faults.py")
+    parser.add_argument("--seed", type=int, default=0, help="fixes the faults, though not the timing")
+    args = parser.parse_args()
+    random.seed(args.seed)
+    if args.trial == "check":
+        record = Record(read_folder(args.folder))
+    else:
+        args.folder.mkdir(parents=True)
+        trial = chaos if args.trial == "chaos" else failover
+        record = trial(args.folder.absolute(), args.faults, args.only)
+    findings = report.check(record)
+    broken = report.describe(record, [finding for finding in findings if not finding.starved])
+    if starved := report.describe(record, [finding for finding in findings if finding.starved]):
+        print("Not judged, because the machine was starved:", *starved, sep="\n")
+    print(*report.summary(record), *(broken or ["No promise was broken."]), sep="\n")
+    sys.exit(bool(broken))
+
+
+if __name__ == "__main__":
+    main()

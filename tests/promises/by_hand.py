@@ -1,0 +1,72 @@
+"""A worker driven by hand, written from docs/protocol.md, which can resend what the library never would."""
+
+import socket
+import struct
+import tomllib
+from time import monotonic
+
+import msgspec
+
+HEADER = struct.Struct("<IHH")
+HELLO, BEAT, NUMBERS, WELCOME, TASKS, OUTCOMES = 1, 2, 3, 16, 18, 19
+INT = 2
+WORKER_PORT = 2
+WAIT_S = 10
+
+
+class ByHand:
+    def __init__(self, profile, handler):
+        self._profile, self._handler = tomllib.loads(profile.read_text()), handler
+        self._identity, self._socket = b"", None
+
+    def connect(self, node):
+        self.close()
+        host, _, port = self._profile["nodes"][node].rpartition(":")
+        self._socket, self._buffer = socket.create_connection((host, int(port) + WORKER_PORT), 0.1), b""
+        hello = {
+            "protocol": 1,
+            "token": self._profile["token"],
+            "name": "by-hand",
+            "identity": self._identity,
+        }
+        self._send(HELLO, msgspec.msgpack.encode(hello | {"handlers": [[self._handler, None]]}))
+        self._identity = msgspec.msgpack.decode(self._next(WELCOME, beat=False))["identity"]
+        self._send(BEAT)
+
+    def close(self):
+        if self._socket:
+            self._socket.close()
+
+    def ticket(self):
+        return self._next(TASKS)[:22]
+
+    def answer(self, ticket, value):
+        self._send(NUMBERS, ticket + struct.pack("<Hq", INT, value))
+
+    def outcome(self, ticket):
+        while True:
+            for of, number in struct.iter_unpack("<12sI", self._next(OUTCOMES)):
+                if of == ticket[:12]:
+                    return number
+
+    def _send(self, kind, payload=b""):
+        self._socket.sendall(HEADER.pack(len(payload), kind, 0) + payload)
+
+    def _next(self, wanted, beat=True):
+        limit = monotonic() + WAIT_S
+        while monotonic() < limit:
+            size, kind, _ = HEADER.unpack_from(self._buffer.ljust(HEADER.size))
+            if len(self._buffer) >= (end := HEADER.size + size):
+                payload, self._buffer = self._buffer[HEADER.size : end], self._buffer[end:]
+                if kind == wanted:
+                    return payload
+                continue
+            if beat:
+                self._send(BEAT)
+            try:
+                data = self._socket.recv(1 << 16)
+            except TimeoutError:
+                continue
+            assert data, "the node hung up"
+            self._buffer += data
+        raise TimeoutError(f"no frame of type {wanted}")

@@ -1,0 +1,176 @@
+"""Promises 3, 4 and 6: seals on time, an honest status, and the live count."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+
+from tests.promises.check_answers import CLOCK_S, share
+from tests.promises.clients import ROAMING
+from tests.promises.fleet import BAD
+from tests.promises.record import RESTART_S, Finding
+
+GRACE_S = 1.0
+COUNT_S = 2.0
+SETTLE_S = 0.5  # a worker leaves one node, or finds it gone, this long before it reaches the next
+SHIFT_S = 0.1
+RUN = 20  # rounds in a row that must all look late before the schedule is called shifted
+
+
+def overdue(record):
+    """For each seal that a roaming reader had: job, round, when, and by how much it passed its deadline."""
+    for reader, name, round, at, _ in record.rows["read"]:
+        if reader in ROAMING and (name, round) in record.starts:
+            yield name, round, at, at - record.starts[name, round] - record.jobs[name].deadline
+
+
+def on_time(record):
+    for name, round, at, over_s in overdue(record):
+        if over_s > GRACE_S and not record.outage_in(at - GRACE_S, at):
+            starved = record.starved(at - over_s, at, over_s - GRACE_S)
+            yield Finding(3, "late seal", f"{name} {round}: {over_s:.3f} s past its deadline", at, starved)
+
+
+def schedule_holds(record):
+    for name, job in record.jobs.items():
+        seals = [seal for (of, _), seal in record.seals.items() if of == name]
+        if not seals:
+            yield Finding(3, "no rounds", name)
+        elif job.every:
+            yield from _starts_are_kept(record, name, job, seals)
+            yield from _starts_are_not_shifted(record, name, job, seals)
+
+
+def _starts_are_kept(record, name, job, seals):
+    for before, seal in zip(seals, seals[1:], strict=False):  # noqa: RUF007
+        began, at = record.starts[name, before.round], record.starts[name, seal.round]
+        detail = f"{name} {seal.round}: {seal.started - before.started:.3f} s on, {seal.skipped} skipped"
+        if abs(seal.started - before.started - job.every * (1 + seal.skipped)) > 1e-3:
+            yield Finding(3, "off the schedule", detail, at)
+        if seal.skipped and not record.outage_in(began - GRACE_S, at + GRACE_S):
+            yield Finding(3, "skipped start", detail, at, record.starved(began, at + GRACE_S, GRACE_S / 2))
+    for fault in record.outages:
+        missed = [
+            s
+            for s in seals
+            if fault.began + GRACE_S < record.starts[name, s.round] < fault.ended - 2 * GRACE_S
+        ]
+        if len(missed) > 1:
+            yield Finding(3, "missed starts replayed", f"{name}: {len(missed)} rounds", fault.ended)
+    if record.starts[name, seals[-1].round] < record.ended - job.every - GRACE_S - RESTART_S:
+        yield Finding(3, "rounds stopped", f"{name} after {seals[-1].round}", record.ended)
+
+
+def shifts(record, name, seals):
+    """For each round: its start, and how much later its workers saw it start."""
+    rounds = [(name, seal.round) for seal in seals if (name, seal.round) in record.seen_starts]
+    pairs = [(record.starts[who], record.seen_starts[who] - record.starts[who]) for who in rounds]
+    return [(at, shift) for at, shift in pairs if not record.outage_in(at, at + record.jobs[name].deadline)]
+
+
+def _starts_are_not_shifted(record, name, job, seals):
+    found = shifts(record, name, seals)
+    for n, (at, shift) in enumerate(found):
+        run = [shift for _, shift in found[n : n + RUN]]
+        if shift < -SHIFT_S or (len(run) == RUN and min(run) > SHIFT_S + job.slack):
+            yield Finding(3, "schedule shifted", f"{name} by {shift:.3f} s", at)
+            return
+
+
+def status_adds_up(record):
+    for (name, round), seal in record.seals.items():
+        job = record.jobs[name]
+        floor = share(job.floor, job.fanout)
+        quorum = max(floor, share(job.quorum, seal.fresh + seal.owed))
+        status = "complete" if seal.fresh >= quorum else "partial" if seal.fresh >= floor else "short"
+        seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
+        fresh = sum(origin == round for _, origin, _ in seal.listed)
+        rules = {
+            "wrong status": (seal.floor, seal.quorum, seal.status) == (floor, quorum, status),
+            "seats do not add up": sum(seats) == job.fanout and min(seats) >= 0,
+            "counts differ from the list": (seal.fresh, seal.late) == (fresh, len(seal.listed) - fresh),
+            "closed early": seal.elapsed > job.deadline - 1e-3
+            or (status == "complete" and job.close != "deadline"),
+            "short value unguarded": seal.guarded == (status == "short"),
+        }
+        for rule, holds in rules.items():
+            if not holds:
+                yield Finding(4, rule, f"{name} {round}: {seal.status}, {seats}", record.starts[name, round])
+
+
+def seats_are_true(record):
+    for (name, round), seal in record.seals.items():
+        began, at = record.starts[name, round], record.sealed_at(name, round)
+        if math.isnan(began) or record.outage_in(began - COUNT_S, at + GRACE_S):
+            continue
+        tasks, fresh = record.tasks[name, round], {seat for _, origin, seat in seal.listed if origin == round}
+        bad = sum(record.results.get((w, name, round, seat), [0, 0])[1] in BAD for w, seat, *_ in tasks)
+        unsure = _may_be_up(record, began - COUNT_S, at) - _surely_heard(
+            record, began - COUNT_S, at + CLOCK_S
+        )
+        holders = defaultdict(list)
+        for worker, seat, arrived, _, _ in tasks:
+            holders[seat].append((worker, arrived))
+        dead = sum(
+            seat not in fresh and all(_long_dead(record, worker, at) for worker, _ in held)
+            for seat, held in holders.items()
+        )
+        offered = sum(min(arrived for _, arrived in held) < at - CLOCK_S for held in holders.values())
+        rules = {
+            "failures invented": seal.failed <= bad,
+            "the living called silent": seal.silent <= unsure,
+            "offered seats called unoffered": seal.unoffered <= seal.fanout - offered + unsure,
+            "seats owed by the dead": seal.owed <= seal.fanout - seal.fresh - dead,
+        }
+        for rule, holds in rules.items():
+            if not holds:
+                seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
+                detail = f"{name} {round}: {seal.status} {seats}; {offered=} {unsure=} {dead=} {bad=}"
+                yield Finding(4, rule, detail, at, record.starved(began - COUNT_S, at, CLOCK_S))
+
+
+def _long_dead(record, worker, at):
+    spans = record.spans_of(worker)
+    return not any(first <= at + CLOCK_S and at - COUNT_S <= last for first, _, _, last in spans)
+
+
+def _may_be_up(record, began, ended):
+    return sum(
+        count
+        for count, spans in record.lives.values()
+        if any(first <= ended and began <= last for first, _, _, last in spans)
+    )
+
+
+def _surely_heard(record, began, ended, partial=True):
+    """Workers that ran all that time, on one connection to a node that was in order."""
+    faults = [
+        f for f in record.faults_in(began - SETTLE_S, ended) if f.workers and (partial or not f.partial)
+    ]
+    faulty, heard = {node for fault in faults for node in fault.nodes}, 0
+    for worker, visits in record.visits.items():
+        n = bisect_left(visits, (ended + SETTLE_S,))
+        if n and visits[n - 1][0] <= began and visits[n - 1][1] not in faulty:
+            heard += any(first <= began and ended <= last for _, first, last, _ in record.spans_of(worker))
+    return heard
+
+
+def live_count(record):
+    for node, asked, at, count, age in record.rows["live"]:
+        faults = [fault for fault in record.faults_in(asked - COUNT_S, at) if node in fault.nodes]
+        outage, detail = record.outage_in(asked - COUNT_S, at), f"{node} said {count}, {age} s old"
+        rule = None
+        if count is None:
+            rule = None if faults or outage else "unknown with a majority"
+        elif any(f.cut_off and f.began + COUNT_S < asked and at < f.ended for f in faults):
+            rule = "cut off, but gave a count"
+        elif age > COUNT_S:
+            rule = "count too old"
+        elif count > (most := _may_be_up(record, asked - COUNT_S, at)):
+            rule, detail = "count too high", f"{detail}; at most {most}"
+        elif count < (least := _surely_heard(record, asked - COUNT_S, at, partial=False)):
+            rule, detail = "count too low", f"{detail}; at least {least}"
+        if rule:
+            yield Finding(6, rule, detail, at, record.starved(asked - COUNT_S, at, CLOCK_S))
+
+
+CHECKS = (on_time, schedule_holds, status_adds_up, seats_are_true, live_count)

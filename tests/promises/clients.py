@@ -1,0 +1,222 @@
+"""The process of drivers and readers. It writes down what they send and get back, and judges nothing."""
+
+import asyncio
+import hashlib
+import itertools
+import json
+import os
+import random
+import sys
+import threading
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from time import monotonic
+
+import msgspec
+import uvloop
+
+import tallyhouse as th
+from tests.promises.child import obey, write_line
+from tests.promises.fleet import HANDLER, TOP
+
+EDGES = [0, TOP // 10, TOP // 2, TOP]
+AGGREGATES = {
+    "sum": (th.Sum, lambda total: total),
+    "stats": (th.Stats, lambda stats: [stats.count, stats.mean, stats.min, stats.max]),
+    "histogram": (partial(th.Histogram, EDGES), lambda histogram: list(map(int, histogram.counts))),
+}
+ROAMING = ("roaming-1", "roaming-2")  # readers that may use any node, so that promise 3 covers them
+LEAD_S = 0.5
+STALL_S = 0.1
+END_S = 60
+
+
+def fingerprint(thing):
+    return hashlib.sha256(msgspec.json.encode(thing)).hexdigest()[:16]
+
+
+class Clients:
+    def __init__(self, folder, write):
+        self.folder, self.write = folder, write
+        self.plan = json.loads((folder / "plan.json").read_text())
+        self.connect = partial(th.aio.connect, self.plan["profile"])
+        self.latest = {}  # by job: the last round that any reader has had
+
+    async def run(self, finish):
+        self.admin = await self.connect()
+        jobs = [await self.create(name, **plan) for name, plan in self.plan["jobs"].items()]
+        nodes = self.plan["nodes"]
+        readers = {name: await self.connect() for name in ROAMING}
+        readers |= {node: await self.connect(node=node, timeout=None) for node in nodes}
+        following = [
+            self.start(self.follow(reader, await client.job(job.name)))
+            for reader, client in readers.items()
+            for job in jobs
+        ]
+        loops = [self.watch_cpu(), *map(self.count, nodes), *map(self.look_back, nodes)]
+        loops += await self.drivers(jobs)
+        running = list(map(self.start, loops))
+        threading.Thread(target=self.watch_disk, daemon=True).start()
+        print(flush=True)
+        await finish.wait()
+        self.write("end", monotonic())
+        for task in running[1:]:
+            task.cancel()
+        await asyncio.gather(*(job.close() for job in jobs))
+        await asyncio.wait(following, timeout=END_S)
+        running[0].cancel()
+        for node in nodes:
+            await self.archive(node, whole=node == nodes[0])
+
+    def start(self, coroutine):
+        async def noting_errors():
+            try:
+                await coroutine
+            except Exception as error:
+                self.write("error", monotonic(), f"{coroutine.__name__}: {error!r}")
+
+        return asyncio.create_task(noting_errors())
+
+    async def create(self, name, aggregate, input, **settings):
+        periodic = "every" in settings
+        return await self.admin.job(
+            name, handler=HANDLER, aggregate=AGGREGATES[aggregate][0](), paused=periodic,
+            input=input if periodic else None, **settings,
+        )  # fmt: skip
+
+    async def drivers(self, jobs):
+        loops, probed = [], set()
+        for job in jobs:
+            plan, shard = self.plan["jobs"][job.name], (await job.info()).shard
+            asked = monotonic()
+            if job.spec.every:
+                await job.resume(start_at=time.time() + LEAD_S)
+            spec = msgspec.structs.asdict(job.spec) | {"aggregate": plan["aggregate"], "shard": shard}
+            self.write("job", job.name, spec | {"first": asked + LEAD_S, "slack": monotonic() - asked})
+            if not job.spec.every:
+                loops += [self.submit(job.name, plan["input"]) for _ in range(2)]
+            elif job.spec.late == "auto":
+                loops.append(self.steer(job, plan["input"]))
+            elif self.plan["probes"] and shard not in probed:
+                probed.add(shard)
+                loops.append(self.probe(job, shard, plan["input"]))
+        return loops
+
+    async def follow(self, reader, job):
+        async for seal in job.seals():
+            self.write("read", reader, job.name, seal.round, monotonic(), fingerprint(seal.record))
+            self.latest[job.name] = max(seal.round, self.latest.get(job.name, 0))
+
+    async def submit(self, name, input):
+        """Two of these send the same keys, each too impatient to sit out a failover."""
+        jobs = [await (await self.connect()).job(name) for _ in range(2)]
+        for n in itertools.count():
+            key, round = f"k{n}", None
+            while round is None:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(random.choice([0.002, 0.1, 1])):
+                        round = await random.choice(jobs).submit(input | {"name": key}, key=key)
+            self.write("submitted", name, key, round.round, monotonic())
+            await asyncio.sleep(0.2)
+
+    async def steer(self, job, input):
+        for n in itertools.count():
+            await job.set_input(input | {"name": f"q{n}"})
+            await asyncio.sleep(1)
+
+    async def probe(self, job, shard, input):
+        """Commits one change after another, to show how long a client finds the shard stopped."""
+        last = monotonic()
+        while True:
+            await job.set_input(input)
+            self.write("commit", shard, last, last := monotonic())
+            await asyncio.sleep(0.01)
+
+    async def count(self, node):
+        client = await self.connect(node=node)
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(1):
+                    asked, live = monotonic(), await client.live()
+                self.write("live", node, asked, monotonic(), live.count, live.age)
+            await asyncio.sleep(0.1)
+
+    async def look_back(self, node):
+        """Asks one node, without waiting, for a round that some reader has only just had."""
+        client = await self.connect(node=node)
+        jobs = {name: await client.job(name) for name in self.plan["jobs"]}
+        while True:
+            await asyncio.sleep(0.05)
+            for name, round in random.sample(sorted(self.latest.items()), min(1, len(self.latest))):
+                try:
+                    async with asyncio.timeout(1):
+                        seal = await jobs[name].seal(round, timeout=0)
+                        prints = fingerprint(seal.record), fingerprint(await seal.contributors())
+                except th.NotFound:
+                    prints = None, None
+                except TimeoutError:
+                    continue
+                self.write("copy", node, name, round, monotonic(), *prints)
+
+    async def archive(self, node, whole):
+        async def fetch(name, seal):
+            async with room:
+                listed = await seal.contributors()
+                prints = fingerprint(seal.record), fingerprint(listed)
+                self.write("copy", node, name, seal.round, monotonic(), *prints)
+                if whole:
+                    self.write("seal", name, seal.round, await self.describe(name, seal, listed))
+
+        room = asyncio.Semaphore(8)
+        async with self.connect(node=node) as client:
+            for name in self.plan["jobs"]:
+                seals = [seal async for seal in (await client.job(name)).seals(follow=False)]
+                self.write("kept", node, name, [seal.round for seal in seals])
+                await asyncio.gather(*(fetch(name, seal) for seal in seals))
+
+    async def describe(self, name, seal, listed):
+        plan, value, guarded = self.plan["jobs"][name], seal.unchecked_value, False
+        try:
+            _ = seal.value
+        except th.ShortRound:
+            guarded = True
+        return msgspec.structs.asdict(seal.record) | {
+            "print": fingerprint(seal.record),
+            "list_print": fingerprint(listed),
+            "listed": listed,
+            "value": None if value is None else AGGREGATES[plan["aggregate"]][1](value),
+            "values": await seal.values() if plan.get("keep_values") else None,
+            "guarded": guarded,
+        }
+
+    async def watch_cpu(self):
+        """A machine too busy to run this process says nothing about the cluster's timing."""
+        while True:
+            began = monotonic()
+            await asyncio.sleep(0.01)
+            if monotonic() - began > STALL_S:
+                self.write("stall", "cpu", began, monotonic())
+
+    def watch_disk(self):
+        with open(self.folder / "sync", "wb", buffering=0) as file:
+            while True:
+                began = monotonic()
+                file.write(b".")
+                os.fdatasync(file.fileno())
+                if monotonic() - began > STALL_S:
+                    self.write("stall", "disk", began, monotonic())
+                time.sleep(0.05)
+
+
+async def _main(folder):
+    finish, loop = asyncio.Event(), asyncio.get_running_loop()
+    obey(lambda _: loop.call_soon_threadsafe(finish.set))
+    with open(folder / "clients.log", "ab", buffering=0) as file:
+        await Clients(folder, partial(write_line, file)).run(finish)
+        os._exit(0)  # the thread that reads stdin would hold up a normal exit
+
+
+if __name__ == "__main__":
+    uvloop.run(_main(Path(sys.argv[1])))

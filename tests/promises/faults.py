@@ -1,0 +1,176 @@
+"""What is done to nodes. Each fault takes a trial, a node and how long it lasts, and undoes itself."""
+
+import os
+import random
+import shutil
+import signal
+import time
+
+
+def others(trial, node):
+    return [name for name in trial.cluster.names if name != node]
+
+
+def kill(trial, node, seconds, **facts):
+    with trial.fault("kill", [node], **facts):
+        trial.cluster.kill(node)
+        time.sleep(seconds)
+        trial.cluster.restart(node)
+
+
+def freeze(trial, node, seconds, **facts):
+    with trial.fault("freeze", [node], **facts):
+        trial.cluster.pause(node)
+        time.sleep(seconds)
+        trial.cluster.resume(node)
+
+
+def terminate(trial, node, seconds):
+    with trial.fault("terminate", [node]):
+        assert trial.cluster.terminate(node) == 0
+        time.sleep(seconds)
+        trial.cluster.restart(node)
+
+
+def _pick(trial, node, process):
+    pids = trial.cluster.pids(node)
+    process = process or random.choice(sorted(set(pids) - {"supervisor"}))
+    return process, pids[process]
+
+
+def kill_process(trial, node, seconds, process=None, **facts):
+    process, pid = _pick(trial, node, process)
+    with trial.fault(f"kill {process}", [node], workers="gateway" in process, **facts):
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(min(seconds, 1))
+
+
+def freeze_process(trial, node, seconds, process=None, **facts):
+    process, pid = _pick(trial, node, process)
+    with trial.fault(f"freeze {process}", [node], workers="gateway" in process, **facts):
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(seconds)
+        os.kill(pid, signal.SIGCONT)
+
+
+def _cut(trial, kind, nodes, ways, seconds, **facts):
+    with trial.fault(kind, nodes, **facts):
+        trial.network.cut(ways)
+        time.sleep(seconds)
+        trial.network.cut([])
+
+
+def both_ways(trial, node):
+    return [way for other in others(trial, node) for way in ((node, other), (other, node))]
+
+
+def isolate(trial, node, seconds):
+    _cut(trial, "isolate", [node], both_ways(trial, node), seconds, cut_off=True)
+
+
+def deafen(trial, node, seconds):
+    _cut(trial, "deafen", [node], [(other, node) for other in others(trial, node)], seconds, cut_off=True)
+
+
+def mute(trial, node, seconds):
+    _cut(trial, "mute", [node], [(node, other) for other in others(trial, node)], seconds)
+
+
+def cut_link(trial, node, seconds):
+    """The third node still hears both."""
+    other = random.choice(others(trial, node))
+    _cut(trial, "cut link", [node, other], [(node, other), (other, node)], seconds, partial=True)
+
+
+def cut_one_way(trial, node, seconds):
+    pair = random.sample([node, random.choice(others(trial, node))], 2)
+    _cut(trial, "cut one way", pair, [pair], seconds, partial=True)
+
+
+def cut_all(trial, node, seconds):
+    names = trial.cluster.names
+    ways = [(name, other) for name in names for other in others(trial, name)]
+    _cut(trial, "cut all", names, ways, seconds, cut_off=True, outage=True)
+
+
+def stall_disk(trial, node, seconds):
+    flag = trial.cluster.folder(node) / "stall"
+    with trial.fault("stall disk", [node], workers=False):
+        flag.touch()
+        time.sleep(seconds)
+        flag.unlink()
+    flag.with_name("stalled").unlink()  # there only if a sync was held up
+
+
+def _forget_marks(trial, node):
+    shutil.rmtree(trial.cluster.config(node).marks)
+
+
+def _restart_with(trial, kind, node, change):
+    with trial.fault(kind, [node]):
+        trial.cluster.kill(node)
+        change(trial.cluster.folder(node) / "data")
+        trial.cluster.restart(node)
+
+
+def reboot(trial, node, seconds):
+    _restart_with(trial, "reboot", node, lambda data: _forget_marks(trial, node))
+
+
+def empty_disk(trial, node, seconds):
+    _restart_with(trial, "empty disk", node, shutil.rmtree)
+
+
+def damage_disk(trial, node, seconds):
+    def flip(data):
+        path = random.choice([path for path in sorted(data.glob("group-*/log-*")) if path.stat().st_size])
+        content = bytearray(path.read_bytes())
+        content[random.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0x10
+        path.write_bytes(content)
+
+    _restart_with(trial, "damage disk", node, flip)
+
+
+def old_disk(trial, node, seconds):
+    """Half the time the machine reboots too, so that nothing shows the disk to be old."""
+    image, rebooted = trial.folder / "image", random.random() < 0.5
+
+    def restore(data):
+        shutil.rmtree(data)
+        image.rename(data)
+        if rebooted:
+            _forget_marks(trial, node)
+
+    with trial.fault("freeze to copy", [node]):
+        trial.cluster.pause(node)
+        time.sleep(0.1)
+        shutil.copytree(trial.cluster.folder(node) / "data", image)
+        trial.cluster.resume(node)
+    time.sleep(seconds)
+    _restart_with(trial, "old disk and reboot" if rebooted else "old disk", node, restore)
+
+
+def _kill_many(trial, kind, nodes, seconds, rebooted=False):
+    with trial.fault(kind, nodes, outage=True):
+        for name in nodes:
+            trial.cluster.kill(name)
+            if rebooted:
+                _forget_marks(trial, name)
+        time.sleep(seconds)
+        trial.cluster.start(wait=False)
+
+
+def kill_majority(trial, node, seconds):
+    _kill_many(trial, "kill majority", others(trial, node), seconds)
+
+
+def reboot_all(trial, node, seconds):
+    _kill_many(trial, "reboot all", trial.cluster.names, seconds, rebooted=True)
+
+
+ALL = (
+    *(kill, freeze, terminate, kill_process, kill_process, freeze_process, freeze_process),
+    *(isolate, deafen, mute, cut_link, cut_one_way),
+    *(stall_disk, reboot, empty_disk, damage_disk, old_disk),
+    *(cut_all, kill_majority, reboot_all),
+)

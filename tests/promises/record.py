@@ -1,0 +1,147 @@
+"""A trial's logs, read back. A seat is (worker, job, origin, seat number)."""
+
+import math
+import statistics
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from types import SimpleNamespace
+from typing import NamedTuple
+
+from tests.promises.child import read_lines
+
+RESTART_S = 2.0  # from the end of an outage, for an election and for clients to dial again
+
+
+class Finding(NamedTuple):
+    promise: int
+    rule: str
+    detail: str
+    at: float = 0.0
+    starved: bool = False  # about timing, while the machine kept the harness itself waiting
+
+
+@dataclass
+class Fault:
+    kind: str
+    nodes: list
+    began: float
+    ended: float
+    workers: bool = True  # the workers on its nodes may have gone unheard
+    partial: bool = False  # its nodes still had a majority in reach
+    outage: bool = False  # no majority was left
+    cut_off: bool = False  # its nodes heard nobody
+    aim: list | None = None  # the job and round that were about to seal
+
+
+def read_folder(folder):
+    paths = [*Path(folder).glob("*.log"), *Path(folder).glob("*.fleet")]
+    return (line for path in paths for line in read_lines(path))
+
+
+class Record:
+    def __init__(self, lines):
+        self.rows = defaultdict(list)
+        self.tasks, self.results, self.outcomes = defaultdict(list), {}, defaultdict(list)
+        for kind, *fields in lines:
+            if kind == "task":
+                worker, job, origin, *rest = fields
+                self.tasks[job, origin].append((worker, *rest))
+            elif kind == "result":
+                self.results.setdefault(tuple(fields[:4]), fields[4:])
+            elif kind == "outcome":
+                self.outcomes[tuple(fields[:4])].append(fields[4:])
+            else:
+                self.rows[kind].append(fields)
+        self.jobs = {name: SimpleNamespace(**spec) for name, spec in self.rows["job"]}
+        self.seals = {(job, n): SimpleNamespace(**seal) for job, n, seal in sorted(self.rows["seal"])}
+        self.faults = [Fault(**facts) for (facts,) in self.rows["fault"]]
+        self.outages = [fault for fault in self.faults if fault.outage]
+        self.ended = self.rows["end"][0][0]
+
+    def faults_in(self, began, ended):
+        return [fault for fault in self.faults if fault.began <= ended and began <= fault.ended]
+
+    def outage_in(self, began, ended):
+        return any(fault.began <= ended and began <= fault.ended + RESTART_S for fault in self.outages)
+
+    def starved(self, began, ended, by_s):
+        """Whether the harness itself was held up for this long, in that time."""
+        spans = (min(last, ended) - max(first, began) for _, first, last in self.rows["stall"])
+        return sum(span for span in spans if span > 0) >= by_s
+
+    @cached_property
+    def lives(self):
+        """By process of workers: its size, and (may have begun, had begun, may have ended, had ended)s."""
+        lives = {}
+        for name, count, action, began, ended in self.rows["fleet"]:
+            spans = lives.setdefault(name, (count, []))[1]
+            if action in ("start", "thaw"):
+                spans.append([began, ended, math.inf, math.inf])
+            elif spans[-1][2] == math.inf:
+                spans[-1][2:] = began, ended
+        return lives
+
+    @cached_property
+    def visits(self):
+        """By worker: when it connected, and to which node."""
+        visits = defaultdict(list)
+        for worker, node, at in self.rows["connected"]:
+            visits[worker].append((at, node))
+        return visits
+
+    def spans_of(self, worker):
+        return self.lives[worker.partition("-")[0]][1]
+
+    @cached_property
+    def seen_starts(self):
+        """Each round's start as the promptest of its workers saw it, which is never before the true one."""
+        starts = {}
+        for (job, round), tasks in self.tasks.items():
+            if deadlines := [at + remaining for _, _, at, remaining, _ in tasks if remaining]:
+                starts[job, round] = min(deadlines) - self.jobs[job].deadline
+        return starts
+
+    @cached_property
+    def starts(self):
+        """Each round's scheduled start on this machine's clock.
+
+        A periodic job is held to the first start that its client asked for. No promise ties the shard's clock
+        to ours across an outage, so after one, and for submitted rounds, the workers' view sets the offset.
+        """
+        starts, stretches = {}, defaultdict(list)
+        for (name, round), seal in self.seals.items():
+            stretches[name, self._outages_before(name, round)].append(seal)
+        for (name, outages), seals in stretches.items():
+            job, seen = self.jobs[name], self.seen_starts
+            offsets = [seen[name, s.round] - s.started for s in seals if (name, s.round) in seen]
+            if job.every and not outages:
+                offset = job.first - seals[0].started
+            else:
+                offset = statistics.median(offsets or [math.nan])
+            starts |= {(name, seal.round): seal.started + offset for seal in seals}
+        return starts
+
+    def _outages_before(self, job, round):
+        at = self.seen_starts.get((job, round)) or self.first_read.get((job, round), math.inf)
+        return sum(fault.began < at for fault in self.outages)
+
+    @cached_property
+    def first_read(self):
+        first = {}
+        for _, job, round, at, _ in self.rows["read"]:
+            first[job, round] = min(at, first.get((job, round), math.inf))
+        return first
+
+    def sealed_at(self, job, round):
+        return self.starts[job, round] + self.seals[job, round].elapsed
+
+    @cached_property
+    def holders(self):
+        """By seat: the rounds that list it."""
+        holders = defaultdict(list)
+        for (job, round), seal in self.seals.items():
+            for worker, origin, seat in seal.listed:
+                holders[worker, job, origin, seat].append(round)
+        return dict(holders)

@@ -1,0 +1,95 @@
+"""Single faults under load, each followed by every check."""
+
+import time
+from itertools import islice
+
+import psutil
+import pytest
+
+from tests.promises import faults, report
+from tests.promises.fleet import question
+from tests.promises.trial import Trial
+
+JOB = {"aggregate": "sum", "fanout": 10, "quorum": 0.8, "every": 0.2, "deadline": 2, "input": question("q")}
+
+
+def slow(*values):
+    return pytest.param(*values, marks=[pytest.mark.slow, pytest.mark.timeout(300)])
+
+
+def counts(record, began, ended, node=None):
+    rows = record.rows["live"]
+    return [
+        count for of, asked, at, count, _ in rows if began <= asked and at <= ended and node in (None, of)
+    ]
+
+
+@pytest.mark.parametrize("seconds", [4, slow(10)])
+@pytest.mark.parametrize("fault", [faults.freeze, faults.stall_disk, faults.isolate])
+def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seconds):
+    with Trial(tmp_path, {"j": JOB}, [30], shards=1, proxies=True) as trial:
+        time.sleep(2)
+        fault(trial, trial.leader(1), seconds)
+        time.sleep(1)
+        record = trial.finish()
+    assert not report.broken(record)
+    (stuck,) = record.faults
+    during = [seal for who, seal in record.seals.items() if stuck.began < record.starts[who] < stuck.ended]
+    assert len(during) >= 5 * seconds - 1 and during[-3].status == "complete"
+    if fault is faults.isolate:
+        assert set(counts(record, stuck.began + 2, stuck.ended - 0.2, stuck.nodes[0])) == {None}
+
+
+def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path):
+    with Trial(tmp_path, {"j": JOB}, [10], shards=1, proxies=True) as trial:
+        job, node = trial.client.job("j"), trial.client.status().node
+        job.seal(5)
+        with trial.fault("isolate", [node], cut_off=True):
+            trial.network.cut(faults.both_ways(trial, node))
+            read = [(seal.round, time.monotonic()) for seal in islice(job.seals(after=5, timeout=10), 20)]
+            trial.network.cut([])
+        record = trial.finish()
+    assert not report.broken(record)
+    assert [round for round, _ in read] == list(range(6, 26))
+    assert all(at < record.starts["j", round] + JOB["deadline"] + 1 for round, at in read)
+
+
+@pytest.mark.parametrize("scale", [10, slow(1)])
+def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
+    def settle():
+        time.sleep(3.5)
+        moments.append(time.monotonic())
+
+    size, moments = 1000 // scale, []
+    job = JOB | {"fanout": size, "every": 0.5, "deadline": 1}
+    with Trial(tmp_path, {"j": job}, [size * 3 // 10, size * 7 // 10 - 10, 10]) as trial:
+        for fleet in trial.fleets[:2]:
+            trial.signal(fleet, "freeze")
+            settle()
+        trial.hire(size // 2, size // 2)
+        settle()
+        record = trial.finish()
+    assert not report.broken(record)
+    expected = [(size * 7 // 10, "complete"), (10, "short"), (size + 10, "complete")]
+    for at, (live, status) in zip(moments, expected, strict=True):
+        assert set(counts(record, at - 1, at)) == {live}
+        seal = [seal for who, seal in record.seals.items() if record.first_read[who] < at][-1]
+        assert seal.status == status and seal.fresh <= live
+
+
+@pytest.mark.parametrize("seconds", [8, slow(90)])
+def test_workers_slower_than_the_deadline_leave_no_growing_queue(tmp_path, seconds):
+    def memory():
+        pids = [pid for node in trial.cluster.names for pid in trial.cluster.pids(node).values()]
+        return sum(psutil.Process(pid).memory_info().rss for pid in pids)
+
+    job = JOB | {"every": 0.05, "late": "carry", "late_window": 2, "input": question("q", least_s=3)}
+    with Trial(tmp_path, {"j": job}, [10], shards=1) as trial:
+        time.sleep(seconds * 2 / 3)
+        before = memory()
+        time.sleep(seconds / 3)
+        info = trial.client.job("j").info()
+        assert memory() < before * 1.05 and info.opened - info.sealed <= 2 / 0.05 + 5
+        record = trial.finish()
+    assert not report.broken(record)
+    assert {(seal.status, seal.fresh, seal.owed) for seal in record.seals.values()} == {("short", 0, 10)}
