@@ -185,7 +185,8 @@ def to_json(value: Any) -> Any:
         plain = {str(key): to_json(item) for key, item in value.items()}
         return {"$dict": plain} if _is_tagged(plain) else plain
     if isinstance(value, np.ndarray):
-        data = to_json(value.ravel().tolist())
+        data = value.ravel().tolist()
+        data = data if np.isfinite(value).all() else to_json(data)
         return {"$array": {"dtype": value.dtype.name, "shape": list(value.shape), "data": data}}
     if isinstance(value, msgspec.Struct):
         fields = to_json(msgspec.structs.asdict(value))
@@ -204,7 +205,8 @@ def from_json(data: Any) -> Any:
 
 def _from_json(data: Any) -> Any:
     if isinstance(data, list):
-        return [_from_json(item) for item in data]
+        flat = _DECODED_LEAVES.issuperset(map(type, data))
+        return data if flat else [_from_json(item) for item in data]
     if not isinstance(data, dict):
         return data
     if not _is_tagged(data):
@@ -224,7 +226,7 @@ def _members(data: dict[str, Any]) -> dict[str, Any]:
 def _array_from_json(dtype: str, shape: list[int], data: list[float]) -> NDArray[Any]:
     target = _dtype(dtype)
     allowed = (bool,) if target.kind == "b" else (int, float) if target.kind == "f" else (int,)
-    if not all(type(item) in allowed for item in data):
+    if not set(map(type, data)).issubset(allowed):
         raise ValueError(f"an array's data must be a flat list of {dtype}")
     with np.errstate(over="raise"):
         return _shaped(np.array(data, target), shape)
