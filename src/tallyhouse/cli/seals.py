@@ -70,7 +70,7 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
             while some := list(islice(seals, 1 if job.spec.keep_values else DETAILS_AT_ONCE)):
                 details = job.details([seal.round for seal in some]) if contributors else repeat(None)
                 for seal, detail in zip(some, details, strict=False):
-                    echo_json(exports.export(client.cluster, seal.record, job.spec.aggregate, detail))
+                    echo_json(exports.export(seal.record, job.spec.aggregate, detail))
         except Expired as error:
             raise Expired(f"{error}. Start later with --after") from None
 

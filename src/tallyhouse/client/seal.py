@@ -14,6 +14,7 @@ class BaseSeal:
 
     def __init__(self, record: SealRecord, spec: JobSpec) -> None:
         self.record = record
+        self.cluster: str = record.cluster
         self.job: str = record.job
         self.round: int = record.round
         self.key: str | None = record.key

@@ -40,10 +40,10 @@ def summary(seal: SealRecord, aggregate: Aggregate) -> dict[str, Any]:
     return {**head, **shown, **counts, "digest": seal.digest.hex()}
 
 
-def export(cluster: str, seal: SealRecord, aggregate: Aggregate, detail: Detail | None) -> dict[str, Any]:
+def export(seal: SealRecord, aggregate: Aggregate, detail: Detail | None) -> dict[str, Any]:
     """For msgspec's JSON encoder."""
     record = base64.b64encode(msgspec.msgpack.encode(seal)).decode()
-    line = {**summary(seal, aggregate), "cluster": cluster, "aggregate": aggregate, "record": record}
+    line = {**summary(seal, aggregate), "cluster": seal.cluster, "aggregate": aggregate, "record": record}
     if detail is not None:
         line["contributors"] = contributions(detail)
     return line
@@ -72,7 +72,8 @@ def verify(line: Any) -> list[str]:
 
 def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list[str]:
     aggregate, contributors = evidence.aggregate, evidence.contributors
-    _check(digest_of(evidence.cluster, seal) == seal.digest, "the record does not have its digest")
+    _check(digest_of(seal) == seal.digest, "the record does not have its digest")
+    _check(evidence.cluster == seal.cluster, "`cluster` differs from the one that the digest covers")
     _check(sum(getattr(seal, state) for state in SEAT_STATES) == seal.fanout, "the seats do not add up")
     shown = summary(seal, aggregate)
     for name, value in shown.items():

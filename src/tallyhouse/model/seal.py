@@ -15,6 +15,7 @@ CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 
 
 class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
+    cluster: str  # the id of the cluster that sealed it, which a restored cluster does not share
     job: str
     job_id: int
     round: int
@@ -46,10 +47,10 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     digest: bytes = b""  # see digest_of
 
 
-def digest_of(cluster: str, seal: SealRecord) -> bytes:
-    """SHA-256 over the cluster's id and every other field of the seal."""
+def digest_of(seal: SealRecord) -> bytes:
+    """SHA-256 over every other field of the seal."""
     fields = msgspec.structs.astuple(seal)[:-1]
-    return hashlib.sha256(msgspec.msgpack.encode((cluster, *fields))).digest()
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
 
 
 def pack_rows(rows: NDArray[np.void]) -> bytes:

@@ -64,6 +64,7 @@ def make_seal(
     arrivals = list(round_.arrivals)
     arrivals[round_.arrival_bin(entry.clock)] += more.fresh if more else 0
     seal = SealRecord(
+        cluster=cluster,
         job=machine.jobs[round_.key >> 32].name,
         job_id=round_.key >> 32,
         round=round_.number,
@@ -93,7 +94,7 @@ def make_seal(
         names={worker: entry.names.get(worker) or machine.names.get(worker)[0] for worker in named},
         contributors=hashlib.sha256(people.data).digest(),
     )
-    return replace(seal, digest=digest_of(cluster, seal))
+    return replace(seal, digest=digest_of(seal))
 
 
 def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from msgspec import Raw
 from msgspec.json import encode
 
 from tallyhouse import limits
@@ -35,7 +36,7 @@ async def submit(x: Exchange, job: JobInfo) -> bytes:
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
 
     def render(page: Seals) -> bytes:
-        seal = summary(page.seals[0], job.spec.aggregate) if page.seals else None
+        seal = Raw(_json(page.seals[0], job)) if page.seals else None
         return encode({"round": number, "seal": seal})
 
     if x.query.wait:
@@ -49,7 +50,7 @@ async def list_seals(x: Exchange, job: JobInfo) -> bytes:
     """The seals after a round, in order. A page may be cut short; only an empty one means no more yet."""
 
     def render(page: Seals) -> bytes:
-        return encode({"seals": [summary(s, job.spec.aggregate) for s in page.seals], "ended": page.ended})
+        return encode({"seals": [Raw(_json(seal, job)) for seal in page.seals], "ended": page.ended})
 
     return await _page(x, job, x.query.after, x.query.limit, x.query.wait, render)
 
@@ -57,7 +58,7 @@ async def list_seals(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def get_seal(x: Exchange, job: JobInfo) -> bytes:
     """One round's seal. It is not found until the round has sealed."""
-    return await _seal(x, job, x.query.wait, lambda seal: encode(summary(seal, job.spec.aggregate)))
+    return await _seal(x, job, x.query.wait, lambda seal: _json(seal, job))
 
 
 async def explain_seal(x: Exchange) -> bytes:
@@ -78,7 +79,7 @@ async def export_seal(x: Exchange, job: JobInfo) -> bytes:
     seal = await _seal(x, job, 0.0, lambda seal: seal)
 
     def render(detail: Detail | None = None) -> bytes:
-        return encode(export(x.site.front.config.cluster, seal, job.spec.aggregate, detail))
+        return encode(export(seal, job.spec.aggregate, detail))
 
     if x.query.contributors:
         with contextlib.suppress(Expired):
@@ -99,8 +100,7 @@ async def stream_seals(x: Exchange) -> None:
 
     def render(page: Seals) -> tuple[bytes, int, bool]:
         events = [
-            b"id: %d-%d\n" % (job.id, seal.round) + event("seal", encode(summary(seal, job.spec.aggregate)))
-            for seal in page.seals
+            b"id: %d-%d\n" % (job.id, seal.round) + event("seal", _json(seal, job)) for seal in page.seals
         ]
         return b"".join(events), len(events), page.ended
 
@@ -119,6 +119,10 @@ async def stream_seals(x: Exchange) -> None:
 
 def event(name: str, json: bytes) -> bytes:
     return b"event: %b\ndata: %b\n\n" % (name.encode(), json)
+
+
+def _json(seal: SealRecord, job: JobInfo) -> bytes:
+    return encode(summary(seal, job.spec.aggregate))
 
 
 async def _page(
