@@ -16,7 +16,7 @@ from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
 
 TOKENS = 10_000
-LAST_JOB = 0xFFFFFFFF
+LAST_JOB = 0xFEFFFFFF  # a higher id would start its records' keys as a drop order does
 ROUND_SEATS = 50  # a round costs about as much as this many seats, whatever its fan-out
 
 

@@ -8,6 +8,7 @@ from tallyhouse.cli.common import Commands
 
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
+    "backup": "backup:backup",
     "demo": "drill:demo",
     "drill": "drill:drill",
     "explain": "seals:explain",
@@ -15,6 +16,8 @@ COMMANDS = {
     "job": "jobs:job",
     "node": "admin:node",
     "recover": "admin:recover",
+    "renew": "nodes:renew",
+    "restore": "backup:restore",
     "serve": "nodes:serve",
     "status": "admin:status",
     "submit": "submit:submit",

@@ -88,6 +88,7 @@ def recover(accept_data_loss: bool, profile: str | None, through: str | None) ->
     """Make each group that has no leader go on from the replicas within reach.
 
     Seals and receipts that only the missing replicas held are lost, and their round numbers are used again.
+    History that no replica within reach has is given up too, and reads as expired.
     Bring back every node that can be brought back first, and keep the rest switched off.
     """
     if not accept_data_loss:
@@ -96,7 +97,7 @@ def recover(accept_data_loss: bool, profile: str | None, through: str | None) ->
     if groups:
         click.echo(f"Recovering groups {', '.join(map(str, groups))}. Follow it with `tallyhouse status`.")
     else:
-        click.echo("No group within reach is without a leader, so nothing was done.")
+        click.echo("No group within reach has lost its leader or any history, so nothing was done.")
 
 
 @click.group()

@@ -4,7 +4,7 @@ import os
 import shlex
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -21,11 +21,21 @@ shards_option = click.option("--shards", type=int, help="Default: one for each n
 gateways_option = click.option("--gateways", type=int, help="Gateway processes on each node. Default: 2.")
 
 
+def layout_options(command: Callable[..., None]) -> Callable[..., None]:
+    for option in (
+        click.option("--tls/--no-tls", default=None, help="Default: on, unless every address is loopback."),
+        click.option("--gateway-only", metavar="NAME", multiple=True, help="A node that holds no replicas."),
+        click.option(
+            "--node", "pairs", metavar="NAME=HOST:PORT", multiple=True, required=True, help="Repeatable."
+        ),
+    ):
+        command = option(command)
+    return command
+
+
 @click.command()
 @click.argument("dir", type=click.Path(file_okay=False, path_type=Path))
-@click.option("--node", "pairs", metavar="NAME=HOST:PORT", multiple=True, required=True, help="Repeatable.")
-@click.option("--gateway-only", metavar="NAME", multiple=True, help="A node that holds no replicas.")
-@click.option("--tls/--no-tls", default=None, help="Default: on, unless every address is loopback.")
+@layout_options
 @shards_option
 @gateways_option
 def init(
@@ -37,8 +47,14 @@ def init(
     gateways: int | None,
 ) -> None:
     """Write a new cluster's node folders and profiles into DIR."""
-    from tallyhouse.config.init import PROFILES, init_cluster
+    from tallyhouse.config.init import init_cluster
 
+    nodes = parse_nodes(pairs)
+    init_cluster(dir, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only)
+    say_how_to_run(dir, nodes)
+
+
+def parse_nodes(pairs: tuple[str, ...]) -> dict[str, str]:
     nodes: dict[str, str] = {}
     for pair in pairs:
         name, equals, address = pair.partition("=")
@@ -47,12 +63,32 @@ def init(
         if name in nodes:
             raise Invalid(f"node {name} is given twice")
         nodes[name] = address
-    init_cluster(dir, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only)
+    return nodes
+
+
+def say_how_to_run(dir: Path, nodes: dict[str, str]) -> None:
+    from tallyhouse.config.init import PROFILES
+
     click.echo("Move each node's folder to its machine, and run it there:")
     for name, address in nodes.items():
         click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}    # {address}")
     click.echo(f"Profiles: {', '.join(str(dir / f'{name}.toml') for name in PROFILES)}")
     click.echo(f"Keep the rest of {dir} private: it holds the cluster's secret and the key of its CA.")
+
+
+@click.command()
+@click.argument("dir", type=click.Path(exists=True, file_okay=False, path_type=Path))
+def renew(dir: Path) -> None:
+    """Give the CA in DIR, and each node, a certificate for another ten years.
+
+    The CA keeps its key, so old and new certificates work together and nothing need restart.
+    """
+    from tallyhouse.config.renew import renew_certificates
+
+    for folder in renew_certificates(dir):
+        click.echo(f"Renewed ca.pem, node.pem and node.key in {folder}")
+    click.echo("Copy those into each node's own folder, if it is elsewhere. A running node takes them up.")
+    click.echo(f"The profiles in {dir} have the renewed CA. Other copies work until the old one expires.")
 
 
 @click.command()

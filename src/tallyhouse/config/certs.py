@@ -30,8 +30,27 @@ class Pair(NamedTuple):
 
 
 def make_ca(cluster: str) -> Pair:
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = _name(PRIVATE_CA, cluster)
+    return _self_signed(_name(PRIVATE_CA, cluster), ec.generate_private_key(ec.SECP256R1()))
+
+
+def renew_ca(ca: Pair) -> Pair:
+    """The same name and key, so that whatever either certificate vouches for, the other does too."""
+    issuer, signer = _load(ca)
+    return _self_signed(issuer.subject, signer)
+
+
+def _load(ca: Pair) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+    try:
+        issuer = x509.load_pem_x509_certificate(ca.cert.encode())
+        signer = load_pem_private_key(ca.key.encode(), None)
+    except (ValueError, TypeError):
+        raise Invalid("the CA's certificate and key must be PEM, with no passphrase") from None
+    if not isinstance(signer, ec.EllipticCurvePrivateKey) or signer.public_key() != issuer.public_key():
+        raise Invalid("the CA's key does not belong to its certificate")
+    return issuer, signer
+
+
+def _self_signed(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> Pair:
     usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # sign certs and CRLs
     draft = (
         _draft(name, name, key)
@@ -43,10 +62,7 @@ def make_ca(cluster: str) -> Pair:
 
 def make_node_cert(ca: Pair, node: str, host: str) -> Pair:
     """Tallyhouse ignores the host names in it. They are there for browsers and curl."""
-    issuer = x509.load_pem_x509_certificate(ca.cert.encode())
-    signer = load_pem_private_key(ca.key.encode(), None)
-    if not isinstance(signer, ec.EllipticCurvePrivateKey) or signer.public_key() != issuer.public_key():
-        raise Invalid("the CA's key does not belong to its certificate")
+    issuer, signer = _load(ca)
     key = ec.generate_private_key(ec.SECP256R1())
     hosts = [_host(each) for each in dict.fromkeys([host, "localhost", "127.0.0.1"])]
     draft = (

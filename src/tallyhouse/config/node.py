@@ -89,9 +89,23 @@ class NodeConfig:
     def save_view(self, view: View) -> None:
         write_file(self.data / "view.json", msgspec.json.encode(view))
 
+    def log(self, group: int) -> Path:
+        return self.data / f"group-{group}"
+
+    def history(self, group: int) -> Path:
+        return self.data / "history" / f"shard-{group}"
+
+    def founding(self, group: int) -> Path:
+        return self.data / f"found-{group}"
+
+    def files(self, group: int) -> list[Path]:
+        """All that a replica of this group may have stored."""
+        damaged, clock = self.history(group).with_suffix(".damaged"), self.data / f"clock-{group}"
+        return [self.founding(group), self.log(group), self.history(group), damaged, clock]
+
     def allow_founding(self, group: int, members: Sequence[str]) -> None:
         """Write the one-use file that lets this node's replica start that group from nothing."""
-        write_file(self.data / f"found-{group}", "".join(f"{name}\n" for name in members))
+        write_file(self.founding(group), "".join(f"{name}\n" for name in members))
 
     def authorize(self, token: str, view: View, *roles: str) -> Token:
         """The token's claims, if it may act as one of the roles. With none named, any role will do."""

@@ -18,7 +18,8 @@ from tallyhouse.front.router import Router
 from tallyhouse.front.status import read_status, survey
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import ChangeJob, ForceRecover, Submit
+from tallyhouse.wire.backup import ReadIndex, ShardRead
+from tallyhouse.wire.calls import AbandonGaps, ChangeJob, ForceRecover, Submit
 
 CALLS = 15_000  # in flight; under what a replica takes from one link
 INPUT_BYTES = 64 * limits.MIB  # in flight
@@ -114,6 +115,12 @@ class Front:
                 return await self.router.leader(CATALOG, call, NoneType)
             case api.RevokeToken() | api.RemoveNode():
                 return await self.router.leader(CATALOG, call, NoneType)
+            case ShardRead() if call.shard <= CATALOG:
+                raise Invalid(f"shards are numbered from 1, not {call.shard}")
+            case ReadIndex():
+                return await self.router.leader(call.shard, call)
+            case ShardRead():
+                return await self.router.follower(call.shard, call)
             case api.Recover():
                 return await self._recover()
 
@@ -129,12 +136,14 @@ class Front:
         replicas = await survey(self.router)
         stuck = [key for key in replicas if self.mesh.leader(key[0]) is None]
         links = [link for key in stuck if (link := self.mesh.links.get(key))]
+        holed = [link for key, link in self.mesh.links.items() if key in replicas and not replicas[key].whole]
         try:
             async with asyncio.timeout(RECOVER_S):
                 await asyncio.gather(*(link.call(ForceRecover()) for link in links))
+                abandoned = {link.greeting.group for link in holed if await link.call(AbandonGaps(), bool)}
         except TimeoutError:
             raise Unavailable("a replica did not answer the order to recover") from None
         groups = sorted({group for group, _ in stuck})
         if CATALOG in groups:
             await self.jobs.relist(RECOVER_S)
-        return groups
+        return sorted({*groups, *abandoned})

@@ -50,6 +50,17 @@ class Router:
                 return reply
         return await self.leader(group, call)
 
+    async def follower(self, group: int, call: Any) -> Any:
+        """The reply of any follower that has one to give, the nearest first, or else the leader's."""
+        mesh = self.mesh
+        links = [
+            link for key, link in mesh.links.items() if key[0] == group and link is not mesh.leader(group)
+        ]
+        for link in sorted(links, key=lambda link: link.greeting.to != mesh.config.name):
+            if (reply := await self.poll(link, call, Raw, LOCAL_S)) is not None:
+                return reply
+        return await self.leader(group, call)
+
     async def poll(self, link: Link, call: Any, reply: Any, wait_s: float) -> Any:
         """One replica's reply, or None. One that has kept us waiting is skipped until it is heard again."""
         if link.heard < self._ignored.get(link, 0.0):

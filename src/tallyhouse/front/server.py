@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Awaitable
 from time import monotonic
 from typing import Any
@@ -20,6 +21,8 @@ from tallyhouse.wire.link import Handler, Link, listen
 LINKS = 10_000
 UNREAD_BYTES = 256 * limits.MIB  # replies that wait for all clients together
 UNREAD_S = 30.0  # how long one client's replies may wait without shrinking
+
+log = logging.getLogger(__name__)
 
 
 class Clients(Handler):
@@ -84,6 +87,7 @@ class Clients(Handler):
         for link, (size, since) in sorted(self._unread.items(), key=lambda item: item[1][1]):
             if total > UNREAD_BYTES or now - since > UNREAD_S:
                 total -= size
+                log.warning("cut off a client for not reading", extra={"bytes": size})
                 link.close(Unavailable(f"cut off for not reading: {size:,} bytes of replies were waiting"))
 
 

@@ -12,6 +12,7 @@ from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import View
+from tallyhouse.node.sweep import keep_sweeping
 
 VIEW_SAVED = signal.SIGUSR1
 RETRY_S = 0.5
@@ -23,7 +24,7 @@ log = logging.getLogger(__name__)
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
     mesh = Mesh(config, "watcher")
     async with asyncio.TaskGroup() as group:
-        tasks = group.create_task(mesh.run()), group.create_task(_follow(config, mesh))
+        tasks = list(map(group.create_task, (mesh.run(), _follow(config, mesh), keep_sweeping(config))))
         await stop.wait()
         for task in tasks:
             task.cancel()

@@ -90,7 +90,7 @@ class Jobs(dict[int, Job]):
         if job.ended:
             self.input_bytes -= inputs_size(job)
             for queued in job.queue:
-                del job.labels[queued.label]
+                job.labels.pop(queued.label, None)  # a restored standing input has none
             job.queue, job.input = [], None
         return job
 

@@ -65,6 +65,11 @@ class Machine:
         if not round_.sealed:
             self.open[round_.key] = round_
 
+    def is_orphan(self, record: Record) -> bool:
+        """Whether its job has been deleted and forgotten. A record newer than this state proves nothing."""
+        job = records.job_of(record.key)
+        return job is not None and job not in self.jobs and record.seq <= self.seq
+
     def _record_outcomes(self, entry: Entry) -> None:
         chunks = [chunk for haul in entry.hauls.values() for chunk in haul.rows]
         rows = np.frombuffer(b"".join([*chunks, entry.refused]), DECIDED)

@@ -11,6 +11,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import CONTRIBUTOR, Detail, SealRecord, unpack_rows
 from tallyhouse.rounds.entry import DECIDED, Haul
 from tallyhouse.wire.calls import Submit
+from tallyhouse.wire.history import DROP, Record
 from tallyhouse.wire.values import BLOB
 
 OUTCOME_MEMORY_S = 150.0  # past the window for late work
@@ -46,7 +47,26 @@ def name_key(worker: int) -> bytes:
 
 
 def drop_key(job: int) -> bytes:
-    return b"\xff" + job.to_bytes(4)
+    return DROP + job.to_bytes(4)
+
+
+def job_of(key: bytes) -> int | None:
+    """The job that a record belongs to. Names and drop orders belong to none."""
+    return None if is_name(key) or key.startswith(DROP) else int.from_bytes(key[:4])
+
+
+def is_name(key: bytes) -> bool:
+    return key.startswith(bytes(4))
+
+
+def round_of(record: Record) -> int | None:
+    """The sealed round that a job's record describes. A ledger is about deliveries, and describes none."""
+    match record.key[4:5]:
+        case b"s" | b"d":
+            return int.from_bytes(record.key[5:])
+        case b"k" | b"r":
+            return label_decoder.decode(record.body)[0]
+    return None
 
 
 def label_of(call: Submit) -> bytes:

@@ -1,7 +1,5 @@
 """The bounded steps of work on a history file: answering, copying, expiring and scrubbing."""
 
-import math
-
 from msgspec.structs import replace
 
 from tallyhouse.storage import spans
@@ -12,6 +10,7 @@ MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
 EXPIRY_ROWS = 1024
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
+ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their scrub finds the rows to delete
 LAST_SEQ = 2**63 - 1
 
 
@@ -37,8 +36,13 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
             room_bytes -= len(row.body)
             if room_bytes < 0:
                 break
-    orders = {DROP + key[:length] for key in keys for length in file.state.order_lengths}
-    return rows + list(filter(None, map(file.get, sorted(orders)))), keys
+    return rows + orders(file, keys), keys
+
+
+def orders(file: HistoryFile, keys: list[bytes]) -> list[Row]:
+    """The drop orders that bear on these keys."""
+    wanted = {DROP + key[:length] for key in keys for length in file.state.order_lengths}
+    return list(filter(None, map(file.get, sorted(wanted))))
 
 
 def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]]:
@@ -67,7 +71,7 @@ def expire(file: HistoryFile, now: float) -> int:
 
 
 def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
-    """Delete some of an order's rows. The order itself stays for good, for replicas that are away."""
+    """Delete some of an order's rows, and in the end the order."""
     start = order.key[len(DROP) :]
     stem = start.rstrip(b"\xff")
     end = min(stem[:-1] + bytes([stem[-1] + 1]), DROP) if stem else DROP
@@ -80,11 +84,15 @@ def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
             return deleted
         start = page[-1][0] + b"\0"
     more_may_come = spans.gaps(file.state.held, order.seq)
-    file.put(replace(order, due=now + ORDER_RETRY_S if more_may_come else math.inf))
+    due = now + ORDER_RETRY_S if more_may_come else order.expires + ORDER_KEPT_S
+    if due > now:
+        file.put(replace(order, due=due))
+    else:
+        file.delete(order.seq)
     return deleted
 
 
-def scrub(file: HistoryFile) -> None:
+def scrub(file: HistoryFile) -> list[Row]:
     """Read the next few rows through every tree, so that damage is found while peers can still mend it."""
     _, rows = copy(file, ((file.state.scrub_from, LAST_SEQ),), SCRUB_ROWS)
     if any(file.find(row.key) != row.seq for row in rows):
@@ -92,3 +100,4 @@ def scrub(file: HistoryFile) -> None:
     file.state.scrub_from = rows[-1].seq + 1 if rows else 0
     if not rows:
         file.forget_cache()
+    return rows

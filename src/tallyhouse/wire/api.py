@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo
+from tallyhouse.wire.backup import BackupCall
 from tallyhouse.wire.calls import (
     Call,
     ChangeJob,
@@ -152,7 +153,7 @@ class RemoveNode(Call, kw_only=True):
 
 
 class Recover(Call, kw_only=True):
-    """list[int]: the groups that had no leader, and were told to go on from the replicas they can reach."""
+    """list[int]: the groups that had no leader or had lost history, and go on with what they can reach."""
 
 
 ApiCall = (
@@ -169,4 +170,5 @@ ApiCall = (
     | AddNode
     | RemoveNode
     | Recover
+    | BackupCall
 )

@@ -103,5 +103,11 @@ class ForceRecover(Call, kw_only=True):
     """None. The operator's command: go on from the replicas that can be reached."""
 
 
-ShardCall = CreateJob | Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ListJobs | Recall
+class AbandonGaps(Call, kw_only=True):
+    """bool: whether it had any. The operator's command: give up history that no peer within reach has."""
+
+
+ShardCall = (
+    CreateJob | Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ListJobs | Recall | AbandonGaps
+)
 ReplicaCall = ReplicaState | ForceRecover

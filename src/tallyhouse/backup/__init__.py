@@ -1,0 +1,1 @@
+"""Online backups, and new clusters made from them."""

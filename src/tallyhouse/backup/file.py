@@ -1,0 +1,103 @@
+"""The backup file: a line that names the format, then checksummed parts, the last of which is End.
+
+Each checksum is seeded with the one before, so a part that is missing, repeated or moved shows too.
+"""
+
+import os
+import struct
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder, encode
+from xxhash import xxh3_64_intdigest
+
+from tallyhouse import limits
+from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.wire.backup import HistoryPage, JobPage
+
+VERSION = 1
+MAGIC = b"tallyhouse backup "
+_FRAME = struct.Struct("<IQ")  # the part's length and checksum
+
+
+class Head(Struct, tag=True):
+    cluster: str
+    shards: int
+    taken: str  # when it began, in ISO 8601
+
+
+class End(Struct, tag=True):
+    pass
+
+
+Part = Head | JobPage | HistoryPage
+_decoder: Decoder[Part | End] = Decoder(Part | End)
+
+
+def write(path: Path, parts: Iterable[Part]) -> None:
+    """The file gets its name only when it is whole and synced, and never replaces another."""
+    try:
+        _check_free(path)
+        descriptor, draft = tempfile.mkstemp(".partial", f".{path.name}.", path.parent)
+        try:
+            with open(descriptor, "wb") as file:
+                _write(file, parts)
+            _check_free(path)
+            os.rename(draft, path)
+        finally:
+            Path(draft).unlink(missing_ok=True)
+        DiskFolder(path.parent).sync()
+    except OSError as error:
+        raise Invalid(f"cannot write {path}: {error.strerror}") from None
+
+
+def read(path: Path) -> Iterator[Part]:
+    """Raises Invalid on reaching damage, so read to the end before trusting any of it."""
+    try:
+        with path.open("rb") as file:
+            _check_version(path, file.readline(64))
+            yield from _read(path, file)
+    except OSError as error:
+        raise Invalid(f"cannot read {path}: {error.strerror}") from None
+
+
+def _check_free(path: Path) -> None:
+    if os.path.lexists(path):
+        raise Conflict(f"{path} already exists, and is never overwritten; choose another name")
+
+
+def _write(file: BinaryIO, parts: Iterable[Part]) -> None:
+    file.write(MAGIC + b"%d\n" % VERSION)
+    checksum = 0
+    for some in parts, [End()]:
+        for body in map(encode, some):
+            checksum = xxh3_64_intdigest(body, checksum)
+            file.writelines((_FRAME.pack(len(body), checksum), body))
+    file.flush()
+    os.fsync(file)
+
+
+def _check_version(path: Path, line: bytes) -> None:
+    version = line.removeprefix(MAGIC).removesuffix(b"\n")
+    if not line.startswith(MAGIC) or not version.isdigit():
+        raise Invalid(f"{path} is not a Tallyhouse backup")
+    if int(version) != VERSION:
+        raise Invalid(f"{path} has backup format {int(version)}, and this release reads {VERSION}")
+
+
+def _read(path: Path, file: BinaryIO) -> Iterator[Part]:
+    last = 0
+    while len(frame := file.read(_FRAME.size)) == _FRAME.size:
+        size, checksum = _FRAME.unpack(frame)
+        body = file.read(min(size, limits.LINK_FRAME_BYTES))
+        if len(body) != size or xxh3_64_intdigest(body, last) != checksum:
+            break
+        part, last = _decoder.decode(body), checksum
+        if isinstance(part, End):
+            return
+        yield part
+    raise Invalid(f"{path} is cut short or damaged, before byte {file.tell():,}")

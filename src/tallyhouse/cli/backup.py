@@ -1,0 +1,69 @@
+"""`backup` and `restore`."""
+
+import signal
+from pathlib import Path
+
+import click
+
+from tallyhouse import limits
+from tallyhouse.backup import file, take
+from tallyhouse.backup import restore as restoring
+from tallyhouse.cli.common import profile_option
+from tallyhouse.cli.connect import connected
+from tallyhouse.cli.nodes import gateways_option, layout_options, parse_nodes, say_how_to_run
+from tallyhouse.config.init import init_cluster
+from tallyhouse.text import counted
+
+file_argument = click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+
+
+@click.command()
+@file_argument
+@click.option("--rate", type=click.FloatRange(0.1), default=32, metavar="MIB", help="A second. Default: 32.")
+@click.option("--check", is_flag=True, help="Check a backup that exists, with no cluster.")
+@profile_option
+def backup(path: Path, rate: float, check: bool, profile: str | None) -> None:
+    """Copy a running cluster's jobs, keys, seals and contributor lists into a new FILE.
+
+    It needs an admin token. The file holds inputs and results in the clear, and no tokens or secrets.
+    """
+    if not check:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        with connected(profile) as client:
+            file.write(path, take.parts(take.paced(client.call, rate * limits.MIB)))
+    click.echo(f"{path} is whole: {_describe(restoring.survey(path))}, in {path.stat().st_size:,} bytes.")
+
+
+@click.command()
+@file_argument
+@click.argument("dir", type=click.Path(file_okay=False, path_type=Path))
+@layout_options
+@gateways_option
+@click.option("--paused", is_flag=True, help="Open no round until each job is resumed.")
+def restore(
+    path: Path,
+    dir: Path,
+    pairs: tuple[str, ...],
+    gateway_only: tuple[str, ...],
+    tls: bool | None,
+    gateways: int | None,
+    paused: bool,
+) -> None:
+    """Like `init`, but the new cluster in DIR starts with the jobs and seals in FILE.
+
+    It has a new id, secret and CA, so workers and clients need the new profiles.
+    """
+    nodes = parse_nodes(pairs)
+
+    def init(folder: Path, shards: int) -> None:
+        init_cluster(folder, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only)
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    click.echo(f"Restored {_describe(restoring.restore(path, dir, init, paused))}.")
+    say_how_to_run(dir, nodes)
+
+
+def _describe(contents: restoring.Contents) -> str:
+    jobs, head = [job for _, job in contents.jobs], contents.head
+    sizes = counted(len(jobs), "job"), counted(sum(job.sealed for job in jobs), "sealed round")
+    return f"{' and '.join(sizes)} of cluster {head.cluster}, from a backup begun at {head.taken}"

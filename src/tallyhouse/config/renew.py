@@ -1,0 +1,32 @@
+"""Renews the certificates that `init` made. It needs no cluster, since expired ones would shut it out."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tallyhouse.config.certs import Pair, make_node_cert, renew_ca
+from tallyhouse.config.files import read_text, write_file
+from tallyhouse.config.init import CA_CERT, CA_KEY, PROFILES
+from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.model.view import endpoint
+
+
+def renew_certificates(root: Path) -> list[Path]:
+    """Returns the nodes' folders. One that has moved away is made again, with only the renewed files."""
+    admin, old = load_profile(root / "admin.toml"), Pair(read_text(root / CA_CERT), read_text(root / CA_KEY))
+    if (admin.ca or "").strip() != old.cert.strip():
+        raise Conflict(f"{root / 'admin.toml'} trusts a CA that `init` did not make; renew with its issuer")
+    ca = renew_ca(old)
+    try:
+        for name, address in admin.nodes.items():
+            pair = make_node_cert(ca, name, endpoint(address, 0)[0])
+            (root / name).mkdir(mode=0o700, exist_ok=True)
+            for file, text in (CA_CERT, ca.cert), ("node.key", pair.key), ("node.pem", pair.cert):
+                write_file(root / name / file, text)
+        for path in filter(Path.exists, (root / f"{name}.toml" for name in reversed(PROFILES))):
+            write_profile(path, replace(load_profile(path), ca=ca.cert))
+        write_file(root / CA_CERT, ca.cert)
+    except OSError as error:
+        raise Invalid(f"cannot write under {root}: {error.strerror}") from None
+    return [root / name for name in admin.nodes]

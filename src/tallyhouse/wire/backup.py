@@ -1,0 +1,48 @@
+"""The calls that read a shard for a backup. Each docstring names the reply."""
+
+from msgspec import Struct
+
+from tallyhouse.wire.calls import Call
+from tallyhouse.wire.history import Record
+
+
+class ShardRead(Call, kw_only=True):
+    shard: int
+    index: int = 0  # a replica answers only once it has applied its log this far
+
+
+class ReadIndex(ShardRead, kw_only=True):
+    """int, from the leader: a place in the log that follows everything confirmed before the call."""
+
+
+class ExportJobs(ShardRead, kw_only=True):
+    """JobPage: the first jobs with ids above `after`."""
+
+    after: int
+
+
+class ExportHistory(ShardRead, kw_only=True):
+    """HistoryPage: the first records numbered above `after`."""
+
+    after: int
+
+
+class JobPage(Struct, tag=True, kw_only=True):
+    shard: int
+    jobs: list[bytes]  # each as it would stand if no round after its last seal had opened
+    format: int  # of those, and of the records' bodies
+    clock: float
+    keep_names: float  # seconds for which the shard keeps workers' names
+    index: int  # the place in the log that they were read at
+    last: int  # what to ask for `after`, next
+    done: bool
+
+
+class HistoryPage(Struct, tag=True, kw_only=True):
+    shard: int
+    records: list[Record]
+    last: int
+    done: bool  # the replica had nothing newer
+
+
+BackupCall = ReadIndex | ExportJobs | ExportHistory
