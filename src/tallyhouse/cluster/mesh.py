@@ -31,6 +31,7 @@ class Mesh(Handler):
         self.config = config
         self.view = config.view()
         self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
+        self.refusals: dict[str, str] = {}  # by node: why it refused the last link dialled, if it did
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
@@ -147,10 +148,12 @@ class Mesh(Handler):
             try:
                 where = endpoint(config.address_of(node, self.view), REPLICA_PORT + group)
                 link = await dial(where, config.client_tls(), greeting, self)
+                self.refusals.pop(node, None)
                 with contextlib.closing(link):
                     await asyncio.shield(link.ended)
             except TallyhouseError as error:
                 if str(error) != refusal and not isinstance(error, Unavailable):
                     log.warning("node %s refused group %d's link: %s", node, group, error)
                 refusal = str(error)
+                self.refusals[node] = "" if isinstance(error, Unavailable) else refusal
             await asyncio.sleep(REDIAL_S)

@@ -41,12 +41,16 @@ def fork_process(config: NodeConfig, name: str, main: Main) -> int:
         _tune()
         uvloop.run(_run(config, main))
         status = 0
-    except TallyhouseError as error:
-        log.error("%s", error)
-    except BaseException:
+    except* TallyhouseError as errors:
+        log.error("%s", _first(errors))
+    except* BaseException:
         log.exception("crashed")
     finally:
         os._exit(status)
+
+
+def _first(error: BaseException) -> BaseException:
+    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
 
 
 def _tie_to(parent: int, name: str) -> None:

@@ -14,6 +14,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from tallyhouse.errors import Invalid
 from tallyhouse.wire.history import DROP, Row, Spans
 
 VERSION = 1
@@ -98,7 +99,7 @@ class HistoryFile:
             return State(VERSION)
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
         if state.version != VERSION:
-            raise ValueError(f"the history has format {state.version}, and this release reads {VERSION}")
+            raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
         if schema != _SCHEMA:
             raise Damaged("the schema has changed")
         return state

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
+from tallyhouse.errors import TallyhouseError
 from tallyhouse.storage.folder import Buffer
 
 MAGIC = b"\xf7TH\x9c"
@@ -14,7 +15,7 @@ _CHECKSUM = struct.Struct("<Q")  # of the fields and the body
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 
 
-class ForeignDataError(Exception):
+class ForeignDataError(TallyhouseError):
     """A sound file of another format or another group. It is neither used nor touched."""
 
 
