@@ -19,9 +19,8 @@ def share(fraction, count):
 
 
 def counted_once(record):
-    for seat, outcomes in record.outcomes.items():
+    for seat, told in record.outcomes.items():
         rounds = record.holders.get(seat, [])
-        told = [outcome for outcome in outcomes if outcome[3] != "cancelled" or len(outcomes) == 1]
         if len({(state, round) for _, state, round, _ in told}) > 1:
             yield Finding(1, "two outcomes", f"{seat}: {told}", told[-1][0])
         for at, state, round, reason in told:

@@ -48,6 +48,7 @@ class Record:
             if kind == "task":
                 worker, job, origin, *rest = fields
                 self.tasks[job, origin].append((worker, *rest))
+                self._forget_if_cancelled(tuple(fields[:4]))
             elif kind == "result":
                 self.results.setdefault(tuple(fields[:4]), fields[4:])
             elif kind == "outcome":
@@ -59,6 +60,12 @@ class Record:
         self.faults = [Fault(**facts) for (facts,) in self.rows["fault"]]
         self.outages = [fault for fault in self.faults if fault.outage]
         self.ended = self.rows["end"][0][0]
+
+    def _forget_if_cancelled(self, seat):
+        """A cancelled task sent nothing, so its seat may be offered to the same worker afresh."""
+        if seat in self.outcomes and self.outcomes[seat][-1][3] == "cancelled":
+            del self.outcomes[seat]
+            self.results.pop(seat, None)
 
     def faults_in(self, began, ended):
         return [fault for fault in self.faults if fault.began <= ended and began <= fault.ended]

@@ -1,11 +1,12 @@
 """Runs every check on a record, and says what they found."""
 
+import math
 import statistics
 from collections import Counter, defaultdict
 
 from tests.promises import check_answers, check_times
 
-EXAMPLES = 3
+EXAMPLES = 5
 
 
 def check(record):
@@ -19,20 +20,25 @@ def broken(record):
 
 def describe(record, findings):
     groups, lines = defaultdict(list), []
-    for finding in findings:
-        before = [fault for fault in record.faults if fault.began <= finding.at]
-        groups[finding.promise, finding.rule, before[-1].kind if before else ""].append(
-            (finding, before[-1:])
-        )
-    for (promise, rule, _), group in sorted(groups.items()):
+    for finding in sorted(findings, key=lambda finding: finding.at):
+        groups[finding.promise, finding.rule].append(finding)
+    for (promise, rule), group in sorted(groups.items()):
         lines.append(f"promise {promise}, {rule}: {len(group)}")
-        for finding, before in group[:: -(-len(group) // EXAMPLES)]:
-            cause = [
-                f", {finding.at - f.began:.2f} s into {f.kind} {f.nodes} of {f.ended - f.began:.1f} s"
-                for f in before
-            ]
-            lines.append(f"    {finding.detail} (at {finding.at:.2f}{''.join(cause)})")
+        examples = group[:: math.ceil(len(group) / EXAMPLES)]
+        lines += [
+            f"    {finding.detail} (at {finding.at:.2f}{_cause(record, finding)})" for finding in examples
+        ]
     return lines
+
+
+def _cause(record, finding):
+    before = record.faults_in(0, finding.at)
+    if not before:
+        return ""
+    last = before[-1]
+    return (
+        f", {finding.at - last.began:.2f} s into {last.kind} {last.nodes} of {last.ended - last.began:.1f} s"
+    )
 
 
 def failovers(record):

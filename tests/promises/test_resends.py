@@ -42,8 +42,9 @@ def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget
 
         time.sleep(4 + forget_s)  # past the window for late work
         for node in cluster.names:
-            cluster.restart(node)
-        cluster.wait()
+            cluster.kill(node)
+        time.sleep(1)
+        cluster.start()
         resend(cluster.names)
         second = worker.ticket()
         worker.answer(second, 100)

@@ -45,7 +45,8 @@ class Trial:
         with ExitStack() as self._cleanup:
             enter = self._cleanup.enter_context
             self.write = partial(write_line, enter(open(self.folder / "faults.log", "ab", buffering=0)))  # noqa: SIM115
-            enter(mock.patch.dict(os.environ, PYTHONPATH=str(Path(__file__).parent / "stall")))
+            path = filter(None, [str(Path(__file__).parent / "stall"), os.environ.get("PYTHONPATH")])
+            enter(mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(path)))
             self.cluster = LocalCluster(self.folder / "cluster", shards=shards, gateways=gateways)
             self._cleanup.callback(self.cluster.stop)
             self.network = enter(closing(Network(self.cluster))) if proxies else None
