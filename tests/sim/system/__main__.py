@@ -7,11 +7,15 @@ import sys
 import time
 import traceback
 from collections import Counter
+from functools import partial
+from itertools import takewhile
 
 from tests.sim.system.world import simulate
 
 
-def attempt(seed):
+def attempt(seed, ends):
+    if time.monotonic() > ends:
+        return None
     started = time.process_time()
     try:
         tally = simulate(seed).tally
@@ -33,13 +37,13 @@ def main():
     ends, failed, total = time.monotonic() + options.seconds, [], Counter()
     seeds = range(options.first, options.last + 1)
     with multiprocessing.Pool(options.processes) as pool:
-        for seed, failure, tally in pool.imap(attempt, seeds):
+        for seed, failure, tally in takewhile(bool, pool.imap(partial(attempt, ends=ends), seeds)):
             total += tally
             if failure:
                 failed.append(seed)
                 print(f"seed {seed}: {failure}", flush=True)
-            if time.monotonic() > ends:
-                break
+        pool.close()
+        pool.join()  # so that each run removes its files
     print(", ".join(f"{name} {count:.0f}" for name, count in sorted(total.items())))
     print(f"ran seeds {options.first} to {seed}; failed: {failed}")
     return bool(failed)

@@ -108,6 +108,9 @@ class Process(asyncio.AbstractEventLoop):
         return task
 
     def run_in_executor(self, executor, action, *arguments):
+        return self.run_at_once(action, *arguments)
+
+    def run_at_once(self, action, *arguments):
         future = self.create_future()
         future.set_result(action(*arguments))
         return future

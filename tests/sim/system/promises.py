@@ -213,6 +213,8 @@ def live_count(seen):
             continue
         frozen = {span.who for span in seen.absences if span.start < since and span.end > at}
         most = {span.who for span in seen.lives if span.start <= at and span.end >= since} - frozen
+        # Any frame is a sign of life, even one that a cut had held back.
+        most |= {span.who for span in seen.doubts if since <= span.end and span.start <= at} - set(seen.nodes)
         least = _surely_live(seen, node, since, at)
         seen.tally["counts"] += 1
         if not len(least) <= count <= len(most) or not 0 <= age <= 2:

@@ -54,8 +54,9 @@ class Host(SimReplica):
         self.member.disconnected(node, self.now)
         self.poke()
 
-    def set_nodes(self, nodes):
-        self.member.set_nodes(nodes)
+    def __getattr__(self, name):
+        """Settings, such as `set_nodes`, go straight to the member."""
+        return getattr(self.member, name)
 
     def poke(self):
         if not self._poked:
@@ -88,8 +89,9 @@ class _LoopClock:
 class InlineArchive(Archive):
     """The real history in SQLite, without its thread."""
 
-    def flush(self):
-        self._history.flush()
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._disk = SimpleNamespace(submit=here().run_at_once, shutdown=lambda: None)
 
     async def _on_disk(self, work, *arguments):
         await asyncio.sleep(0.001)

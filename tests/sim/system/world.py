@@ -103,7 +103,7 @@ class World:
 
 def simulate(seed, verbose=False, only=()):
     """Returns what was seen. Raises Broken, or whatever the product raised. `only` names kinds of fault."""
-    with simulated(), tempfile.TemporaryDirectory(dir=MEMORY) as folder:
+    with simulated(), tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder:
         world = World(seed, Path(folder), verbose)
         try:
             world.run(only)
