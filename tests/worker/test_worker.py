@@ -114,7 +114,10 @@ def test_stuck_threads_never_exceed_the_slots_and_say_so(gateway):
         gateway.accept()
         gateway.send(tasks(1))
         eventually(lambda: entered)
-        gateway.send(outcomes(Code.CANCELLED, 1) + tasks(2) + outcomes(Code.CANCELLED, 2))
+        gateway.send(outcomes(Code.CANCELLED, 1) + tasks(2))
+        while gateway.frame()[1] != 1:  # until the worker has counted task 1 as done, and so has task 2
+            pass
+        gateway.send(outcomes(Code.CANCELLED, 2))
         assert b"stuck" in gateway.ask(3)[1]
         assert [task.cancelled for task in entered] == [True]
         free.set()
@@ -248,3 +251,11 @@ def test_sigterm_ends_a_worker_whose_loop_is_blocked_for_good(gateway, profile):
 def test_bad_settings_are_refused_at_once(gateway, options):
     with pytest.raises(th.Invalid):
         th.Worker(gateway.profile, **options)
+
+
+def test_a_task_sent_ahead_waits_for_its_start(gateway):
+    with serving(worker_of(gateway, lambda task: time.monotonic())):
+        gateway.accept()
+        sent = time.monotonic()
+        gateway.send(tasks(1, start_ms=80))
+        assert gateway.row()[2] - sent > 0.075

@@ -61,6 +61,7 @@ class Session:
         self._timer_at = inf
         self._leave_at = inf
         self._leaving = asyncio.Event()
+        self._left = False
         self._complained_at: dict[object, float] = {}
 
     async def run(self) -> None:
@@ -97,6 +98,7 @@ class Session:
             await asyncio.sleep(min(left_s, DRAIN_POLL_S))
             if not self._core.tasks:
                 break
+        self._left = True
         stuck = self.running()
         for task in stuck:
             self._core.release(task, Code.CANCELLED, monotonic())
@@ -115,6 +117,8 @@ class Session:
         while True:
             await asyncio.sleep(max(0.0, dial.at - monotonic()))
             why = await self._visit(dial)
+            if self._left:
+                return
             if not isinstance(why, Moved):
                 self._complain("dial", f"is trying another node after {dial.node!r}: {why}")
                 self._reread_addresses()
