@@ -19,6 +19,7 @@ QUEUED_INPUTS = 10_000  # of one job
 QUEUED_BYTES = 64 * MIB  # standing and queued inputs of one shard
 JOBS = 20_000  # of one shard
 HELLO_BYTES = 64 << 10  # the first frame, read before the token is checked
+STRANGERS = 2048  # connections to one process that have shown no token; one more pushes out the oldest
 WORKER_FRAME_BYTES = 4 * MIB
 LINK_FRAME_BYTES = 80 * MIB  # between nodes, and from a node to a client
 CALL_BYTES = 2 * MIB  # from a client to a node

@@ -53,6 +53,8 @@ class Door:
 
     def connect(self, slot: int, now: float) -> None:
         self.splitters[slot], self._strangers[slot] = Splitter(limits.HELLO_BYTES), now
+        if len(self._strangers) > limits.STRANGERS:
+            self.reject(next(iter(self._strangers)), Overloaded("too many connections have sent no hello"))
 
     def greet(self, slot: int, kind: int, payload: bytes, now: float) -> None:
         if kind != HELLO:

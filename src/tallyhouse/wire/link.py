@@ -23,6 +23,8 @@ CALLS = 20_000  # being answered for one peer
 
 log = logging.getLogger(__name__)
 
+_strangers: "dict[Link, None]" = {}  # this process's accepted links that have not greeted, oldest first
+
 
 class Greeting(Struct, kw_only=True):
     protocol: int = PROTOCOL
@@ -123,6 +125,10 @@ class Link(asyncio.Protocol):
         self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
         if self._dials:
             self._transport.write(frame(GREET, encode(self.greeting)))
+            return
+        _strangers[self] = None
+        if len(_strangers) > limits.STRANGERS:
+            next(iter(_strangers)).close(Unavailable("too many connections have sent no greeting"))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._end(Unavailable(f"the connection was lost: {exc}" if exc else "the peer closed the connection"))
@@ -173,9 +179,8 @@ class Link(asyncio.Protocol):
             self.handler.admit(self)
             self._splitter.limit = self.handler.frame_bytes
             self._transport.write(frame(READY))
-        self._timer.cancel()
         self.open = True
-        self.settled.set()
+        self._settle()
         self.handler.opened(self)
 
     async def _answer(self, serial: int, raw: Raw) -> None:
@@ -204,13 +209,18 @@ class Link(asyncio.Protocol):
             self.sent = monotonic()
             self._transport.write(frame(kind, encode(message)))
 
+    def _settle(self) -> None:
+        self._timer.cancel()
+        self.settled.set()
+        _strangers.pop(self, None)
+
     def _end(self, error: TallyhouseError) -> None:
         if self.ended.done():
             return
         was_open, self.open = self.open, False
         self.ended.set_result(error)
-        self.settled.set()
-        self._timer.cancel()
+        self._settle()
+        self._splitter.rest = bytearray()
         for task in self._answering.values():
             task.cancel()
         for future in self._asked.values():
