@@ -19,6 +19,9 @@ from tallyhouse.wire import values
 from tallyhouse.wire.api import ApiCall
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
+# Parsing is one call that no thread can be switched out of, so its cost is bounded beforehand.
+BODY_NESTS = 200_000  # arrays, objects and members
+BODY_ITEMS = 600_000
 BODY_S = 10.0
 ANSWER_S = WAIT_S + 10.0
 UNREAD_S = 30.0  # for the client to take one chunk of its reply
@@ -112,6 +115,8 @@ class Exchange:
 
 
 def _parse(data: bytearray, shape: type) -> Any:
+    limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
+    limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
     try:
         body: Any = msgspec.json.decode(data.removeprefix(b"\xef\xbb\xbf"), type=shape)
         given = body.input is not msgspec.UNSET

@@ -49,7 +49,7 @@ HELP = {
     "process_cpu_seconds_total": "CPU time of each of this node's processes.",
     "process_resident_bytes": "Its resident memory.",
     "process_open_files": "Its open descriptors.",
-    "process_start_seconds": "The Unix time at which it started.",
+    "process_start_time_seconds": "The Unix time at which it started.",
 }
 
 
@@ -134,4 +134,4 @@ def _add_processes(samples: Samples) -> None:
             samples.add("process_cpu_seconds_total", times.user + times.system, process=name)
             samples.add("process_resident_bytes", process.memory_info().rss, process=name)
             samples.add("process_open_files", process.num_fds(), process=name)
-            samples.add("process_start_seconds", process.create_time(), process=name)
+            samples.add("process_start_time_seconds", round(process.create_time()), process=name)

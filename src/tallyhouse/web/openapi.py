@@ -21,7 +21,7 @@ _REFUSALS = {
     429: "New work was refused for lack of capacity or disk. Nothing was changed.",
     503: "This node cannot answer now. Try again, on another node if there is one.",
 }
-_RESUME = {"name": "Last-Event-ID", "in": "header", "schema": {"type": "string"}}
+_RESUME = {"name": "Last-Event-ID", "in": "header", "required": False, "schema": {"type": "string"}}
 
 Schemas = dict[Any, dict[str, Any]]
 

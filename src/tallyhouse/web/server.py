@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import traceback
 from importlib.resources import files
 
 from aiohttp import web
@@ -61,6 +62,7 @@ class Web:
             x.path, x.query = route.arguments(raw_path, raw_query)
             await self._run(route, x)
         except TallyhouseError as error:
+            traceback.clear_frames(error.__traceback__)  # or a cycle keeps a refused body for long
             response = await _refuse(x, connection, error)
         except ConnectionError:
             connection.cut()

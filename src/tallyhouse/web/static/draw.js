@@ -50,7 +50,7 @@ export function ceiling(value) {
 
 /** Series are [key, label]: each point has its value under that key, which is also the line's class. */
 export function timeline(box, points, series, { height, top, ticks, label, limit }) {
-  const [width, left, bottom] = [box.clientWidth, 48, height - 20];
+  const [width, left, bottom] = [box.clientWidth, 58, height - 20];
   const now = points.at(-1).time;
   const span = 20 * Math.max(1, Math.ceil((now - points[0].time) / 20));
   const x = (time) => width - 2 - ((now - time) / span) * (width - 2 - left);

@@ -29,7 +29,7 @@ export function showTimes({ points }) {
   const top = Math.max(1.05, ...points.map((point) => point.slowest ?? 0));
   const ticks = top > 2.5 ? [0, 1, top] : [0, 0.25, 0.5, 0.75, 1];
   const label = (share) => (share === 1 ? "deadline" : percent(share));
-  timeline($("times"), points, [["slowest", "slowest"], ["median", "median"]], { height: 222, top, ticks, label, limit: 1 });
+  timeline($("times"), points, [["slowest", "slowest"], ["median", "median"]], { height: 250, top, ticks, label, limit: 1 });
 }
 
 export function showWorkers(live, { points }) {

@@ -1,0 +1,93 @@
+# Prometheus alert rules. They expect every node to be scraped under job="tallyhouse".
+# docs/monitoring.md has the scrape settings.
+groups:
+  - name: tallyhouse
+    rules:
+      - alert: TallyhouseNoLeader
+        expr: max by (job, group) (tallyhouse_group_has_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has no leader. `tallyhouse status` says what it waits for."
+
+      - alert: TallyhouseSealsOverdue
+        expr: sum by (job) (increase(tallyhouse_overdue_seals_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Rounds sealed over a second past their deadline. Look for a lost majority or a slow disk."
+
+      - alert: TallyhouseDiskTrouble
+        expr: max by (job, instance) (tallyhouse_replica_alarm) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, stalled or damaged. See `tallyhouse status`."
+
+      - alert: TallyhouseNodeDown
+        expr: up{job="tallyhouse"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped. Check that it runs, and the token."
+
+      - alert: TallyhouseNodeNotReady
+        expr: tallyhouse_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering or cut off. Restart no other node meanwhile."
+
+      - alert: TallyhouseDiskFilling
+        expr: min by (job, instance) (predict_linear(tallyhouse_disk_free_bytes[1h], 6 * 3600)) < 2 ^ 30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will have under 1 GiB free in 6 hours. Add disk, or keep less."
+
+      - alert: TallyhouseShortRounds
+        expr: >
+          sum by (job) (rate(tallyhouse_seals_total{status="short"}[5m]))
+          / sum by (job) (rate(tallyhouse_seals_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of rounds are short. The dashboard lists the jobs, with the cause."
+
+      - alert: TallyhouseStartsSkipped
+        expr: sum by (job) (increase(tallyhouse_skipped_starts_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Periodic jobs missed starts, for lack of a majority or of room."
+
+      - alert: TallyhouseFleetShrank
+        expr: max by (job) (tallyhouse_live_workers) < 0.5 * max by (job) (max_over_time(tallyhouse_live_workers[15m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under half of the workers of the last 15 minutes are live."
+
+      - alert: TallyhouseLiveCountUnknown
+        expr: max by (job) (tallyhouse_live_known) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No node knows the live count. The catalog may have lost its majority."
+
+      - alert: TallyhouseLeadersFlapping
+        expr: sum by (job, group) (increase(tallyhouse_elections_won_total[10m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.group }} keeps changing leader. Look for starved CPUs or packet loss."
+
+      - alert: TallyhouseProcessSaturated
+        expr: rate(tallyhouse_process_cpu_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} on {{ $labels.instance }} is near one whole core. Add gateways or nodes."
+
+      - alert: TallyhouseProcessRestarting
+        expr: changes(tallyhouse_process_start_time_seconds[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} on {{ $labels.instance }} keeps restarting. See the node's log."

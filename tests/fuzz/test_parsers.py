@@ -1,0 +1,15 @@
+import pytest
+
+from tests.fuzz.mutate import SCALE, damaged, seeded
+from tests.fuzz.parsers import TARGETS
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("name", TARGETS)
+def test_damaged_bytes_never_get_past_a_parsers_own_errors(name):
+    target, seeds = TARGETS[name]
+    rng = seeded()
+    for seed in seeds:
+        target(seed)
+    for _ in range(SCALE * (400 if name == "gateway" else 4000)):
+        target(damaged(rng, rng.choice(seeds)))

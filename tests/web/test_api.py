@@ -1,0 +1,151 @@
+import itertools
+import json
+
+import numpy as np
+import pytest
+
+import tallyhouse as th
+from tallyhouse import limits
+from tallyhouse.model.export import verify
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.wire.api import IssueToken, RevokeToken
+from tallyhouse.wire.values import to_json
+from tests.web.api import JOB, ROUND, ROUNDS, Api, events
+
+EVENTS = JOB + "/events"
+IDLE = {"handler": "nobody", "aggregate": {"type": "sum"}, "fanout": 1, "deadline": 0.02}
+
+
+def test_every_operation_answers_as_it_is_described(api, crew, client):
+    crew.hire(lambda task, number: task.input["n"] + number, count=4)
+    name = "essays/é %2F {x}?#"
+    spec = IDLE | {"handler": crew.handler, "fanout": 4, "deadline": 5, "quorum": 1, "keep_values": True}
+    job = api("PUT", JOB, {"spec": spec}, job=name)
+    assert api("PUT", JOB, {"spec": spec}, job=name)["id"] == job["id"] == client.job(name).id
+    assert "fanout is 4, not 5" in api("PUT", JOB, {"spec": spec | {"fanout": 5}}, 409, job=name)["message"]
+
+    first = api("POST", ROUNDS, {"input": {"n": 10}, "key": "k"}, job=name, wait=10)
+    assert (first["round"], first["seal"]["value"]) == (1, 46)
+    assert first["seal"]["digest"] == client.job(name).seal(1).digest
+    assert client.job(name).submit({"n": 10}, key="k").round == 1
+    api("POST", ROUNDS, {"input": {"n": 11}, "key": "k"}, 409, job=name)
+    api("POST", ROUNDS, {"input": {"n": 0}, "after": 0}, 409, job=name)
+    assert api("POST", ROUNDS, {"input": {"n": 0}, "after": 1}, job=name) == {"round": 2, "seal": None}
+    second = api("GET", ROUND, job=name, round=2, wait=10)
+    api("GET", ROUND, expect=404, job=name, round=3)
+    assert api("GET", ROUNDS, job=name) == {"seals": [first["seal"], second], "ended": False}
+    assert api("GET", ROUNDS, job=name, after=1, limit=1)["seals"] == [second]
+
+    people = api("GET", ROUND + "/contributors", job=name, round=1, values="true")
+    assert {each["worker"]: each["value"] for each in people} == {f"w{n}": 10 + n for n in range(4)}
+    assert api("GET", ROUND + "/explanation", job=name, round=1)["zones"]["east"]["fresh"] == 2
+    assert verify(api("GET", ROUND + "/export", job=name, round=1)) == ["digest", "contributors", "result"]
+    assert verify(api("GET", ROUND + "/export", job=name, round=1, contributors="false")) == ["digest"]
+
+    assert api("GET", "/v1/live", handler=crew.handler)["count"] == 4
+    assert api("GET", "/v1/live", handler=crew.handler, tags=["a", "b"], detail="true")["count"] == 0
+    assert len(api("GET", "/v1/status")["nodes"]) == 3
+    assert name in [each["name"] for each in api("GET", "/v1/jobs")]
+    for path in "/v1/overview", "/metrics", "/healthz", "/readyz":
+        api("GET", path)
+
+    changed = api("PATCH", JOB, {"spec": {"deadline": 3}, "state": "paused"}, job=name)
+    assert (changed["spec"]["deadline"], changed["spec"]["fanout"], changed["state"]) == (3, 4, "paused")
+    api("PATCH", JOB, {"spec": {"handler": "other"}}, 400, job=name)
+    api("PATCH", JOB, {"state": "closed"}, job=name)
+    assert api("GET", ROUND, expect=409, job=name, round=3)["error"] == "JobClosed"
+    assert [kind for kind, *_ in events(api("GET", EVENTS, job=name))] == ["seal", "seal", "end"]
+    assert api("GET", JOB, job=name)["sealed"] == api("DELETE", JOB, job=name)["sealed"] == 2
+    api("GET", ROUNDS, expect=404, job=name)
+    described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
+    assert api.answered == described
+
+
+def test_each_operation_needs_the_role_that_it_names(shared):
+    callers = {role: Api(shared, role) for role in ("worker", "reader")}
+    for path, operations in callers["reader"].described["paths"].items():
+        for method, operation in operations.items():
+            arguments = {p["name"]: 1 for p in operation["parameters"] if p["required"]}
+            for (role,) in (scheme["token"] for scheme in operation["security"]):
+                ask = method.upper(), path, b"{}"
+                for header in "", "Bearer nonsense", "Basic " + callers["reader"].token:
+                    callers["reader"](*ask, 401, headers={"Authorization": header}, **arguments)
+                callers["worker"](*ask, 403, **arguments)
+                status, _ = callers["reader"].send(*ask, **arguments)
+                assert (status == 403) == (role == "submitter") == (method != "get")
+
+
+def test_arrays_and_bytes_cross_as_tagged_json_up_to_the_limit(api, crew):
+    crew.hire(lambda task, _: task.input["x"][:3] * len(task.input["b"]), count=1)
+    job = crew.job(th.VectorMean(3), fanout=1, deadline=10)
+    x = np.arange(limits.INPUT_BYTES // 4, dtype=np.float32)
+    fits = to_json({"x": x[:-20], "b": b"\0\xff"})
+    seal = api("POST", ROUNDS, {"input": fits}, job=job.name, wait=10)["seal"]
+    assert seal["value"]["$array"]["data"] == [0, 2, 4]
+    assert "1,048,576" in api("POST", ROUNDS, {"input": to_json(x)}, 413, job=job.name)["message"]
+
+
+def test_a_short_round_has_no_value(api, crew):
+    crew.hire(lambda task, _: 7, count=1)
+    job = crew.job(th.Sum(), deadline=0.5)
+    seal = api("POST", ROUNDS, {"input": None}, job=job.name, wait=10)["seal"]
+    assert (seal["status"], seal["value"], seal["unchecked_value"]) == ("short", None, 7)
+
+
+def test_a_name_follows_a_recreated_job_and_an_id_does_not(shared, api):
+    other = Api(shared, node="b")
+    old = api("PUT", JOB, {"spec": IDLE}, job="again")["id"]
+    api("POST", ROUNDS, {"input": 1}, job="again", wait=5)
+    other("DELETE", JOB, job="again")
+    other("PUT", JOB, {"spec": IDLE}, job="again")
+    assert api("POST", ROUNDS, {"input": 1}, job="again")["round"] == 1
+    api("GET", ROUNDS, expect=404, job="again", id=old)
+    api("DELETE", JOB, expect=404, job="again", id=old)
+    api("GET", EVENTS, expect=404, job="again", headers={"Last-Event-ID": f"{old}-1"})
+    api("GET", EVENTS, expect=400, job="again", headers={"Last-Event-ID": "1"})
+
+
+def test_a_revoked_token_ends_its_stream_and_is_refused(shared, client):
+    api = Api(shared)
+    api("PUT", JOB, {"spec": IDLE}, job="quiet")
+    api.token = client.call(IssueToken(id="gone", role="reader"), str)
+    stream = events(api("GET", EVENTS, job="quiet"))
+    assert next(stream) == (None, None, None)
+    client.call(RevokeToken(id="gone"), None)
+    assert list(stream) == [
+        ("error", None, {"error": "Unauthorized", "message": "the token gone has been revoked"})
+    ]
+    api("GET", "/v1/live", expect=401)
+
+
+@pytest.mark.parametrize(
+    ("method", "url", "status"),
+    [
+        ("GET", "/v2/jobs", 404),
+        ("GET", "/../node.key", 404),
+        ("POST", "/v1/jobs", 405),
+        ("GET", "/v1/jobs/%ff", 400),
+        ("GET", "/v1/jobs/j/rounds/0", 400),
+        ("GET", "/v1/jobs/j/rounds?wait=nan", 400),
+        ("GET", "/v1/jobs/j/rounds?limt=3", 400),
+        ("GET", "/v1/jobs/j/rounds?limit=3&limit=4", 400),
+        ("GET", "/v1/jobs/" + "j" * 5000, 400),
+    ],
+)
+def test_a_bad_url_is_refused_in_json(api, method, url, status):
+    reply = api.open(method, url)
+    assert (reply.status, json.load(reply).keys()) == (status, {"error", "message"})
+
+
+def test_a_stream_over_tls_resumes_on_other_nodes_with_no_gap_or_repeat():
+    with LocalCluster(tls=True, shards=1, gateways=1) as cluster:
+        apis = {name: Api(cluster, node=name) for name in cluster.names}
+        apis["a"]("PUT", JOB, {"spec": IDLE | {"every": 0.05}, "input": 0}, job="j")
+        rounds, headers = [], {}
+        for name in cluster.names:  # one of them leads
+            stream = (each for each in events(apis[name]("GET", EVENTS, job="j", headers=headers)) if each[1])
+            for _, headers["Last-Event-ID"], seal in itertools.islice(stream, 8):
+                rounds.append(seal["round"])
+            cluster.restart(name)
+            cluster.wait()
+        assert rounds == list(range(1, 25))
