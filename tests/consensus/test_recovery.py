@@ -184,3 +184,19 @@ def test_a_recovery_commits_nothing_until_everyone_has_stored_its_membership():
     group.period_s = 0.02
     assert not group.commits(3)
     group.start().settle()
+
+
+def test_a_nearly_full_leader_hands_over_unless_every_disk_is():
+    group = Group().start().settle()
+    group.run(0.3)
+    for replica in reversed(group.up):
+        replica.member.set_cramped(True)
+        group.run(0.1)
+    group.run(1)
+    assert group.leader is group.a
+    group.c.member.set_cramped(False)
+    group.until(lambda: group.leader is group.c, 0.3)
+    group.run(6)
+    assert group.leader is group.c
+    group.a.member.set_cramped(False)
+    group.until(lambda: group.leader is group.a, 1)

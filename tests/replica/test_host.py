@@ -32,6 +32,9 @@ class Notes:
     def restore(self, data, now):
         self.applied = msgspec.msgpack.decode(data)
 
+    def disown(self):
+        pass
+
     def lead(self, term, now):
         self.leading = True
 

@@ -47,6 +47,9 @@ class Chain:
         self.restores += 1
         self._check()
 
+    def disown(self):
+        assert self._group.forced
+
     def lead(self, term, now):
         assert self.term is None and term not in self._group.terms, "two leaders in one term"
         self._group.terms.append(term)

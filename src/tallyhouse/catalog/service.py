@@ -62,6 +62,9 @@ class CatalogService:
     def restore(self, data: bytes, now: float) -> None:
         self.catalog = Catalog(_unpack(data, Stored))
 
+    def disown(self) -> None:
+        """The catalog stores nothing outside its state."""
+
     def lead(self, term: int, now: float) -> None:
         self.term = term
 

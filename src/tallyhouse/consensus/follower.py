@@ -76,13 +76,13 @@ class Follower:
         if self.incoming and self.incoming.position.index <= self._verified:
             self.incoming = None
 
-    def reply(self, identity: int, fit: bool) -> Appended | None:
+    def reply(self, identity: int, fit: bool, cramped: bool) -> Appended | None:
         match = 0 if self.diverged else min(self._verified, self._log.synced)
         if match <= self._reported and not self._reply_due:
             return None
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
-        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, self.diverged)
+        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, self.diverged, cramped)
 
     def _extend(self, message: Append) -> None:
         log, index = self._log, message.prev_index

@@ -136,8 +136,10 @@ class Leader:
         if placement.me not in placement.nodes:
             ready = [node for node in ready if node in placement.nodes]
         elif not (placement.retiring or disk_is_behind):
-            ready = [n for n in ready if n == placement.preferred]
-            ready = [n for n in ready if now - peers[n].steady_since >= self._steady_s]
+            ready = [n for n in ready if not peers[n].cramped]
+            if not placement.cramped:
+                ready = [n for n in ready if n == placement.preferred]
+                ready = [n for n in ready if now - peers[n].steady_since >= self._steady_s]
         if ready:
             self._successor = max(ready, key=lambda node: (peers[node].heard_at, -placement.rank(node)))
             self._successor_told = False

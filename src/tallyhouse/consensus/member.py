@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from random import Random
 
+from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Job, Output, Result, Save, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.follower import Follower
@@ -121,6 +122,9 @@ class Member:
             raise ValueError("a group needs at least one node")
         self._placement.nodes = list(nodes)
 
+    def set_cramped(self, cramped: bool) -> None:
+        self._placement.cramped = cramped
+
     def hand_over(self) -> None:
         self._placement.retiring = True
 
@@ -235,7 +239,7 @@ class Member:
         may_lead, term = self._may_lead(now), self._term
         if follower := self._follower:
             fit = may_lead and not self._writer.state.lost and self._machine.backlog <= CAUGHT_UP_ENTRIES
-            if reply := follower.reply(self._identity, fit):
+            if reply := follower.reply(self._identity, fit, self._placement.cramped):
                 self._output.sends.append((follower.leader, reply))
         self._machine.apply(now)
         won = self._election.step(may_lead, now)
@@ -274,6 +278,8 @@ class Member:
         log, position, follower = self._log, snapshot.position, self._follower
         diverged = follower is not None and follower.diverged
         if diverged or (position.index > log.commit and not log.has(position.index, position.term)):
+            if diverged or epoch(position.term) > epoch(log.last_term):
+                self._machine.service.disown()
             log.reset(position)
             self._machine.restore(snapshot, now)
             self._writer.change()  # the mark must cover the snapshot before anyone is told of it

@@ -24,6 +24,12 @@ class Service(Protocol):
     def restore(self, data: bytes, now: float) -> None:
         """Replace the whole state with a snapshot."""
 
+    def disown(self) -> None:
+        """Drop whatever is stored outside the state, as a forced recovery may have undone it.
+
+        `restore` comes next.
+        """
+
     def lead(self, term: int, now: float) -> None:
         """Start leading, with every earlier entry applied. `term` rises across leaders and needs 64 bits."""
 

@@ -77,9 +77,18 @@ class Archive:
         """Note that records up to `seq` exist. Those that are not here will be copied."""
         self._history.skip_to(seq)
 
+    def abandon_gaps(self) -> bool:
+        """Take the present gaps for empty if no peer has them when next asked. Returns whether any may be."""
+        self._abandoned = self._history.gaps() if self._no_peer_helps else ()
+        return bool(self._abandoned)
+
     def flush(self) -> None:
         """Block until everything added so far is synced, or raise OSError. Not for the loop's thread."""
         self._disk.submit(self._history.flush).result()
+
+    def erase(self) -> None:
+        """Forget every record, so that all are copied afresh. It blocks, and is for forced recoveries."""
+        self._disk.submit(self._history.erase).result()
 
     def close(self) -> None:
         """Let go of the file, once `run` is cancelled. What was not flushed is left to the log's replay."""

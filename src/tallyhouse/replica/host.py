@@ -93,6 +93,10 @@ class Host:
         self._member.set_nodes(nodes)
         self.poke()
 
+    def set_cramped(self, cramped: bool) -> None:
+        """While the disk is nearly full, leave the leadership to a replica that has room."""
+        self._member.set_cramped(cramped)
+
     def hand_over(self) -> None:
         """Pass on the leadership if it is here, and never take it again."""
         self._member.hand_over()

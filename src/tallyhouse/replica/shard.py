@@ -65,6 +65,10 @@ class _ArchivedShard(Shard):
         super().restore(data, now)
         self.archive.skip_to(self.machine.seq)
 
+    def disown(self) -> None:
+        super().disown()
+        self.archive.erase()
+
     def store(self) -> None:
         if self.machine.records:
             self.archive.add(self.machine.records)
@@ -105,6 +109,7 @@ class ShardApp(App):
             tasks.create_task(self._keep_anchor())
             while True:
                 await asyncio.sleep(CLOCK_S)
+                self.replica.host.set_cramped(bool(self._disk_refusal()))
                 if leader := self.service.leader:
                     self._brief(leader)
 

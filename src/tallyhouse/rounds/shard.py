@@ -73,6 +73,9 @@ class Shard:
         self.machine = snapshot.restore(data, self._cells)
         self.clock.at_least(self.machine.clock, now)
 
+    def disown(self) -> None:
+        self.machine.records = []
+
     def lead(self, term: int, now: float) -> None:
         self.clock.at_least(self.machine.clock, now)
         self.clock.heard(term, self.clock.read(now), now)

@@ -118,6 +118,14 @@ class History:
             self.absorb(copied)
         return True
 
+    def erase(self) -> None:
+        self.close()
+        with self._lock:
+            self.head = self.pending_bytes = 0
+            self._pending, self._queued, self._stored, self._shed = [], (), (), ()
+        for folder in self._folder, self._aside:
+            shutil.rmtree(folder, ignore_errors=True)
+
     def close(self) -> None:
         """Let go of the file. Pending records stay pending, and the next use opens it again."""
         if self._file:

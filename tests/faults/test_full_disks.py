@@ -1,0 +1,132 @@
+"""Data folders on small file systems that really fill."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+
+import tallyhouse as th
+from tallyhouse.limits import MIB
+
+ROOM_BYTES = 2048 * MIB  # memory is used only for what is stored
+
+
+class Volume:
+    def __init__(self, rig, name):
+        self._path, self._filler = rig.data(name), rig.data(name) / "filler"
+        rig.cluster.kill(name)
+        files = self._path.rename(self._path.with_name("moved"))
+        self._path.mkdir()
+        mount = subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={ROOM_BYTES}", "tmpfs", self._path])
+        if mount.returncode:
+            pytest.skip("this user may not mount a file system")
+        rig.stack.callback(subprocess.run, ["umount", "--lazy", self._path], check=True)
+        shutil.copytree(files, self._path, dirs_exist_ok=True)
+        rig.cluster.restart(name)
+        rig.settle()
+
+    def leave(self, free_bytes):
+        self._resize(shutil.disk_usage(self._path).used + free_bytes)
+
+    def fill(self):
+        self.leave(4 * MIB)
+        with self._filler.open("ab", buffering=0) as file, pytest.raises(OSError) as error:
+            while True:
+                file.write(bytes(4096))
+        assert error.value.errno == errno.ENOSPC
+
+    def free(self):
+        self._filler.unlink(missing_ok=True)
+        self._resize(ROOM_BYTES)
+
+    def _resize(self, size_bytes):
+        subprocess.run(["mount", "-o", f"remount,size={size_bytes}", self._path], check=True)
+
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a file system")
+
+
+def alarmed(rig, name, text="No space left"):
+    return any(text in alarm for alarm in rig.node(name).alarms)
+
+
+def test_service_goes_on_when_the_leaders_disk_fills(rig):
+    volumes = {name: Volume(rig, name) for name in "abc"}
+    name = rig.leader()
+    rig.longest_wait_s = 0
+    volumes[name].fill()
+    rig.until(lambda: alarmed(rig, name))
+    rig.advance(20)
+    assert rig.longest_wait_s < 1
+    rig.cluster.restart(name)  # it must start on a full disk too
+    rig.until(lambda: alarmed(rig, name))
+    rig.advance()
+    volumes[name].free()
+    rig.settle()
+    rig.audit()
+
+
+def test_service_goes_on_when_the_leaders_disk_is_nearly_full(rig):
+    volume = Volume(rig, "b")
+    rig.until(lambda: rig.leader() == "b")
+    volume.leave(100 * MIB)
+    rig.until(lambda: alarmed(rig, "b", "MiB of disk free"))
+    rig.advance(20)
+    volume.free()
+    rig.settle()
+    rig.audit()
+
+
+@pytest.mark.slow
+def test_a_snapshot_that_does_not_fit_leaves_nothing_half_written(rig):
+    volume = Volume(rig, "c")
+    volume.fill()
+    rig.cause_snapshots("ab")
+    rig.advance(10)
+    assert alarmed(rig, "c") and not rig.snapshot("c").exists()
+    volume.free()
+    rig.settle()
+    assert rig.snapshot("c").exists()
+    rig.cluster.restart("c")
+    rig.settle()
+    rig.audit()
+
+
+def test_when_all_disks_fill_nothing_is_confirmed_until_there_is_room(rig):
+    volumes = [Volume(rig, name) for name in "abc"]
+    asked = rig.client.job("asked", handler="nobody", aggregate=th.Sum(), fanout=1, deadline=0.1)
+    for volume in volumes:
+        volume.leave(100 * MIB)
+    rig.until(lambda: all(alarmed(rig, name, "MiB of disk free") for name in "abc"))
+    rig.until(lambda: rig.job.info().blocked)
+    with pytest.raises(th.Overloaded, match="disk free"):
+        asked.submit(1)
+    for volume in volumes:
+        volume.fill()
+    with rig.connect(timeout=2) as client, pytest.raises((th.Overloaded, TimeoutError), match=r"disk|space"):
+        client.job("asked").submit(os.urandom(100_000))
+    rig.assert_stopped()
+    for volume in volumes:
+        volume.free()
+    rig.settle()
+    rig.cut_power("abc")
+    rig.cluster.start()
+    rig.settle()
+    rig.audit()
+
+
+def test_disks_that_fill_at_once_confirm_nothing_that_is_not_synced(rig):
+    volumes = [Volume(rig, name) for name in "abc"]
+    for volume in volumes:
+        volume.fill()
+    rig.until(lambda: all(alarmed(rig, name, "") for name in "abc"))
+    rig.assert_stopped()
+    for name in "abc":
+        rig.cluster.kill(name)  # whatever was only in memory is gone
+    for volume in volumes:
+        volume.free()
+    rig.cluster.start()
+    rig.settle()
+    rig.audit()
