@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 import resource
@@ -18,6 +19,7 @@ from tallyhouse.replica import archive as archive_module
 from tallyhouse.replica.archive import Archive
 from tallyhouse.storage import history, history_file
 from tallyhouse.storage.history import Record
+from tallyhouse.storage.history_work import ORDER_KEPT_S
 from tallyhouse.wire.history import DROP, HistoryCall, HistoryReply
 
 SAMPLE = Path(__file__).with_name("history-v1.sqlite")
@@ -323,3 +325,34 @@ async def test_the_stored_sample_opens_and_another_format_is_refused(shard, monk
     with pytest.raises(ValueError, match="format 1"):
         shard.start("a")
     assert shard.file("a").exists()
+
+
+@in_loop
+async def test_a_drop_order_goes_in_the_end_and_a_replica_that_missed_it_scrubs_its_rows(shard, _):
+    before = records(600, size=10)
+    left = [record for record in before if record.key[0] != 1]
+    b = shard.start("b", [*before, Record(601, DROP + b"\1", b"", 5)])
+    b.is_orphan = lambda record: record.key[0] == 1
+    polls = itertools.count()
+    await shard.run_until(lambda: next(polls) > 100)
+    assert shard.rows("b") == 601
+    shard.now = 5 + ORDER_KEPT_S
+    await shard.run_until(lambda: shard.rows("b") == len(left))
+    a = shard.start("a", before)
+    a.skip_to(601)
+    a.is_orphan = b.is_orphan
+    await shard.run_until(lambda: a.whole and shard.rows("a") == len(left))
+    assert await everything(a) == pairs(left)
+
+
+@in_loop
+async def test_only_gaps_that_no_peer_can_fill_are_abandoned(shard, _):
+    added = records(900)
+    a = shard.start("a", added[800:])
+    assert not a.abandon_gaps()
+    await shard.run_until(lambda: "--accept-data-loss" in a.alarm)
+    assert a.abandon_gaps()
+    b = shard.start("b", added[:400])
+    await shard.run_until(lambda: a.whole and b.whole)
+    shard.stop("b")
+    assert (await everything(a), a.alarm) == (pairs(added[:400] + added[800:]), "")

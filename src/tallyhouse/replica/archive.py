@@ -18,7 +18,17 @@ from tallyhouse.storage import spans
 from tallyhouse.storage.history import History
 from tallyhouse.storage.history_file import PAGE_ROWS
 from tallyhouse.storage.history_work import MAX_REPLY_BYTES
-from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Record, Row
+from tallyhouse.wire.history import (
+    DROP,
+    Copy,
+    HistoryCall,
+    HistoryReply,
+    ListKeys,
+    Lookup,
+    Record,
+    Row,
+    Spans,
+)
 
 WRITE_EVERY_S = 1.0
 WRITE_EARLY_BYTES = 4 << 20
@@ -47,6 +57,8 @@ class Archive:
         self._crowded = asyncio.Event()
         self._write_error = ""
         self._no_peer_helps = False
+        self._abandoned: Spans = ()
+        self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether a drop order took it
         self._measure_disk()
         with contextlib.suppress(OSError):  # `run` tries again, and raises the alarm
             self._history.scrub()
@@ -62,7 +74,10 @@ class Archive:
             return f"history cannot be written: {self._write_error}"
         missing = sum(stop - start for start, stop in self._history.gaps())
         if missing and self._no_peer_helps:
-            return f"history lacks {missing} records that no reachable replica has"
+            return (
+                f"history lacks {missing} records that no reachable replica has; bring one back, or give "
+                "them up with `tallyhouse recover --accept-data-loss`"
+            )
         if missing and self._history.damage:
             return f"history was damaged ({self._history.damage}) and is being repaired"
         return ""
@@ -187,7 +202,9 @@ class Archive:
                 if time.monotonic() >= chores_at:
                     chores_at = time.monotonic() + WRITE_EVERY_S
                     await self._on_disk(self._measure_disk)
-                    await self._on_disk(self._history.scrub)
+                    scrubbed = await self._on_disk(self._history.scrub)
+                    if orphans := list(filter(self.is_orphan, scrubbed)):
+                        await self._on_disk(self._history.discard, orphans)
                 more_due = await self._on_disk(self._history.write, self._clock())
                 self._write_error = ""
             except OSError as error:
@@ -209,13 +226,16 @@ class Archive:
         salvaged = await self._on_disk(self._history.salvage)
         gaps = self._history.gaps()
         if not gaps:
-            self._history.damage, self._no_peer_helps = "", False
+            self._history.damage, self._no_peer_helps, self._abandoned = "", False, ()
             return salvaged
         async for reply in self._ask_peers(Copy(gaps[:MAX_GAPS_ASKED])):
             if reply.held:
                 self._no_peer_helps = False
                 await self._on_disk(self._history.absorb, reply)
                 return True
+        if not salvaged and (lost := spans.common(gaps[:MAX_GAPS_ASKED], self._abandoned)):
+            await self._on_disk(self._history.absorb, HistoryReply(held=lost))
+            return True
         self._no_peer_helps = not salvaged
         return salvaged
 

@@ -14,6 +14,7 @@ from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.reads import Reads
 from tallyhouse.rounds import records
 from tallyhouse.rounds.clock import ShardClock
@@ -24,7 +25,9 @@ from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.machine import Answer
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.rounds.state import Job, load_of
+from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
 from tallyhouse.wire.calls import (
+    AbandonGaps,
     ChangeJob,
     CreateJob,
     DescribeJob,
@@ -77,7 +80,7 @@ class _ArchivedShard(Shard):
 
 class ShardApp(App):
     service: _ArchivedShard
-    calls = ShardCall | HistoryCall
+    calls = ShardCall | HistoryCall | BackupCall
     notices = Report | Clock
 
     def __init__(self, replica: Replica) -> None:
@@ -96,7 +99,9 @@ class ShardApp(App):
             self._ask_peers,
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
+        self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
         self._reads = Reads(shard, self.archive, self._barrier)
+        self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._gateways: dict[Name, Link] = {}
 
     @property
@@ -162,6 +167,13 @@ class ShardApp(App):
                 return [
                     self._info(job) for job in self.service.machine.jobs.values() if job.state != "deleted"
                 ]
+            case ReadIndex():
+                await self._barrier()
+                return self.replica.host.status().applied
+            case ExportJobs() | ExportHistory():
+                return await self._exports.answer(call)
+            case AbandonGaps():
+                return self.archive.abandon_gaps()
         return await self.archive.answer(call)
 
     def describe(self, status: ReplicaStatus) -> None:

@@ -96,7 +96,7 @@ class Jobs(dict[int, Job]):
 
     def _hold(self, data: bytes, instead_of: bytes = b"") -> None:
         total = self.input_bytes + len(data) - len(instead_of)
-        if total > limits.QUEUED_BYTES:
+        if total > max(limits.QUEUED_BYTES, self.input_bytes):  # a restored shard may start over the limit
             raise Overloaded(f"the shard holds {self.input_bytes:,} bytes of inputs; wait for some rounds")
         self.input_bytes = total
 

@@ -101,8 +101,20 @@ class History:
         """Make a gap of a number whose row should be here and is not."""
         self._use(lambda file: self._forget(file, seq))
 
-    def scrub(self) -> None:
-        self._use(history_work.scrub)
+    def scrub(self) -> list[Row]:
+        return self._use(history_work.scrub)
+
+    def discard(self, orphans: list[Row]) -> None:
+        """Delete rows whose drop order came and went while this replica was away."""
+
+        def step(file: HistoryFile) -> None:
+            for row in orphans:
+                if not history_work.orders(file, [row.key]):
+                    file.delete(row.seq)
+            self._commit(file)
+
+        if not self.gaps():  # or else the order may yet come, and not be due
+            self._use(step)
 
     def salvage(self) -> bool:
         """Copy some of what is still sound from a file that was set aside. Returns whether there is one."""
