@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo sim test lint pin
+.PHONY: decay demo sim test lint pin
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -18,6 +18,15 @@ lint: .venv/.dev
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
+
+# A million workers and 10,000 jobs pass through a cluster, in about 25 minutes.
+decay: .venv/.dev
+	$(BIN)/python -m tests.operations.decay
+
+# Checks the recovery rules exhaustively. It needs spin and gcc, 4 cores, 12 GB and about 3 minutes.
+.PHONY: model
+model:
+	$(PYTHON) models/check.py
 
 # Pins the newest versions that pyproject.toml allows.
 pin:

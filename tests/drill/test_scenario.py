@@ -40,6 +40,8 @@ def test_a_file_reads_the_same_with_a_bom_and_crlf(path, tmp_path):
         ("sede = 1" + BASE, "unknown key `sede`"),
         (BASE + "fanuot = 3", "unknown key `fanuot`"),
         (BASE + "quorum = 1.5", "jobs[0].quorum"),
+        (BASE + event(do="restart_node", target="d", for_s=1), "one of a, b, c"),
+        (BASE + event(do="restart_node", target="each", for_s=1000), "past duration_s"),
         (BASE + "floor = nan", "jobs[0].floor"),
         (BASE + "aggregate = 'mean'", "jobs[0].aggregate"),
         (BASE + "aggregate = 'vector_mean'\nvalue_bytes = 6", "value_bytes"),

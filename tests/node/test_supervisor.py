@@ -134,3 +134,4 @@ def test_replicas_follow_the_view_as_a_node_joins_and_leaves(cluster):
         assert not list(cluster.dir.glob("*/data/found-*"))
         asyncio.run(ask(RemoveNode(name="d")))
         until(lambda: settled(nodes=3, groups=5), 40)
+        until(lambda: not [*folder.glob("data/group-*"), *folder.glob("data/history/*")])

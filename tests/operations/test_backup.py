@@ -1,0 +1,183 @@
+import itertools
+import os
+import shutil
+import signal
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+from msgspec.msgpack import encode
+from msgspec.structs import replace
+
+import tallyhouse as th
+from tallyhouse.backup import file, take
+from tallyhouse.backup.restore import survey
+from tallyhouse.config.profile import load_profile
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.wire.backup import ExportHistory, HistoryPage
+from tests.operations.helpers import fleet, job_of, restored, run, status_of
+from tests.worker.hosts import eventually, running
+
+SAMPLE = Path(__file__).with_name("backup-v1.thb")
+NODE = "--node", "a=127.0.0.1:7000"  # never started
+
+
+def test_a_backup_under_load_restores_to_the_same_seals_and_jobs_go_on(cluster, tmp_path):
+    stop = threading.Event()
+
+    def feed(job):
+        for _ in job.map((f"k{n}", n) for n in itertools.count(1)):
+            if stop.is_set():
+                return
+
+    with fleet(cluster.profile("worker"), 12, "old"), th.connect() as client:
+        client.wait_for_workers(12, timeout=20)
+        jobs = [job_of(client, f"tick{n}", 10, every=0.05, input=n, keep_values=True) for n in range(4)]
+        jobs.append(job_of(client, "keyed", 3))
+        feeder = threading.Thread(target=feed, args=[jobs[-1]])
+        feeder.start()
+        job_of(client, "deleted", 3).delete()
+        jobs[0].seal(50, timeout=20)
+        before = {job.name: job.info().sealed for job in jobs}
+        assert "5 jobs" in run("backup", tmp_path / "backup")
+        stop.set()
+        feeder.join()
+        kept = {job.name: job.sealed for _, job in survey(tmp_path / "backup").jobs}
+        assert all(kept[name] >= sealed for name, sealed in before.items())
+        old = {job.name: list(itertools.islice(job.seals(), kept[job.name] + 1)) for job in jobs[:-1]}
+        old["keyed"] = list(jobs[-1].seals(follow=False))
+        assert all(seal.status == "complete" for seals in old.values() for seal in seals)
+        exports = {name: run("job", "export", name, "--count", count) for name, count in kept.items()}
+    cluster.stop()
+
+    with restored(tmp_path / "backup", tmp_path / "new") as new, fleet(new.profile("worker"), 12, "new"):
+        new.start()
+        for node in new.names:
+            with th.connect(new.profile(), node=node) as pinned:
+                for name, count in kept.items():
+                    seals = itertools.islice(pinned.job(name).seals(), count)
+                    assert [encode(s.record) for s in seals] == [encode(s.record) for s in old[name][:count]]
+        with th.connect(new.profile()) as client:
+            assert client.cluster != old["keyed"][0].cluster
+            assert [job.name for job in client.jobs()] == sorted(kept)
+            client.wait_for_workers(12, timeout=20)
+            reused = client.job("tick0").seal(kept["tick0"] + 1, timeout=10)
+            assert reused.cluster == client.cluster and reused.digest != old["tick0"][-1].digest
+            later = client.job("tick1").seal(client.job("tick1").info().opened + 5, timeout=10)
+            assert later.status == "complete" and later.contributors()[0].worker.startswith("new")
+            keyed = client.job("keyed")
+            for number in 1, kept["keyed"], kept["keyed"] + 1:
+                assert keyed.submit(number, key=f"k{number}").result(10).round == number
+            with pytest.raises(th.Conflict):
+                keyed.submit("another input", key="k1")
+            assert job_of(client, "deleted", 3).submit(2).result(10).value == 6
+        for name, export in exports.items():
+            again = run("job", "export", name, "--profile", new.profile())
+            assert again.startswith(export) and '"worker":"old' in export
+            (tmp_path / "export").write_text(again)
+            assert "and 0 failed" in run("verify", tmp_path / "export")
+        stale = replace(load_profile(cluster.profile()), nodes=load_profile(new.profile()).nodes)
+        with pytest.raises(th.Unauthorized, match="another cluster"):
+            th.connect(stale)
+
+
+def test_open_rounds_are_asked_again_and_a_restored_node_can_be_rebuilt(cluster, tmp_path):
+    with th.connect() as client:
+        slow = job_of(client, "slow", 2, deadline=60)
+        for number in range(1, 4):
+            slow.submit(number, key=f"k{number}")
+        standing = job_of(client, "standing", 2, deadline=60, every=1, input=0)
+        eventually(lambda: slow.info().opened == 3 and standing.info().opened)
+        run("backup", tmp_path / "backup")
+    with restored(tmp_path / "backup", tmp_path / "new", "--paused") as new:
+        new.start()
+        with fleet(new.profile("worker"), 2), th.connect(new.profile()) as client:
+            client.wait_for_workers(2, timeout=20)
+            client.job("standing").close()
+            slow = client.job("slow")
+            assert (slow.info().opened, slow.info().submitted) == (0, 3)
+            slow.resume()
+            assert [(s.key, s.value) for s in itertools.islice(slow.seals(), 3)] == [
+                (f"k{n}", 2 * n) for n in range(1, 4)
+            ]
+            new.kill("x")
+            shutil.rmtree(new.config("x").data)
+            new.restart("x")
+            eventually(lambda: {node["state"] for node in status_of(new)["nodes"]} == {"serving"}, 30)
+            assert slow.submit(3, key="k3").result(10).round == 3
+
+
+def test_followers_are_read_and_a_backup_outlives_a_node(cluster, tmp_path):
+    with th.connect(node="a") as client:
+        job = job_of(client, "j", 1, every=0.01, deadline=0.01, input=0)
+        job.seal(200, timeout=20)
+        shard = job.info().shard
+        leader = client.status().leaders[shard]
+        victim = next(name for name in "bc" if name != leader)
+
+        def ask(call, reply):
+            if isinstance(call, ExportHistory) and call.after and cluster.running(victim):
+                cluster.kill(victim)
+            return client.call(call, reply)
+
+        file.write(tmp_path / "backup", take.parts(ask))
+        ((_, kept),) = survey(tmp_path / "backup").jobs
+        assert kept.sealed >= 200 and not cluster.running(victim)
+        process = cluster.pids(client.status().leaders[shard])[f"replica-{shard}"]
+        os.kill(process, signal.SIGSTOP)
+        assert client.call(ExportHistory(shard=shard, after=0), HistoryPage).records
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_an_interrupted_backup_leaves_nothing_that_looks_whole(cluster, tmp_path, number):
+    with th.connect() as client:
+        job_of(client, "j", 1, every=0.01, deadline=0.01, input=0).seal(300, timeout=20)
+    with running(sys.executable, "-m", "tallyhouse", "backup", tmp_path / "backup", "--rate", 0.1) as process:
+        eventually(lambda: any(path.stat().st_size for path in tmp_path.iterdir()), 30)
+        process.send_signal(number)
+        assert process.wait(10) != 0
+    left = list(tmp_path.iterdir())
+    assert len(left) == (number == signal.SIGKILL)
+    for path in left:
+        assert path.suffix == ".partial" and "cut short" in run("backup", "--check", path, status=1)
+
+
+def test_a_backup_needs_an_admin_and_a_new_name(cluster, tmp_path):
+    assert "role" in run("backup", tmp_path / "backup", "--profile", cluster.profile("client"), status=1)
+    assert "cannot write" in run("backup", tmp_path / "missing/backup", status=1)
+    assert not list(tmp_path.iterdir())
+    assert "0 jobs" in run("backup", tmp_path / "backup")
+    assert "never overwritten" in run("backup", tmp_path / "backup", status=1)
+    assert "never overwritten" in run("restore", tmp_path / "backup", tmp_path, *NODE, status=1)
+
+
+def test_every_flipped_byte_and_every_cut_is_refused(tmp_path):
+    sound, path = SAMPLE.read_bytes(), tmp_path / "backup"
+    for offset in range(len(sound)):
+        for data in sound[:offset], sound[:offset] + bytes([sound[offset] ^ 4]) + sound[offset + 1 :]:
+            path.write_bytes(data)
+            with pytest.raises(th.Invalid):
+                list(file.read(path))
+    assert "damaged" in run("restore", path, tmp_path / "new", *NODE, status=1)
+    assert not list((tmp_path / "new").iterdir())
+    path.write_bytes(sound.replace(b"backup 1", b"backup 2", 1))
+    assert "format 2, and this release reads 1" in run("backup", "--check", path, status=1)
+
+
+def test_the_stored_sample_restores(tmp_path):
+    with restored(SAMPLE, tmp_path / "new", names="x") as new:
+        new.start()
+        with th.connect(new.profile()) as client:
+            seal = client.job("sample").submit(7, key="seven").result(10)
+            assert (seal.round, seal.value) == (1, 14)
+            assert sorted(each.worker for each in seal.contributors()) == ["w0", "w1"]
+        (tmp_path / "export").write_text(run("job", "export", "sample", "--profile", new.profile()))
+    assert "recomputed in 1" in run("verify", tmp_path / "export")
+
+
+if __name__ == "__main__":  # writes the sample, for a new format
+    with LocalCluster(nodes=1) as one, fleet(one.profile("worker"), 2), th.connect(one.profile()) as client:
+        client.wait_for_workers(2)
+        job_of(client, "sample", 2, keep_values=True).submit(7, key="seven").result()
+        run("backup", SAMPLE, "--profile", one.profile("admin"))
