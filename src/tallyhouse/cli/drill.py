@@ -132,8 +132,16 @@ def _folder(keep: Path | None) -> Iterator[Path]:
 
 def _run(run: Coroutine[Any, Any, Verdict | None]) -> Verdict | None:
     """SIGTERM cleans up as Ctrl-C does."""
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
-    return asyncio.run(run)
+
+    async def until_terminated() -> Verdict | None:
+        task = asyncio.create_task(run)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        return await task
+
+    try:
+        return asyncio.run(until_terminated())
+    except asyncio.CancelledError:
+        raise click.Abort from None
 
 
 def _finish(display: Display, verdict: Verdict, expect: dict[str, Bound]) -> None:

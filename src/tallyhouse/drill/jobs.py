@@ -9,11 +9,12 @@ from tallyhouse import aio
 from tallyhouse.drill import workload
 from tallyhouse.drill.clock import Clock
 from tallyhouse.drill.records import JobHistory
-from tallyhouse.errors import JobClosed, Overloaded, TallyhouseError
+from tallyhouse.errors import Conflict, JobClosed, Overloaded, TallyhouseError
 
 AHEAD_S = 3.0  # a periodic job's inputs are submitted this long before their starts
 RESUME_S = 1.0  # and it is told its schedule at most this long before the first
 RETRY_S = 0.1
+AT_ONCE = 32  # submissions of one job
 
 
 class JobRun:
@@ -45,26 +46,38 @@ class JobRun:
         except (TallyhouseError, TimeoutError) as error:
             self.history.errors.append(f"{type(error).__name__}: {error}")
 
-    def _next_start(self) -> float:
-        return self._job.first + self._submitted * self._kind.every_s
+    def _start_of(self, number: int) -> float:
+        return self._job.first + (number - 1) * self._kind.every_s
 
-    async def _submit(self, handle: aio.Job) -> aio.Round:
-        number = self._submitted + 1
+    async def _submit(self, handle: aio.Job, number: int) -> aio.Round:
+        """A call that overtook the one before it is refused, and made again."""
+        input = workload.round_input(self._kind, self._job.number, number)
         while True:
+            in_turn = self._submitted == number - 1
             try:
-                round = await handle.submit(
-                    workload.round_input(self._kind, self._job.number, number), key=str(number)
-                )
+                round = await handle.submit(input, key=str(number), after=number - 1)
             except Overloaded:
                 await asyncio.sleep(RETRY_S)
+            except Conflict as error:
+                if in_turn or isinstance(error, JobClosed):
+                    raise
+                await asyncio.sleep(RETRY_S)
             else:
-                self._submitted = number
+                self._submitted = max(self._submitted, number)
                 return round
 
+    async def _top_up(self, handle: aio.Job, until: float) -> None:
+        """Queue the inputs that start by then, several at once so that short periods cannot outrun it."""
+        while True:
+            numbers = range(self._submitted + 1, self._submitted + 1 + AT_ONCE)
+            due = [n for n in numbers if self._start_of(n) <= until and self._start_of(n) < self._job.closes]
+            if not due:
+                return
+            await asyncio.gather(*(self._submit(handle, number) for number in due))
+
     async def stock(self, handle: aio.Job) -> None:
-        """Queue a periodic job's first inputs."""
-        while self._kind.every_s and self._next_start() < min(self._job.first + AHEAD_S, self._job.closes):
-            await self._submit(handle)
+        if self._kind.every_s:
+            await self._top_up(handle, self._job.first + AHEAD_S)
 
     async def feed(self, handle: aio.Job, clock: Clock) -> None:
         """Start a periodic job, and keep it in inputs. Calls are staggered, so that they make no burst."""
@@ -72,9 +85,9 @@ class JobRun:
         with self.noting_errors():
             await clock.until(self._job.first - RESUME_S * (1 - stagger))
             await handle.resume(start_at=clock.unix(self._job.first))
-            while self._next_start() < self._job.closes:
-                await clock.until(self._next_start() - AHEAD_S + stagger)
-                await self._submit(handle)
+            while (start := self._start_of(self._submitted + 1)) < self._job.closes:
+                await clock.until(start - AHEAD_S + stagger)
+                await self._top_up(handle, max(start, clock.now() + AHEAD_S))
 
     async def close(self, handle: aio.Job, clock: Clock) -> None:
         await clock.until(self._job.closes)
@@ -92,7 +105,7 @@ class JobRun:
             await clock.until(self._job.first)
             while (now := clock.now()) < self._job.closes:
                 self.history.submitted.append(now)
-                seal = await (await self._submit(handle)).result()
+                seal = await (await self._submit(handle, self._submitted + 1)).result()
                 self._hold(reader, seal, clock.now())
 
     def _hold(self, reader: int, seal: aio.Seal, now: float) -> None:

@@ -109,7 +109,7 @@ class Ledger:
         for tasks in (self.tasks, self.resends):
             self._check_answered(tasks, found)
         self._check_resends(found)
-        early = self.tasks["arrived"] < self.schedule.start[self.origin] - self.truth.slack_s - 0.02
+        early = self.tasks["arrived"] < self.schedule.start[self.origin] - self.truth.slack_s
         found.broke_where(3, "a task came before its round's scheduled start", early, tell)
         wrong = self.tasks["flags"] & records.WRONG_INPUT != 0
         found.broke_where(2, "a task had another input than its round", wrong, tell)

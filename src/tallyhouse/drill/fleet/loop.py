@@ -67,7 +67,7 @@ class Loop:
         for wheel in self._wheels:
             wheel.fire(self.lag_ms)
         now = monotonic()
-        stop = now + CHORES_S
+        stop = now + max(CHORES_S, (now - self._turned) / 2)  # or long turns would starve them
         while self.chores and now < stop:
             action, argument = self.chores.popleft()
             action(argument, now)
