@@ -72,8 +72,8 @@ def verify(line: Any) -> list[str]:
 
 def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list[str]:
     aggregate, contributors = evidence.aggregate, evidence.contributors
-    _check(digest_of(seal) == seal.digest, "the record does not have its digest")
-    _check(evidence.cluster == seal.cluster, "`cluster` differs from the one that the digest covers")
+    sound = digest_of(seal) == seal.digest and evidence.cluster == seal.cluster
+    _check(sound, "the record does not have its digest")
     _check(sum(getattr(seal, state) for state in SEAT_STATES) == seal.fanout, "the seats do not add up")
     shown = summary(seal, aggregate)
     for name, value in shown.items():
