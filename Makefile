@@ -23,6 +23,13 @@ lint: .venv/.dev
 decay: .venv/.dev
 	$(BIN)/python -m tests.operations.decay
 
+# Checks every promise through 40 mixed faults, then 200 aimed at a sealing leader: 6 cores, 15 minutes.
+.PHONY: promises
+promises: .venv/.dev
+	rm -rf out/promises
+	$(BIN)/python -m tests.promises chaos out/promises/chaos --faults 40; chaos=$$?; \
+	$(BIN)/python -m tests.promises failover out/promises/failover --faults 200 && exit $$chaos
+
 # Checks the recovery rules exhaustively. It needs spin and gcc, 4 cores, 12 GB and about 3 minutes.
 .PHONY: model
 model:

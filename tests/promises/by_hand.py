@@ -17,7 +17,7 @@ WAIT_S = 10
 class ByHand:
     def __init__(self, profile, handler):
         self._profile, self._handler = tomllib.loads(profile.read_text()), handler
-        self._identity, self._socket = b"", None
+        self._identity, self._socket, self._tickets = b"", None, {}
 
     def connect(self, node):
         self.close()
@@ -37,8 +37,10 @@ class ByHand:
         if self._socket:
             self._socket.close()
 
-    def ticket(self):
-        return self._next(TASKS)[:22]
+    def ticket(self, round):
+        while round not in self._tickets:
+            self._next(TASKS)
+        return self._tickets[round]
 
     def answer(self, ticket, value):
         self._send(NUMBERS, ticket + struct.pack("<Hq", INT, value))
@@ -58,6 +60,8 @@ class ByHand:
             size, kind, _ = HEADER.unpack_from(self._buffer.ljust(HEADER.size))
             if len(self._buffer) >= (end := HEADER.size + size):
                 payload, self._buffer = self._buffer[HEADER.size : end], self._buffer[end:]
+                if kind == TASKS:
+                    self._tickets[int.from_bytes(payload[4:8], "little")] = payload[:22]
                 if kind == wanted:
                     return payload
                 continue

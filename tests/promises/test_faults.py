@@ -1,6 +1,7 @@
 """Single faults under load, each followed by every check."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import psutil
@@ -17,15 +18,12 @@ def slow(*values):
     return pytest.param(*values, marks=[pytest.mark.slow, pytest.mark.timeout(300)])
 
 
-def counts(record, began, ended, node=None):
-    rows = record.rows["live"]
-    return [
-        count for of, asked, at, count, _ in rows if began <= asked and at <= ended and node in (None, of)
-    ]
+def counts(record, began, ended):
+    return [count for _, asked, at, count, _ in record.rows["live"] if began <= asked and at <= ended]
 
 
 @pytest.mark.parametrize("seconds", [4, slow(10)])
-@pytest.mark.parametrize("fault", [faults.freeze, faults.stall_disk, faults.isolate])
+@pytest.mark.parametrize("fault", [faults.freeze, faults.stall_disk])
 def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seconds):
     with Trial(tmp_path, {"j": JOB}, [30], shards=1, proxies=True) as trial:
         time.sleep(2)
@@ -36,21 +34,22 @@ def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seco
     (stuck,) = record.faults
     during = [seal for who, seal in record.seals.items() if stuck.began < record.starts[who] < stuck.ended]
     assert len(during) >= 5 * seconds - 1 and during[-3].status == "complete"
-    if fault is faults.isolate:
-        assert set(counts(record, stuck.began + 2, stuck.ended - 0.2, stuck.nodes[0])) == {None}
 
 
-def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path):
-    with Trial(tmp_path, {"j": JOB}, [10], shards=1, proxies=True) as trial:
-        job, node = trial.client.job("j"), trial.client.status().node
+@pytest.mark.parametrize("fault", [faults.isolate, faults.mute, faults.deafen])
+def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, fault):
+    def follow():
+        return [(seal.round, time.monotonic()) for seal in islice(job.seals(timeout=10), 30)]
+
+    with Trial(tmp_path, {"j": JOB}, [10], shards=1, proxies=True) as trial, ThreadPoolExecutor() as pool:
+        job = trial.client.job("j")
+        reading = pool.submit(follow)
         job.seal(5)
-        with trial.fault("isolate", [node], cut_off=True):
-            trial.network.cut(faults.both_ways(trial, node))
-            read = [(seal.round, time.monotonic()) for seal in islice(job.seals(after=5, timeout=10), 20)]
-            trial.network.cut([])
+        fault(trial, trial.client.status().node, 4)
+        read = reading.result()
         record = trial.finish()
     assert not report.broken(record)
-    assert [round for round, _ in read] == list(range(6, 26))
+    assert [round for round, _ in read] == list(range(1, 31))
     assert all(at < record.starts["j", round] + JOB["deadline"] + 1 for round, at in read)
 
 

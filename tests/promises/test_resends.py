@@ -26,7 +26,7 @@ def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget
         )  # fmt: skip
         worker.connect("a")
         first = job.submit("first")
-        ticket = worker.ticket()
+        ticket = worker.ticket(1)
         worker.answer(ticket, 7)
         resend(cluster.names)
         with pytest.raises(th.NotFound):
@@ -46,8 +46,7 @@ def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget
         time.sleep(1)
         cluster.start()
         resend(cluster.names)
-        second = worker.ticket()
-        worker.answer(second, 100)
+        worker.answer(worker.ticket(2), 100)
         seal = job.seal(2, timeout=10)
         assert (seal.value, seal.fresh, seal.late) == (100, 1, 0)
         assert job.seal(1).contributors() == [("by-hand", 1, 0)]
