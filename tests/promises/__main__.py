@@ -6,6 +6,7 @@ import random
 import sys
 import time
 from pathlib import Path
+from threading import Timer
 
 from tests.promises import faults, report
 from tests.promises.fleet import question
@@ -25,9 +26,12 @@ def chaos(folder, count, only=()):
         for fault in deck[:count]:
             time.sleep(CALM_S)
             fleet, action = random.choice(trial.fleets), random.choice(["freeze", "kill", None, None])
+            meanwhile = Timer(random.uniform(0, 0.6), trial.signal, (fleet, action))
             if action:
-                trial.signal(fleet, action)
+                meanwhile.start()
             fault(trial, trial.leader(random.randrange(SHARDS + 1)), random.choice([0.4, 3, 3, 6]))
+            if action:
+                meanwhile.join()
             if action == "freeze":
                 trial.signal(fleet, "thaw")
             elif action == "kill":
