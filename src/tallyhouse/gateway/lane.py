@@ -92,14 +92,14 @@ class Lane:
 
     def answer(self, batch: Batch, outcomes: Column, now: float) -> None:
         rows = batch[0]
-        final = outcomes < Code.WAIT
+        final = outcomes < Code.WAIT.value
         if not final.all():
             for code, queue in (
                 (Code.WAIT, self._waiting),
                 (Code.AGAIN, self._fresh),
                 (Code.RETIRED, self._retired),
             ):
-                if len(picked := np.flatnonzero(outcomes == code)):
+                if len(picked := np.flatnonzero(outcomes == code.value)):
                     queue.append(take_results(batch, picked))
         self._mail.answer(rows, outcomes, final, now)
 

@@ -9,8 +9,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from tallyhouse.errors import Unauthorized
-
-SERIAL_BITS = 20
+from tallyhouse.model.seal import SERIAL_BITS
 
 
 class Tickets:

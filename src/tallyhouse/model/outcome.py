@@ -44,4 +44,4 @@ class Code(IntEnum):
         return self.name.lower()
 
 
-LAST_FAILURE = Code.ROUND_FULL
+LAST_FAILURE = Code.ROUND_FULL.value  # NumPy is slow to compare with an enum, so hot code uses `.value`

@@ -76,6 +76,7 @@ class Entry(Struct, array_like=True):
     refused: bytes = b""  # DECIDED rows
     mixed: list[int] = []  # rounds whose seats are about to be offered again
     seals: list[SealRecord] = []
+    contributors: list[bytes] = []  # of each seal, packed
     skips: list[Skip] = []
     opens: list[Open] = []
     commands: list[Command] = []

@@ -297,8 +297,7 @@ class Leader:
             if cause is None or size > ENTRY_BYTES:
                 self._next_look = min(self._next_look, clock if cause else sealing.closes_by(seating, clock))
                 continue
-            seal = sealing.make_seal(self._cluster, self._machine, self.seats, seating, entry, cause)
-            entry.seals.append(seal)
+            seal = sealing.add_seal(self._cluster, self._machine, self.seats, seating, entry, cause)
             closed.add(key)
             size += len(seal.result or b"")
             last = job.ended and seal.round == job.opened

@@ -47,8 +47,8 @@ class Machine:
             round_.arrivals[round_.arrival_bin(self.clock)] += haul.fresh
         for key in entry.mixed:
             self.rounds[key].mixed = True
-        for seal in entry.seals:
-            self._seal(seal)
+        for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
+            self._seal(seal, contributors)
         for skip in entry.skips:
             self._skip(skip)
         for opening in entry.opens:
@@ -91,15 +91,13 @@ class Machine:
             self.rounds[int(keys[i])].others[int(rows["seat"][i]), other[0]] = other[1]
         self.pool.write(cells, worker, outcome)
 
-    def _seal(self, seal: SealRecord) -> None:
+    def _seal(self, seal: SealRecord, contributors: bytes) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec = self.jobs[seal.job_id], round_.spec
-        people, values = records.values_of(round_.haul)
-        kept = (
-            KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
-            if spec.keep_values
-            else None
-        )
+        kept = None
+        if spec.keep_values:
+            _, values = records.values_of(round_.haul)
+            kept = KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
         job.retire_at = max(job.retire_at, self.clock, round_.due + spec.late_window)
         heapq.heappush(self.retiring, (job.retire_at, round_.key))
         expires = self.clock + (spec.keep or math.inf)
@@ -107,7 +105,7 @@ class Machine:
         self._store(records.seal_key(job.id, seal.round), encode(seal), expires)
         self._store(
             records.detail_key(job.id, seal.round),
-            encode(Detail(pack_rows(people), kept)),
+            encode(Detail(contributors, kept)),
             max(remembered, min(expires, self.clock + spec.keep_contributors)),
         )
         if label := round_.asked.label:

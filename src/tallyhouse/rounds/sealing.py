@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.model.seal import SealRecord, Status, digest_of
+from tallyhouse.model.seal import SealRecord, Status, digest_of, pack_rows
 from tallyhouse.rounds.entry import Entry, Haul
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.records import values_of
@@ -46,10 +46,10 @@ def closes_by(seating: Seating, clock: float) -> float:
     return min(round_.due, graced if graced > clock else math.inf)
 
 
-def make_seal(
+def add_seal(
     cluster: str, machine: Machine, seats: Seats, seating: Seating, entry: Entry, cause: Cause
 ) -> SealRecord:
-    """The seal of a round as it will stand once the entry's own contributions are applied."""
+    """Seal a round in this entry, as it will stand once the entry's own contributions are applied."""
     round_ = seating.round
     spec, more = round_.spec, entry.hauls.get(round_.key)
     haul = round_.haul.plus(more)
@@ -94,7 +94,9 @@ def make_seal(
         names={worker: entry.names.get(worker) or machine.names.get(worker)[0] for worker in named},
         contributors=hashlib.sha256(people.data).digest(),
     )
-    return replace(seal, digest=digest_of(seal))
+    entry.contributors.append(pack_rows(people))
+    entry.seals.append(replace(seal, digest=digest_of(seal)))
+    return entry.seals[-1]
 
 
 def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:

@@ -85,7 +85,7 @@ class Seats:
         outcome, state = rows["outcome"], self.pool["state"]
         settles = (outcome <= LAST_FAILURE) & (state[cells] != FRESH)
         state[cells[settles]] = _settled(outcome[settles])
-        spare = cells[(outcome == Code.SECOND_SEAT) & (state[cells] == OWED)]
+        spare = cells[(outcome == Code.SECOND_SEAT.value) & (state[cells] == OWED)]
         state[spare] = UNOFFERED
 
     def tally(self, seating: Seating) -> tuple[dict[str, list[int]], dict[str, int]]:

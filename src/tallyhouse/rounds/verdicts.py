@@ -41,7 +41,7 @@ def decide(machine: Machine, results: Column, blobs: list[bytes], clock: float) 
     hauls = batch.share_out()
     outcomes = np.empty(len(order), "<u4")
     outcomes[order] = batch.outcome
-    new = batch.decided(np.flatnonzero(batch.new & (batch.outcome < Code.UNKNOWN)))
+    new = batch.decided(np.flatnonzero(batch.new & (batch.outcome < Code.UNKNOWN.value)))
     refused = new[new["outcome"] >= FIRST_CODE]
     return Verdicts(outcomes, hauls, refused.tobytes(), new)
 
@@ -88,7 +88,7 @@ class _Batch:
         goes_to, base, fanout, self.low, self.high = np.array(facts, float).reshape(-1, 5).T.take(origin, 1)
         self.outcome: Column = goes_to.astype(np.uint32)
         self.new: Column = rows["seat"] < fanout  # not decided by an earlier entry, and ours to decide
-        self.outcome[~self.new & (fanout > 0)] = Code.NOT_OFFERED
+        self.outcome[~self.new & (fanout > 0)] = Code.NOT_OFFERED.value
         self.cell: Column = (base.astype(np.int64) + rows["seat"]) * self.new
         self.size = np.zeros(len(rows), np.int64)
         self.errors: dict[int, list[str]] = {}
@@ -143,7 +143,7 @@ class _Batch:
             elif earlier[i] < FIRST_CODE and not FIRST_CODE <= self.outcome[i] < Code.WAIT:
                 self.outcome[i] = Code.SEAT_TAKEN
         new = np.flatnonzero(self.new)
-        self.outcome[new[1:][cell[new[1:]] == cell[new[:-1]]]] = Code.AGAIN  # one a seat in each entry
+        self.outcome[new[1:][cell[new[1:]] == cell[new[:-1]]]] = Code.AGAIN.value  # one a seat in each entry
 
     def check_workers(self) -> None:
         """A worker counts once. Only in a mixed round can it hold two seats: see wire.mesh.Ask."""
