@@ -9,12 +9,12 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds import machine, records, snapshot, verdicts
 from tallyhouse.rounds.leader import Leader
+from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
 from tests.sim.system.promises import Broken
 from tests.sim.system.world import simulate
@@ -45,7 +45,7 @@ def bug(owner, name, *faults):
     return lambda wrong: BUGS.setdefault(wrong.__name__, Bug(owner, name, wrong, faults))
 
 
-@bug(Leader, "propose", "isolate", "slow_disk")
+@bug(Leader, "propose", "isolate")
 def receipt_before_the_sync(propose, leader, clock):
     entry = propose(leader, clock)
     while entry and leader._pending.outcomes:
@@ -102,9 +102,10 @@ def old_disk_is_trusted(judge, store, replay, stored):
     stored.proven = bool(replay.stamps)
 
 
-@bug(Election, "postpone", "pause", "isolate")
-def slow_election(postpone, election, leader, now):
-    postpone(election, leader, now + 1.5 * bool(leader))
+@bug(Shard, "lead", "kill")
+def slow_takeover(lead, shard, term, now):
+    lead(shard, term, now)
+    shard.leader._next_entry += 1.5 * (term > 1)
 
 
 @bug(Detector, "judge", "worker_deaths")

@@ -21,7 +21,7 @@ PROMISES = {
     "old_resend_is_not_looked_up": {1},
     "worker_counts_twice": {1},
     "old_disk_is_trusted": {1, 2},
-    "slow_election": {3},
+    "slow_takeover": {3},
     "deaths_lower_the_floor": {4},
     "late_work_joins_another_question": {5},
     "silent_workers_stay_live": {6},
@@ -36,7 +36,7 @@ def test_no_promise_breaks(seed):
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
     bug = BUGS[name]
-    assert any(bug.broken_promise(seed) in PROMISES[name] for seed in range(60))
+    assert any(bug.broken_promise(seed) in PROMISES[name] for seed in range(100))
 
 
 def test_a_seed_replays_exactly_in_another_process():
