@@ -62,7 +62,7 @@ def test_with_another_disk_b_and_c_wait_for_a(rig, disk, reboots):
     rig.audit()
 
 
-@pytest.mark.parametrize("snapshots", [False, pytest.param(True, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("snapshots", [False, True])
 def test_replacing_every_disk_in_turn_keeps_all_history(rig, snapshots):
     if snapshots:
         rig.cause_snapshots("abc")
@@ -150,7 +150,6 @@ def test_a_flipped_byte_in_the_log_is_found_and_repaired(rig, where):
     rig.audit()
 
 
-@pytest.mark.slow
 def test_a_flipped_byte_in_a_snapshot_is_found_and_repaired(rig):
     rig.cause_snapshots("abc")
     rig.cluster.kill("b")
@@ -167,7 +166,6 @@ def test_a_flipped_byte_in_a_snapshot_is_found_and_repaired(rig):
     rig.audit()
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("checkpointed", [False, True], ids=["wal", "table"])
 def test_a_flipped_byte_in_history_is_never_served_and_is_repaired(rig, checkpointed):
     rig.cause_snapshots("abc")  # or a restart would write the seal again from the log

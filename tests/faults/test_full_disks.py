@@ -79,7 +79,6 @@ def test_service_goes_on_when_the_leaders_disk_is_nearly_full(rig):
     rig.audit()
 
 
-@pytest.mark.slow
 def test_a_snapshot_that_does_not_fit_leaves_nothing_half_written(rig):
     volume = Volume(rig, "c")
     volume.fill()
