@@ -7,7 +7,6 @@ import json
 import os
 import random
 import sys
-import threading
 import time
 from contextlib import suppress
 from functools import partial
@@ -29,7 +28,6 @@ AGGREGATES = {
 }
 ROAMING = ("roaming-1", "roaming-2")  # readers that may use any node, so that promise 3 covers them
 LEAD_S = 0.5
-STALL_S = 0.1
 END_S = 60
 
 
@@ -55,18 +53,16 @@ class Clients:
             for reader, client in readers.items()
             for job in jobs
         ]
-        loops = [self.watch_cpu(), *map(self.count, nodes), *map(self.look_back, nodes)]
+        loops = [*map(self.count, nodes), *map(self.look_back, nodes)]
         loops += await self.drivers(jobs)
         running = list(map(self.start, loops))
-        threading.Thread(target=self.watch_disk, daemon=True).start()
         print(flush=True)
         await finish.wait()
         self.write("end", monotonic())
-        for task in running[1:]:
+        for task in running:
             task.cancel()
         await asyncio.gather(*(job.close() for job in jobs))
         await asyncio.wait(following, timeout=END_S)
-        running[0].cancel()
         for node in nodes:
             await self.archive(node, whole=node == nodes[0])
 
@@ -190,24 +186,6 @@ class Clients:
             "values": await seal.values() if plan.get("keep_values") else None,
             "guarded": guarded,
         }
-
-    async def watch_cpu(self):
-        """A machine too busy to run this process says nothing about the cluster's timing."""
-        while True:
-            began = monotonic()
-            await asyncio.sleep(0.01)
-            if monotonic() - began > STALL_S:
-                self.write("stall", "cpu", began, monotonic())
-
-    def watch_disk(self):
-        with open(self.folder / "sync", "wb", buffering=0) as file:
-            while True:
-                began = monotonic()
-                file.write(b".")
-                os.fdatasync(file.fileno())
-                if monotonic() - began > STALL_S:
-                    self.write("stall", "disk", began, monotonic())
-                time.sleep(0.05)
 
 
 async def _main(folder):

@@ -19,7 +19,7 @@ class Finding(NamedTuple):
     rule: str
     detail: str
     at: float = 0.0
-    starved: bool = False  # about timing, while the machine kept the harness itself waiting
+    starved: bool = False  # about timing, while the machine kept some process from a core or the disk
 
 
 @dataclass
@@ -74,7 +74,7 @@ class Record:
         return any(fault.began <= ended and began <= fault.ended + RESTART_S for fault in self.outages)
 
     def starved(self, began, ended, by_s):
-        """Whether the harness itself was held up for this long, in that time."""
+        """Whether the machine held some process up for this long, in that time."""
         spans = (min(last, ended) - max(first, began) for _, first, last in self.rows["stall"])
         return sum(span for span in spans if span > 0) >= by_s
 

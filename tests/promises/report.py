@@ -71,7 +71,7 @@ def summary(record):
     yield f"seals: {dict(Counter(seal.status for seal in record.seals.values()))}"
     yield ", ".join(f"{len(record.rows[kind]):,} {kind}" for kind in ("read", "copy", "submitted", "live"))
     yield f"latest seal with a majority: {max(overdue) * 1000:.0f} ms past its deadline"
-    yield f"the machine held the harness up {len(stalls)} times, for {max(stalls, default=0):.2f} s at most"
+    yield f"the machine held a process up {len(stalls)} times, for {max(stalls, default=0):.2f} s at most"
     aimed = [(record.first_read.get(tuple(fault.aim), 0), fault) for fault in record.faults if fault.aim]
     if aimed:
         caught = sum(at > fault.began + 0.005 for at, fault in aimed)

@@ -59,7 +59,7 @@ async def benched(client):
 def test_they_are_benched_within_ten_rounds_and_work_again_once_repaired(cluster, how, every, broken_s):
     async def story(client, job):
         await job.seal(15 + int(broken_s / every), timeout=90)
-        assert crew.share_of_broken(range(11, 16)) < 0.1, [crew.tasks[n, True] for n in range(1, 46)]
+        assert crew.share_of_broken(range(11, 16)) < 0.1, str([crew.tasks[n, True] for n in range(1, 46)])
         listed = await benched(client)
         assert set(listed) == {f"w{number}" for number in range(BROKEN)} and all(listed.values())
         assert (await client.live()).count == WORKERS

@@ -17,6 +17,7 @@ from tests.promises.child import end, read_lines, spawn, write_line
 from tests.promises.fleet import Fleet, question
 from tests.promises.network import HOST, REPLICA_PORT, Network
 from tests.promises.record import Record, read_folder
+from tests.promises.starvation import Starvation
 
 HEAL_S = 60
 OUTCOMES_S = 10
@@ -55,6 +56,8 @@ class Trial:
             self.hire(*fleets)
             self.client.wait_for_workers(sum(fleets), timeout=HEAL_S)
             self._start_clients(jobs, probes)
+            self._starvation = enter(closing(Starvation(self.folder, self.write)))
+            self.wait_until_healed("the start")
             self._cleanup = self._cleanup.pop_all()
 
     def __enter__(self):
@@ -117,9 +120,15 @@ class Trial:
         while True:
             status = self.client.status()
             if all(status.leaders) and all(node.state == "serving" for node in status.nodes):
+                self._starvation.pids = self._pids()
                 return
             assert monotonic() < limit, f"promise 7: not healed {HEAL_S} s after {after}: {status.nodes}"
             time.sleep(0.05)
+
+    def _pids(self):
+        ours = [self._clients, *(fleet.process for fleet in self.fleets)]
+        nodes = [pid for node in self.cluster.names for pid in self.cluster.pids(node).values()]
+        return nodes + [process.pid for process in ours]
 
     def leader(self, shard):
         while not (name := self.client.status().leaders[shard]):
