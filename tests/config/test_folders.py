@@ -12,6 +12,13 @@ from tallyhouse.model.view import NodeInfo
 NODES = {"a": "127.0.0.1:7000", "b": "localhost:7100", "c": "[::1]:7200"}
 
 
+def test_a_large_cluster_may_keep_three_replicas():
+    assert {len(group) for group in found_groups(list("abcdefgh"), None, 3)} == {3}
+    for names, replicas in ("abcd", 5), ("abcde", 4):
+        with pytest.raises(Invalid, match="must be 3 or 5"):
+            found_groups(list(names), None, replicas)
+
+
 @pytest.fixture
 def root(tmp_path):
     init_cluster(tmp_path, NODES)

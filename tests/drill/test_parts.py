@@ -37,7 +37,7 @@ target = "follower"
 for_s = 1
 [expect]
 rounds = { min = 50, max = 50 }
-coordinator_cores = { max = 1 }
+coordinator_cores = { max = 8 }
 """
 
 
@@ -64,7 +64,9 @@ def test_three_parts_write_one_report_through_a_fault_from_outside(tmp_path):
     ports.close()
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["promises_broken"] == 0 and report["contributions_audited"] > 50 * 25
-    assert 0 < report["clock_error_ms"] < 100 and report["coordinator_cores"] is None
+    assert 0 < report["clock_error_ms"] < 100
+    assert 0 < report["gateway_cores"] < report["coordinator_cores"] < 8
+    assert report["coordinator_rss_mb"] > 100 and report["disk_mb_per_s"] > 0
 
 
 def test_only_a_part_with_the_key_can_deliver():

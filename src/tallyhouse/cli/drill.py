@@ -19,7 +19,6 @@ from tallyhouse.drill.figures import write_rounds
 from tallyhouse.drill.local import run_local
 from tallyhouse.drill.part import Verdict
 from tallyhouse.drill.remote import RemotePart, Share
-from tallyhouse.drill.report import USAGE_FIGURES
 from tallyhouse.drill.scenario import Bound
 from tallyhouse.errors import Invalid
 from tallyhouse.model.view import endpoint
@@ -81,9 +80,7 @@ def drill(
         report.write_bytes(msgspec.json.format(msgspec.json.encode(verdict.report)) + b"\n")
     if rounds:
         write_rounds(rounds, verdict.found.rounds)
-    # Another machine's processes cannot be measured from here.
-    expect = {name: bound for name, bound in scenario.expect.items() if not (share and name in USAGE_FIGURES)}
-    _finish(display, verdict, expect)
+    _finish(display, verdict, scenario.expect)
 
 
 @click.command()

@@ -38,6 +38,7 @@ def layout_options(command: Callable[..., None]) -> Callable[..., None]:
 @layout_options
 @shards_option
 @gateways_option
+@click.option("--replicas", type=int, help="Of each shard: 3 or 5. Default: 5 if that many nodes hold them.")
 def init(
     dir: Path,
     pairs: tuple[str, ...],
@@ -45,12 +46,15 @@ def init(
     tls: bool | None,
     shards: int | None,
     gateways: int | None,
+    replicas: int | None,
 ) -> None:
     """Write a new cluster's node folders and profiles into DIR."""
     from tallyhouse.config.init import init_cluster
 
     nodes = parse_nodes(pairs)
-    init_cluster(dir, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only)
+    init_cluster(
+        dir, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only, replicas=replicas
+    )
     say_how_to_run(dir, nodes)
 
 

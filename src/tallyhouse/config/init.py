@@ -39,11 +39,12 @@ def init_cluster(
     shards: int | None = None,
     gateways: int | None = None,
     gateway_only: Collection[str] = (),
+    replicas: int | None = None,
 ) -> None:
     """`nodes` maps names to HOST:PORT. Everything is checked before anything is written."""
     root = Path(dir)
     check_layout(nodes)
-    groups = found_groups([name for name in nodes if name not in gateway_only], shards)
+    groups = found_groups([name for name in nodes if name not in gateway_only], shards, replicas)
     settings = NodeSettings(
         name=groups[0][0],
         cluster=secrets.token_hex(8),
@@ -103,7 +104,7 @@ def init_node(
         return _write_node(root, settings, secret, ca).folder
 
 
-def found_groups(names: list[str], shards: int | None) -> list[list[str]]:
+def found_groups(names: list[str], shards: int | None, replicas: int | None = None) -> list[list[str]]:
     """The catalog, then the shards, each starting one node further on so that the load is even."""
     if len(names) in (0, 2):
         raise Invalid(f"a cluster needs 3 or more nodes that hold replicas, or 1 for tests; got {len(names)}")
@@ -111,7 +112,9 @@ def found_groups(names: list[str], shards: int | None) -> list[list[str]]:
         shards = min(len(names), MAX_SHARDS)
     if not 1 <= shards <= MAX_SHARDS:
         raise Invalid(f"shards is {shards}; it must be from 1 to {MAX_SHARDS}")
-    size = 5 if len(names) >= 5 else min(3, len(names))
+    if replicas is not None and (replicas not in (3, 5) or replicas > len(names)):
+        raise Invalid(f"replicas is {replicas}; it must be 3 or 5, and {len(names)} nodes hold replicas")
+    size = replicas or (5 if len(names) >= 5 else min(3, len(names)))
     return [[names[(first + i) % len(names)] for i in range(size)] for first in [0, *range(shards)]]
 
 

@@ -77,7 +77,7 @@ class Saboteur:
                 jobs_led = await self._watch.jobs_led(
                     [name for name in self._cluster.names if name not in self._held]
                 )
-                await asyncio.to_thread(self._usage.sample)
+                await self._usage.sample()
                 await self._clock.until(event.at_s)
                 if isinstance(event, keys.RestartNode):
                     group.create_task(self._restart(event))

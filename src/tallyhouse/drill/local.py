@@ -1,8 +1,12 @@
 """A drill on this machine alone, with a cluster of its own."""
 
 import asyncio
+import contextlib
+from functools import partial
 from pathlib import Path
 from time import monotonic
+
+import psutil
 
 from tallyhouse.drill.clock import Clock
 from tallyhouse.drill.crew import Orders, save
@@ -14,7 +18,9 @@ from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.proxy import reroute
 from tallyhouse.drill.scenario import IsolateNode, Scenario
 from tallyhouse.drill.usage import Usage
+from tallyhouse.front.usage import read_usage
 from tallyhouse.node.local import LocalCluster
+from tallyhouse.wire.api import NodeUsage
 
 READY_S = 120.0
 
@@ -42,6 +48,18 @@ async def run_local(
         cluster.stop()
 
 
+async def _read_usage(cluster: LocalCluster, node: str, history: bool) -> NodeUsage | None:
+    """From outside, so that a frozen node is measured too."""
+
+    def read() -> NodeUsage | None:
+        pid = cluster.pids(node).get("supervisor")
+        return read_usage(pid, cluster.config(node).data if history else None) if pid else None
+
+    with contextlib.suppress(psutil.Error, KeyError):  # it is being killed
+        return await asyncio.to_thread(read)
+    return None
+
+
 async def _run(part: Part, cluster: LocalCluster) -> Verdict:
     display, scenario = part.display, part.plan.scenario
     display.say(f"Starting {len(cluster.names)} nodes")
@@ -53,7 +71,8 @@ async def _run(part: Part, cluster: LocalCluster) -> Verdict:
     display.say(f"Joining {workers:,} workers, and creating {part.plan.founding_jobs:,} jobs")
     await part.muster()
     await part.ready(READY_S)
-    clock, usage = Clock(monotonic() + RESUME_S + scenario.warmup_s), Usage(cluster)
+    clock = Clock(monotonic() + RESUME_S + scenario.warmup_s)
+    usage = Usage(cluster.names, partial(_read_usage, cluster))
     saboteur = Saboteur(
         cluster, part.watch, usage, part.proxies, clock, lambda text: display.announce(clock.now(), text)
     )

@@ -23,6 +23,7 @@ from tallyhouse.drill.part import Part, Verdict, machine_cores, size
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import FleetLog, TaskFiles
 from tallyhouse.drill.scenario import Scenario
+from tallyhouse.drill.usage import Usage
 from tallyhouse.errors import Invalid
 
 HANDOVER_S = 120.0  # for the next part's records
@@ -81,7 +82,11 @@ class RemotePart:
         )
         await part.muster()
         await part.ready(part.plan.begin - RESUME_S - clock.now())
-        logs = await part.play(clock, announce_nodes=True)
+        async with asyncio.TaskGroup() as group:
+            if share.part == 0:
+                self._usage = Usage(part.watch.nodes, part.watch.usage)
+                group.create_task(self._usage.measure(clock, part.plan.scenario.duration_s))
+            logs = await part.play(clock, announce_nodes=True)
         ahead_s, last_error_s = await self._courier.compare_clocks(first, HANDOVER_S)
         drift_s = abs(clock.unix(part.plan.begin) + ahead_s - share.start_at)
         for log in logs:
@@ -121,4 +126,4 @@ class RemotePart:
         await self._inbox.gather(Kind.FINDINGS, others, AUDIT_S)
         for other in others:
             found.absorb(restore(self._path(Kind.FINDINGS, other), Findings))
-        return part.conclude(found, logs, troubles, {})
+        return part.conclude(found, logs, troubles, self._usage.figures)

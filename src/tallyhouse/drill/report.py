@@ -3,14 +3,6 @@
 from msgspec import Struct
 
 NEVER = 1e308  # the time of an answer that did not arrive, since JSON has no infinity
-USAGE_FIGURES = (
-    "coordinator_cores",
-    "gateway_cores",
-    "replica_cores",
-    "front_cores",
-    "coordinator_rss_mb",
-    "disk_mb_per_s",
-)
 
 
 class Report(Struct, kw_only=True):

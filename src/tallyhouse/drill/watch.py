@@ -13,10 +13,11 @@ from tallyhouse.drill import records
 from tallyhouse.drill.clock import Clock
 from tallyhouse.drill.records import Interval, Rows
 from tallyhouse.errors import TallyhouseError
-from tallyhouse.wire.api import NodeStatus, Status
+from tallyhouse.wire.api import NodeStatus, NodeUsage, ReadUsage, Status
 
 SAMPLE_S = 0.1
 CALL_S = 1.0
+USAGE_S = 3.0
 PROBE_S = 0.02  # between one node's probes of one shard
 PROBERS = 3  # nodes through which each shard is probed
 RECOVERY_S = 60.0
@@ -85,6 +86,13 @@ class Watch:
             for task in probes:
                 task.cancel()
         return longest_s
+
+    async def usage(self, node: str, history: bool) -> NodeUsage | None:
+        with contextlib.suppress(*FAILURES):
+            call = self._clients[node].call(ReadUsage(history=history), NodeUsage)
+            usage: NodeUsage = await asyncio.wait_for(call, USAGE_S)
+            return usage
+        return None
 
     async def jobs_led(self, asked: list[str]) -> dict[str, int]:
         for node in asked:

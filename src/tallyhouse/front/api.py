@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Iterator
 from types import NoneType
 from typing import Any
@@ -16,6 +17,7 @@ from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import read_status, survey
+from tallyhouse.front.usage import read_usage
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire import api
 from tallyhouse.wire.backup import ReadIndex, ShardRead
@@ -103,6 +105,9 @@ class Front:
                 )
             case api.ReadStatus():
                 return await read_status(self.router)
+            case api.ReadUsage():
+                data = config.data if call.history else None
+                return await asyncio.to_thread(read_usage, os.getppid(), data)
             case api.IssueToken():
                 return await self._issue(call)
             case api.ListTokens():

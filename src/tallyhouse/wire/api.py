@@ -113,6 +113,24 @@ class Status(Struct, kw_only=True):
     live: Live
 
 
+class ReadUsage(Call, kw_only=True):
+    """NodeUsage, of the node that answers."""
+
+    history: bool = False  # also measure that
+
+
+class ProcessUsage(Struct, array_like=True):
+    pid: int
+    name: str
+    cpu_s: float
+    resident_bytes: int
+
+
+class NodeUsage(Struct):
+    processes: list[ProcessUsage]
+    history_bytes: int | None
+
+
 class IssueToken(Call, kw_only=True):
     """str: the token, which is not stored."""
 
@@ -164,6 +182,7 @@ ApiCall = (
     | CountLive
     | DescribeCluster
     | ReadStatus
+    | ReadUsage
     | IssueToken
     | ListTokens
     | RevokeToken
