@@ -131,7 +131,7 @@ class Gateway:
 
     def census(self, now: float) -> Census:
         counters = {**self.door.counters, "tasks": self._dispatch.tasks}
-        return self.roster.census(max(0.0, now - self._judged), counters, now)
+        return self.roster.census(self.door.in_transit(now), counters, now)
 
     def _split(self, slot: int, data: bytes) -> None:
         door = self.door

@@ -1,7 +1,7 @@
 """Who comes and goes: greeting workers, sending them elsewhere, and dropping them."""
 
 import random
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 
 import numpy as np
@@ -17,6 +17,7 @@ from tallyhouse.wire.worker import HELLO, MOVE, REJECT, WELCOME, Hello, Reject, 
 
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
+TRANSIT_S = 0.75
 UNEVEN = 1.05  # a node with more than this times its share of workers gives some up
 UNEVEN_LEAST = 20
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
@@ -47,6 +48,7 @@ class Door:
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._identities: dict[int, bytes] = {}
         self._moved: set[int] = set()
+        self._transit: deque[tuple[float, int]] = deque()  # when each moved worker was last heard, and its id
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
         self._rate = self._owed = self._looked = 0.0
@@ -147,12 +149,20 @@ class Door:
         for slot in (*late, *np.flatnonzero(silent).tolist()[:200]):
             self.reject(slot, Unavailable("nothing was heard for too long"))
 
+    def in_transit(self, now: float) -> list[int]:
+        """Live workers just sent elsewhere, which their next gateway may not have counted yet."""
+        while self._transit and self._transit[0][0] < now - TRANSIT_S:
+            self._transit.popleft()
+        return [worker for _, worker in self._transit]
+
     def _move(self, slot: int, now: float) -> None:
         targets = (
             self._rng.choices(list(self._targets), list(self._targets.values())) if self._targets else []
         )
         self._mail.send(slot, frame(MOVE, encode(targets)), now)
         self._roster.leaving[slot] = True
+        if self._roster.live[slot]:
+            self._transit.append((self._roster.detector.heard[slot], int(self._roster.worker[slot])))
         self._moved.add(slot)
         if self.shut:
             self.close(slot)

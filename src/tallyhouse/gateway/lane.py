@@ -23,7 +23,7 @@ FRESH_ROWS = 8192  # in one report
 LATE_ROWS = 1536  # in one report, behind those
 REPORT_BYTES = 2 * limits.MIB  # of blobs, for each of the two
 FLIGHT_ROWS = 16_384
-FLIGHT_REPORTS = 16
+FLIGHT_REPORTS = 24
 WAKE_S = 0.06  # between looks at the waiting results
 RETRY_S = 2.0  # waiting results are sent again this often, so that they can become too old
 TIDY_S = 0.3
@@ -159,7 +159,7 @@ class Lane:
             self._retried = now
             self._late += self._waiting
             self._waiting.clear()
-            for queue in self._fresh, self._late, self._retired:
+            for queue in (self._fresh, self._late, self._retired) if self.session is None else ():
                 queue[:] = [self._present(join_results(queue))] if queue else []
         if self._woken and now - self._woke >= min(WAKE_S, 3 * self.pace):
             if self._waiting:
@@ -209,16 +209,25 @@ class Lane:
 
 
 def _take(queue: list[Batch], most_rows: int) -> Batch:
-    """The head of a queue: at least one row if it has any, and blobs within REPORT_BYTES."""
-    rows, blobs = batch = queue[0] if len(queue) == 1 else join_results(queue)
-    count = min(most_rows, len(rows))
-    if sum(map(len, blobs)) > REPORT_BYTES:
-        sizes = np.zeros(len(rows), int)
-        sizes[rows["kind"] >= BLOB] = list(map(len, blobs))
-        count = min(count, max(1, int(np.searchsorted(np.cumsum(sizes), REPORT_BYTES))))
-    queue.clear()
-    if count == len(rows):
+    """The head of a queue: at least one row if it has any, and blobs within REPORT_BYTES.
+
+    A long batch is cut up once, so that working through a flood does not copy it again for each report.
+    """
+    if len(queue[0][0]) > most_rows:
+        rows = np.arange(len(queue[0][0]))
+        queue[:1] = [
+            take_results(queue[0], rows[at : at + most_rows]) for at in range(0, len(rows), most_rows)
+        ]
+    parts, total = 1, len(queue[0][0])
+    while parts < len(queue) and (total := total + len(queue[parts][0])) <= most_rows:
+        parts += 1
+    rows, blobs = batch = queue[0] if parts == 1 else join_results(queue[:parts])
+    del queue[:parts]
+    if sum(map(len, blobs)) <= REPORT_BYTES:
         return batch
+    sizes = np.zeros(len(rows), int)
+    sizes[rows["kind"] >= BLOB] = list(map(len, blobs))
+    count = max(1, int(np.searchsorted(np.cumsum(sizes), REPORT_BYTES)))
     head, rest = split_results(batch, np.arange(len(rows)) < count)
-    queue.append(rest)
+    queue.insert(0, rest)
     return head

@@ -128,7 +128,7 @@ class Roster:
             self.rests_until[slots] = 0
             self.causes = {slot: cause for slot, cause in self.causes.items() if self.strikes[slot]}
 
-    def census(self, age: float, counters: dict[str, float], now: float) -> Census:
+    def census(self, moving: list[int], counters: dict[str, float], now: float) -> Census:
         top = slice(self.top)
         live, suspect = self.live[top], self.ready[top] & ~self.live[top]
         counts = (
@@ -145,8 +145,10 @@ class Roster:
             )
         )
         pools = [(list(hs), list(tags), sizes[n]) for (hs, tags), n in self._pools.items() if n in sizes]
-        workers = np.sort(self.worker[top][live]).tobytes()
-        return Census(workers, age, zones, pools, benched[:100], counters, now)
+        workers = np.concatenate((self.worker[top][live], np.array(moving, "u8"))).tobytes()
+        return Census(
+            workers, max(0.0, now - self.detector.current_at), zones, pools, benched[:100], counters, now
+        )
 
     def _match(self, need: Need) -> Column:
         if need not in self._matches:

@@ -20,6 +20,7 @@ from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import CENSUS_S, Crowd, Update
 
+BUSY_READS = 16  # in one step, after which there are sure to be more
 ADRIFT_S = 1.0  # without any leader, after which workers are sent elsewhere
 
 
@@ -40,11 +41,11 @@ class Server:
     async def pump(self) -> None:
         loop, epoll = asyncio.get_running_loop(), self.sockets.epoll.fileno()
         while True:
-            began = self._step()
+            began, reads = self._step()
             pause = began + self.core.gather_s - monotonic()
             await asyncio.sleep(pause if pause >= 0.001 else 0)
             idle = self.core.wake_at - monotonic()
-            if self._wake.is_set() or (idle <= 0 and pause >= 0.001):
+            if self._wake.is_set() or reads > BUSY_READS or (idle <= 0 and pause >= 0.001):
                 continue
             timer = loop.call_later(0.001 if self.sockets.busy else max(0.001, idle), self._wake.set)
             loop.add_reader(epoll, self._wake.set)
@@ -80,10 +81,12 @@ class Server:
                 f"node {name} reaches no leader" if now - self._led > ADRIFT_S else "", at_once=True
             )
 
-    def _step(self) -> float:
+    def _step(self) -> tuple[float, int]:
+        """Returns when it began, and how many connections it read."""
         core, sockets, now = self.core, self.sockets, monotonic()
         self._wake.clear()
-        core.receive(sockets.poll(now))
+        reads = sockets.poll(now)
+        core.receive(reads)
         for shard, report in core.step(now):
             self._sessions[shard].send(report)
         writes, drops = core.mail.writes, core.door.drops
@@ -91,7 +94,7 @@ class Server:
         sockets.write(writes)
         for slot in drops:
             sockets.close(slot)
-        return now
+        return now, len(reads)
 
     async def _recall(self, shard: int, lane: Lane) -> None:
         if (batch := lane.take_retired()) and len(batch[0]):

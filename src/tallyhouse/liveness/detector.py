@@ -19,6 +19,7 @@ CROWD_SHARE = 0.01
 CROWD_LEAST = 8
 SAMPLES = 50
 STALL_S = 0.1  # a gap in our own looking
+LONG_STALL_S = 0.7
 
 
 class Detector:
@@ -26,11 +27,15 @@ class Detector:
         self.heard = np.zeros(slots)
         self.margin = FIRST_MARGIN_S
         self._lateness: list[NDArray[Any]] = []
-        self._looked = self._unsure_until = 0.0
+        self.current_at = 0.0  # the last verdict that rested on recent frames only
+        self._looked = self._unsure_until = self._blind_until = 0.0
 
     def hear(self, slots: NDArray[Any], now: float) -> None:
         gaps = now - self.heard[slots]
         self.heard[slots] = now
+        if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
+            self.heard[slots] = now - CAP_S + 1.5 * BEAT_S
+            return
         self._lateness.append(gaps[(gaps > BEAT_S) & (gaps < CAP_S)])  # an outage says nothing about jitter
 
     def judge(self, connected: NDArray[Any], live: NDArray[Any], now: float) -> NDArray[Any]:
@@ -38,6 +43,10 @@ class Detector:
         self._learn()
         if now - self._looked > STALL_S:
             self._unsure_until = now + BEAT_S  # whatever stalled us may have stalled them
+        if now - self._looked > LONG_STALL_S:
+            self._blind_until = now + 1.5 * BEAT_S
+        if now > self._blind_until:
+            self.current_at = now
         self._looked = now
         silence = now - self.heard[: len(connected)]
         overdue = silence > min(CAP_S, BEAT_S + self.margin)

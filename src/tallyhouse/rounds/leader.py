@@ -29,6 +29,8 @@ from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.mesh import CLAIM, LEAD_BEAT_S, LEAD_SILENT_S, RESULT, Report, Sealed, Update, round_key
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
+MOST_PATIENCE_S = 1.0  # with a silent gateway
+FORGET_RATE = 0.02  # seconds of extra patience lost each second
 PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_COMMANDS = 2000
@@ -77,6 +79,7 @@ class Leader:
         self._takeover_ends: float | None = clock + TAKEOVER_S
         self._looked = self._next_entry = clock
         self._next_look = 0.0
+        self._patience = LEAD_SILENT_S
         for round_ in machine.open.values():
             self.seats.inherit(round_, machine.pool["outcome"][round_.seats], clock)
         for name in gateways:
@@ -98,6 +101,8 @@ class Leader:
         """Returns whether its gateway had been given up, and so is now due an update."""
         session = self.offers.sessions[name]
         if session.silent:
+            if clock - session.heard < MOST_PATIENCE_S:  # it was only slow, as others may be
+                self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * (clock - session.heard)))
             self.attach(name, clock)
         if session.silent or report.session != session.id:
             return session.silent
@@ -241,12 +246,13 @@ class Leader:
 
     def _judge_gateways(self, clock: float) -> None:
         stalled = clock - self._looked - 2 * LEAD_BEAT_S  # time in which we were not listening proves nothing
+        self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
         self._looked = clock
         sessions = self.offers.sessions.values()
         for session in sessions:
             if stalled > 0:
                 session.heard = min(clock, session.heard + stalled)
-            if not session.silent and clock - session.heard > LEAD_SILENT_S:
+            if not session.silent and clock - session.heard > self._patience:
                 self._give_up(session)
         if self._takeover_ends is None:
             return

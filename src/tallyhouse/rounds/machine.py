@@ -81,14 +81,14 @@ class Machine:
         cells = np.repeat(bases, starts[1:] - starts[:-1]) + rows["seat"]
         workers, outcomes = self.pool["worker"], self.pool["outcome"]
         worker, outcome = rows["worker"].copy(), rows["outcome"].copy()
-        for i in np.flatnonzero(outcomes[cells]).tolist():
-            first, second = (
-                (int(workers[cells[i]]), int(outcomes[cells[i]])),
-                (int(worker[i]), int(outcome[i])),
-            )
-            kept, other = (second, first) if second[1] < FIRST_CODE else (first, second)
-            worker[i], outcome[i] = kept
-            self.rounds[int(keys[i])].others[int(rows["seat"][i]), other[0]] = other[1]
+        if len(used := np.flatnonzero(outcomes[cells])):
+            others = rows.take(used)
+            ousts = others["outcome"] < FIRST_CODE
+            for name, new, column in ("worker", worker, workers), ("outcome", outcome, outcomes):
+                old = column[cells[used]]
+                others[name], new[used] = np.where(ousts, old, new[used]), np.where(ousts, new[used], old)
+            for key, who, seat, told in others[["key", "worker", "seat", "outcome"]].tolist():
+                self.rounds[key].others[seat, who] = told
         self.pool.write(cells, worker, outcome)
 
     def _seal(self, seal: SealRecord, contributors: bytes) -> None:

@@ -136,18 +136,26 @@ class _Batch:
         same = pool["worker"][cell[used]] == self.rows["worker"][used]
         self.outcome[used[same]] = earlier[used[same]]
         self.new[used[same]] = False
-        for i in used[~same].tolist():
-            known = self.round_of(i).others.get((int(self.rows["seat"][i]), int(self.rows["worker"][i])))
-            if known:
-                self.outcome[i], self.new[i] = known, False
-            elif earlier[i] < FIRST_CODE and not FIRST_CODE <= self.outcome[i] < Code.WAIT:
-                self.outcome[i] = Code.SEAT_TAKEN
+        if not same.all():
+            self._contest(used[~same], earlier[used[~same]])
         new = np.flatnonzero(self.new)
         self.outcome[new[1:][cell[new[1:]] == cell[new[:-1]]]] = Code.AGAIN.value  # one a seat in each entry
+
+    def _contest(self, picked: Column, earlier: Column) -> None:
+        """For results whose seat already has another worker's."""
+        outcome, rows = self.outcome[picked], self.rows.take(picked)
+        good = (outcome < FIRST_CODE) | (outcome == Code.WAIT.value)
+        outcome[good & (earlier < FIRST_CODE)] = Code.SEAT_TAKEN.value
+        others = [round_.others if round_ else {} for round_ in self.rounds]
+        pairs = zip(self.origin[picked].tolist(), rows[["seat", "worker"]].tolist(), strict=True)
+        known = np.array([others[origin].get(pair, 0) for origin, pair in pairs], np.uint32)
+        self.outcome[picked], self.new[picked] = np.where(known, known, outcome), known == 0
 
     def check_workers(self) -> None:
         """A worker counts once. Only in a mixed round can it hold two seats: see wire.mesh.Ask."""
         mixed = np.array([round_ is not None and round_.mixed for round_ in self.rounds], bool)
+        if not mixed.any():
+            return
         picked = np.flatnonzero(mixed[self.origin] & self.new & (self.outcome < FIRST_CODE))
         workers, pool = self.rows["worker"][picked], self.machine.pool
         for start, stop in pairwise(_edges(self.origin[picked])):

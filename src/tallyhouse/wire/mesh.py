@@ -102,7 +102,7 @@ class Report(Notice):
 class Census(Notice):
     """From a gateway to each catalog replica, five times a second."""
 
-    workers: bytes  # sorted 64-bit ids of its live workers
+    workers: bytes  # 64-bit ids of its live workers
     age: float  # seconds since the detector judged them
     zones: dict[str, tuple[int, int]]  # live and suspect workers
     pools: list[tuple[list[tuple[str, str | None]], list[str], int]]  # handlers, tags, live workers

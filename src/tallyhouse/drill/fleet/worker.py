@@ -112,7 +112,7 @@ class Worker(Link):
                 self.loop.at(now + RESEND_S * self.site.random.random() ** 2, self._want_resend, task)
         if self.cut:
             self._held_up += core.first_sent
-        if self._resends and data:
+        if self._resends and data and self.working:
             data += self._resend(HEADER.unpack_from(data)[2], now)
         if data and not (now < self._muted_until and len(data) == HEADER.size and is_plain_beat(data)):
             self.write(data, now)
