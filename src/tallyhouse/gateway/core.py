@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -12,7 +12,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.door import Door
-from tallyhouse.gateway.intake import ROW_BYTES, ROWS_BYTES, Intake
+from tallyhouse.gateway.intake import ROWS_BYTES, Intake
 from tallyhouse.gateway.lane import Lane
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
@@ -20,10 +20,9 @@ from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.batches import take_results
-from tallyhouse.wire.frames import HEADER
 from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Census, Report, Update
 from tallyhouse.wire.values import BLOB, FLOAT, INT
-from tallyhouse.wire.worker import ABSTAINED, BEAT, ERROR, HELD, NUMBERS, RELEASED, ROW, UNANSWERED_ROWS
+from tallyhouse.wire.worker import ABSTAINED, ERROR, HELD, RELEASED, UNANSWERED_ROWS
 
 Column = NDArray[Any]
 
@@ -81,23 +80,12 @@ class Gateway:
             self.lanes[shard] = Lane(self.roster, self.mail)
         return self.lanes[shard]
 
-    def receive(self, reads: Iterable[tuple[int, bytes]]) -> None:
-        """Bytes from workers. Nearly always they are one whole frame, which this loop is written for."""
-        intake, plain, unpack = self._intake, self.door.plain, HEADER.unpack_from
-        counted, done = intake.counted.append, intake.done.append
-        number_slot, numbers = intake.number_slots.append, intake.numbers.append
-        for slot, data in reads:
-            length = len(data) - 8
-            if slot in plain and 0 <= length <= ROWS_BYTES:
-                size, kind, count = unpack(data)
-                if size == length and (kind == BEAT or (kind == NUMBERS and not size % ROW_BYTES)):
-                    counted(slot)
-                    done(count)
-                    if kind == NUMBERS:
-                        number_slot(slot)
-                        numbers(data[8:])
-                    continue
-            self._split(slot, data)
+    def receive(self, reads: list[tuple[int, bytes]]) -> None:
+        """Bytes from workers, with each slot at most once."""
+        if reads:
+            slots, datas = np.array([slot for slot, _ in reads]), [data for _, data in reads]
+            for place in self._intake.bulk(slots, datas, self.door.between_frames[slots]):
+                self._split(*reads[place])
 
     def update(self, shard: int, update: Update, now: float) -> None:
         lane = self.lane(shard)
@@ -152,7 +140,7 @@ class Gateway:
             self._intake.heard.append(slot)
             for kind, count, payload in frames:
                 self._intake.frame(slot, kind, count, payload)
-            (door.plain.discard if splitter.rest else door.plain.add)(slot)
+            door.between_frames[slot] = not splitter.rest
         except TallyhouseError as error:
             door.reject(slot, error)
 
@@ -174,23 +162,22 @@ class Gateway:
 
     def _absorb(self, now: float) -> None:
         intake, roster = self._intake, self.roster
-        if not intake.counted and not intake.heard:
+        if not intake:
             return
         self._intake = Intake()
-        slots = np.array(intake.counted + intake.heard, int)
-        roster.done[slots[: len(intake.done)]] = intake.done
+        slots, done, rows, senders = intake.columns()
+        roster.done[slots] = done
+        if intake.heard:
+            slots = np.concatenate((slots, intake.heard))
         roster.detector.hear(slots, now)
         roster.ready[slots] = roster.worker[slots] != 0
         if intake.draining:
             roster.leaving[intake.draining] = True
-        if intake.numbers or intake.values:
-            self._take_rows(intake)
+        if len(rows):
+            self._take_rows(rows, senders, intake)
 
-    def _take_rows(self, intake: Intake) -> None:
-        roster, chunks = self.roster, intake.numbers + intake.values
-        rows = np.frombuffer(b"".join(chunks), ROW)
-        counts = np.fromiter(map(len, chunks), int, len(chunks)) // ROW_BYTES
-        slots = np.repeat(np.array(intake.number_slots + intake.value_slots), counts)
+    def _take_rows(self, rows: Column, slots: Column, intake: Intake) -> None:
+        roster = self.roster
         results = np.empty(len(rows), RESULT)
         results["key"] = rows["job"].astype("u8") << 32 | rows["origin"]
         results["word"], results["seat"], results["slot"] = rows["word"], rows["seat"], slots

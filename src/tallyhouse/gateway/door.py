@@ -37,7 +37,7 @@ class Door:
         rng: random.Random,
     ) -> None:
         self.splitters: dict[int, Splitter] = {}  # of every connection
-        self.plain: set[int] = set()  # workers whose next bytes start a frame
+        self.between_frames = np.zeros(len(roster.worker), bool)  # workers whose next bytes start a frame
         self.drops: list[int] = []  # slots to close once their writes are tried; the owner takes them
         self.gone: list[int] = []  # workers that left since the last step
         self.shut = ""  # why no worker is let in
@@ -93,7 +93,7 @@ class Door:
         fate = "moved" if slot in self._moved else "drained" if self._roster.leaving[slot] else "lost"
         self.counters[fate] += 1
         self._moved.discard(slot)
-        self.plain.discard(slot)
+        self.between_frames[slot] = False
         del self._identities[slot]
         self._roster.leave(slot)
         self.gone.append(slot)

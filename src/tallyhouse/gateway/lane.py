@@ -214,9 +214,9 @@ def _take(queue: list[Batch], most_rows: int) -> Batch:
     A long batch is cut up once, so that working through a flood does not copy it again for each report.
     """
     if len(queue[0][0]) > most_rows:
-        rows = np.arange(len(queue[0][0]))
+        every = np.arange(len(queue[0][0]))
         queue[:1] = [
-            take_results(queue[0], rows[at : at + most_rows]) for at in range(0, len(rows), most_rows)
+            take_results(queue[0], every[at : at + most_rows]) for at in range(0, len(every), most_rows)
         ]
     parts, total = 1, len(queue[0][0])
     while parts < len(queue) and (total := total + len(queue[parts][0])) <= most_rows:

@@ -1,6 +1,7 @@
 """Worker connections on one epoll set, read in bulk. A connection's slot is its file descriptor."""
 
 import contextlib
+import os
 import resource
 import select
 import socket
@@ -11,6 +12,7 @@ from time import monotonic
 
 from tallyhouse import limits
 
+FIRST_READ_BYTES = 448  # enough for most frames, and a larger buffer costs a malloc
 READ_BYTES = 1 << 16
 ACCEPTS = 128  # in one poll
 HANDSHAKE_BUDGET_S = 0.003  # of TLS handshakes in one poll, so that a crowd at the door delays no round
@@ -46,6 +48,10 @@ class Sockets:
         self._shaking: dict[int, tuple[ssl.SSLSocket, float]] = {}
         self._backlogs: dict[int, deque[memoryview]] = {}
         self._write_budget = WRITE_BUDGET_BYTES
+        # Going by descriptor spares a busy gateway two cache misses a frame.
+        self._read: Callable[[int, int], bytes] = os.read
+        if tls():
+            self._read = lambda slot, size: self._open[slot].recv(size)
 
     @property
     def busy(self) -> bool:
@@ -53,23 +59,22 @@ class Sockets:
 
     def poll(self, now: float) -> list[tuple[int, bytes]]:
         """One read from every connection that has something."""
-        reads, others, sockets = [], [], self._open
-        for slot, _ in self.epoll.poll(0, len(sockets) + len(self._shaking) + 1):
+        reads, others, read = [], [], self._read
+        for slot, _ in self.epoll.poll(0, len(self._open) + len(self._shaking) + 1):
             try:
-                data = sockets[slot].recv(READ_BYTES)
-            except KeyError:
-                others.append(slot)
-                continue
+                data = read(slot, FIRST_READ_BYTES)
             except _BLOCKED:
                 continue
-            except OSError:
+            except (OSError, KeyError):
                 data = b""
-            if len(data) >= 16384:  # a whole TLS record, so there may be more
-                data += self._read_on(sockets[slot])
+            if len(data) == FIRST_READ_BYTES:
+                data += self._read_on(self._open[slot])
             if data:
                 reads.append((slot, data))
-            else:
+            elif slot in self._open:
                 self._lose(slot)
+            else:
+                others.append(slot)
         self._write_budget = WRITE_BUDGET_BYTES
         for slot in list(self._backlogs):
             self._drain(slot)
