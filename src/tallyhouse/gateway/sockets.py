@@ -15,7 +15,8 @@ from tallyhouse import limits
 FIRST_READ_BYTES = 448  # enough for most frames, and a larger buffer costs a malloc
 READ_BYTES = 1 << 16
 ACCEPTS = 128  # in one poll
-HANDSHAKE_BUDGET_S = 0.003  # of TLS handshakes in one poll, so that a crowd at the door delays no round
+# Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
+HANDSHAKE_BUDGET_S = 0.003, 0.015
 HANDSHAKE_S = 5.0
 HANDSHAKES = 1024  # at once
 WRITE_BUDGET_BYTES = 4 * limits.MIB  # of large writes in one poll
@@ -25,6 +26,12 @@ BACKLOG_WRITES = 4096
 SPARE_FILES = 400
 
 _BLOCKED = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_TCP_ESTABLISHED = b"\x01"
+
+
+def _abandoned(connection: socket.socket) -> bool:
+    """Its worker gave up while it queued, so a handshake would only make the next one wait longer."""
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
 
 class Sockets:
@@ -48,6 +55,7 @@ class Sockets:
         self._shaking: dict[int, tuple[ssl.SSLSocket, float]] = {}
         self._backlogs: dict[int, deque[memoryview]] = {}
         self._write_budget = WRITE_BUDGET_BYTES
+        self._polled = 0.0
         # Going by descriptor spares a busy gateway two cache misses a frame.
         self._read: Callable[[int, int], bytes] = os.read
         if tls():
@@ -140,22 +148,27 @@ class Sockets:
             del self._backlogs[slot]
 
     def _admit(self, ready: list[int], now: float) -> None:
-        ends = monotonic() + HANDSHAKE_BUDGET_S
-        for slot in ready:
+        """Handshakes that have begun go first, and the rest of a crowd waits in the kernel's queue."""
+        least_s, most_s = HANDSHAKE_BUDGET_S
+        ends = monotonic() + min(max(least_s, (now - self._polled) / 2), most_s)
+        self._polled = now
+        for slot in sorted(ready, key=lambda slot: slot not in self._shaking):
             if slot not in self._shaking:
-                self._accept(now)
+                self._accept(now, ends)
             elif monotonic() < ends:
                 self._shake(slot, now)
         while self._shaking and now - self._shaking[slot := next(iter(self._shaking))][1] > HANDSHAKE_S:
             self._shaking.pop(slot)[0].close()
 
-    def _accept(self, now: float) -> None:
+    def _accept(self, now: float, ends: float) -> None:
         tls = self._tls()
         for _ in range(min(ACCEPTS, HANDSHAKES - len(self._shaking))):
+            if tls and monotonic() >= ends:
+                return
             try:
                 connection, _ = self._listener.accept()
                 connection.setblocking(False)
-                if connection.fileno() >= self._most:
+                if connection.fileno() >= self._most or (tls and _abandoned(connection)):
                     connection.close()
                     continue
                 if tls:
@@ -164,7 +177,9 @@ class Sockets:
             except OSError:
                 return
             self.epoll.register(connection, select.EPOLLIN)
-            if not tls:
+            if tls:
+                self._shake(connection.fileno(), now)
+            else:
                 self._welcome(connection, now)
 
     def _shake(self, slot: int, now: float) -> None:
