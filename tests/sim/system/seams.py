@@ -15,7 +15,7 @@ from tallyhouse.gateway import server as gateway_server
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
-from tallyhouse.wire.link import Link
+from tallyhouse.wire import link
 from tests.sim.replica import SimReplica
 
 SHELLS = tuple(f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "wire.link"))
@@ -213,7 +213,8 @@ def simulated():
         (replica_shard, "_ArchivedShard", partial(replica_shard._ArchivedShard, cells=CELLS)),
         (gateway_server, "Sockets", Sockets),
         (gateway_server, "Gateway", partial(gateway_server.Gateway, slots=SLOTS)),
-        (Link, "__hash__", serial),
+        (link, "_strangers", {}),  # or the last run's would be left in it
+        (link.Link, "__hash__", serial),
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
         (log, "propagate", False),

@@ -40,6 +40,7 @@ def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
 
 
 def test_a_seed_replays_exactly_in_another_process():
+    simulate(3)  # must leave nothing behind
     seen = simulate(4)
     program = "from tests.sim.system.world import simulate; s = simulate(4); print(s.seals, s.outcomes)"
     replay = subprocess.run(
