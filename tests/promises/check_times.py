@@ -72,8 +72,8 @@ def _starts_are_not_shifted(record, name, job, seals):
     for n, (at, shift) in enumerate(found):
         run = [shift for _, shift in found[n : n + RUN]]
         if shift < -SHIFT_S or (len(run) == RUN and min(run) > SHIFT_S + job.slack):
-            yield Finding(3, "schedule shifted", f"{name} by {shift:.3f} s", at)
-            return
+            starved = shift > 0 and record.starved(at, at + RUN * job.every, SHIFT_S)
+            yield Finding(3, "schedule shifted", f"{name} by {shift:.3f} s", at, starved)
 
 
 def status_adds_up(record):
