@@ -112,7 +112,7 @@ def gateway(data):
     for slot in 1, 2, 3, 4:
         core.door.connect(slot, 0)
     for read in frame(wire.HELLO, pack(hello())), frame(wire.BEAT):
-        core.receive((slot, read) for slot in (1, 2, 4))
+        core.receive([(slot, read) for slot in (1, 2, 4)])
         core.step(0)
     core.step(0.05)
     ask = Ask(round_key(7, 1), np.arange(3, dtype="<u4").tobytes(), need, "j", b"\xc0", 0, 9, 0, 30, None)
