@@ -118,6 +118,7 @@ def gateway(data):
     ask = Ask(round_key(7, 1), np.arange(3, dtype="<u4").tobytes(), need, "j", b"\xc0", 0, 9, 0, 30, None)
     core.update(1, Update((1, 1), start=[], needs=[need], opened=[ask.key], asks=[ask]), 0.05)
     core.step(0.1)
+    core.send(0.1)
     for slot, written in core.mail.writes:
         tickets.update((slot, body[:22]) for kind, _, body in frames(written) if kind == wire.TASKS)
     assert tickets.keys() == {1, 2, 4}
@@ -130,6 +131,7 @@ def gateway(data):
             pack(report)
             if rows := len(report.results) // RESULT.itemsize:
                 core.update(shard, Update((1, 1), outcomes=[np.ones(rows, "<u4").tobytes()]), now)
+        core.send(now)
         pack(core.census(now))
     assert 4 not in core.door.drops and core.roster.live[4]
 

@@ -38,12 +38,13 @@ class Bench:
         self.gateway.receive([(slot, core.connect(self.now + 1))])
 
     def update(self, **fields):
-        self.gateway.update(SHARD, Update(self.session, **fields), self.now)
+        self.gateway.update(SHARD, Update(self.session, clock=self.now, **fields), self.now)
 
     def ask(self, number, seats):
         """Open a round. Returns the task of each worker that was given one, by slot."""
         key, data = round_key(1, number), np.arange(seats, dtype="<u4").tobytes()
-        self.update(opened=[key], asks=[Ask(key, data, NEED, "job", b"\x01", 0, 2, 0, 30, self.now)])
+        times = [self.now + later for later in (0, 2, 0, 30)]
+        self.update(opened=[key], asks=[Ask(key, data, NEED, "job", b"\x01", *times, self.now)])
         self.run(0.05)
         held = ((slot, task) for slot, core in self.workers.items() for task in core.tasks.values())
         return {slot: task for slot, task in held if task.round == number}
@@ -74,6 +75,7 @@ class Bench:
             self._deliver()
 
     def _deliver(self):
+        self.gateway.send(self.now)
         mail, door = self.gateway.mail, self.gateway.door
         for slot, data in mail.writes:
             self.heard[slot] += data

@@ -6,9 +6,9 @@ from random import Random
 import numpy as np
 
 from tallyhouse.aggregates import Sum
+from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds import records
-from tallyhouse.rounds.clock import ShardClock
 from tallyhouse.rounds.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire import values
@@ -98,7 +98,7 @@ class Bench:
         self.shard.report(GATEWAY, Report(self._session, self.now, **fields), self.now)
 
     def _read_updates(self):
-        for _, update in self.shard.leader.updates():
+        for _, update in self.shard.leader.updates(self.now):
             self._session = update.session
             self._outcomes += update.outcomes
             self.asks += update.asks

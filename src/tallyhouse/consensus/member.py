@@ -66,7 +66,7 @@ class Member:
         self._installing: Save | None = None
         self._damage = stored.damage
         self._contact_at = -math.inf
-        self._started_at = self._stepped_at = now
+        self._started_at = self._stepped_at = self._applied_at = now
         self._load(stored, founders, random, now)
 
     def _load(self, stored: Stored, founders: Sequence[str], random: Random, now: float) -> None:
@@ -149,7 +149,8 @@ class Member:
             self._writer.change(lost=False)
         self._start_jobs(now)
         due_at = self._leader.wake_at() if self._leader else self._election.stand_at
-        self.wake_at = now if self._machine.backlog else min(due_at, now + self._tuning.stall_s * 0.6)
+        behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
+        self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6)
         return self._take_output()
 
     def status(self, now: float) -> MemberStatus:
@@ -241,7 +242,9 @@ class Member:
             fit = may_lead and not self._writer.state.lost and self._machine.backlog <= CAUGHT_UP_ENTRIES
             if reply := follower.reply(self._identity, fit, self._placement.cramped):
                 self._output.sends.append((follower.leader, reply))
-        self._machine.apply(now)
+        if self._apply_due(now):
+            self._machine.apply(now)
+            self._applied_at = now
         won = self._election.step(may_lead, now)
         if self._term != term:
             self._follower = None
@@ -250,6 +253,14 @@ class Member:
             self._leader = Leader(
                 self._term, won, self._placement, self._log, self._machine, self._output, self._tuning, now
             )
+
+    def _apply_due(self, now: float, sent: bool = False) -> bool:
+        """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""
+        backlog, tuning = self._machine.backlog, self._tuning
+        if backlog >= tuning.apply_entries or not self._follower:
+            return backlog > 0
+        replying = self._log.synced < self._log.last or (self._output.sends and not sent)
+        return backlog > 0 and not replying and now - self._applied_at >= tuning.apply_gap_s
 
     def _start_jobs(self, now: float) -> None:
         machine = self._machine

@@ -31,5 +31,6 @@ class Tuning:
     chunks_in_flight: int = 4
     memory_bytes: int = 8 * MIB  # of applied entries; older ones are read back from disk
     apply_entries: int = 16  # in one step, so that a backlog does not hold up replies
+    apply_gap_s: float = 0.08  # on a follower
     snapshot_bytes: int = 128 * MIB
     snapshot_entries: int = 20_000

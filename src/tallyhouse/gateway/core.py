@@ -39,7 +39,7 @@ _WITH_BLOB[[BLOB, ERROR, ABSTAINED]] = _WITHOUT[[FLOAT, INT, HELD, RELEASED]] = 
 class Gateway:
     """A slot is the owner's number for a connection, from 1 to under `slots`. It may be used again.
 
-    After each `step` the owner takes `mail.writes`, then `door.drops`.
+    The owner calls `receive`, `step` and `send` in turn, and then takes `mail.writes`, then `door.drops`.
     """
 
     def __init__(
@@ -92,7 +92,7 @@ class Gateway:
         if lane.update(update, now):
             if update.needs is not None:
                 self._counted = -math.inf
-            self._dispatch.add(shard, lane.holdings, update.asks, now)
+            self._dispatch.add(shard, lane.holdings, update.asks, -lane.clock.offset)
 
     def lose(self, shard: int) -> None:
         """The link that the shard's session came over has closed."""
@@ -107,8 +107,6 @@ class Gateway:
             self._held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
         self._settle_liveness(now)
         self._greet(now)
-        self._dispatch.run(now)
-        self.mail.flush(now)
         needs = sum(len(lane.needs) for lane in self.lanes.values())
         if now - self._counted >= min(SUPPLY_S, 4e-6 * (self.roster.top + 20) * needs):
             self._counted = now
@@ -116,6 +114,11 @@ class Gateway:
             self._supply = self.roster.supply(every, now)
         reports = ((s, lane.report(self._supply, not self.door.shut, now)) for s, lane in self.lanes.items())
         return [(shard, report) for shard, report in reports if report]
+
+    def send(self, now: float) -> None:
+        """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
+        self._dispatch.run(now)
+        self.mail.flush(now)
 
     def census(self, now: float) -> Census:
         counters = {**self.door.counters, "tasks": self._dispatch.tasks}

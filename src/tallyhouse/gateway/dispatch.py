@@ -35,7 +35,7 @@ class _Asked:
     shard: int
     holdings: Holdings
     ask: Ask
-    at: float
+    zero: float  # the shard's clock began then, on ours
 
 
 class Dispatch:
@@ -50,8 +50,8 @@ class Dispatch:
         """Tasks that are not yet due wait for enough company to fill a frame."""
         return self._next if len(self._queue) >= STACK else max(self._next, _due(self._queue))
 
-    def add(self, shard: int, holdings: Holdings, asks: list[Ask], now: float) -> None:
-        self._queue += [_Asked(shard, holdings, ask, now) for ask in asks]
+    def add(self, shard: int, holdings: Holdings, asks: list[Ask], zero: float) -> None:
+        self._queue += [_Asked(shard, holdings, ask, zero) for ask in asks]
 
     def run(self, now: float) -> None:
         if now < self.wake_at:
@@ -134,7 +134,7 @@ class Dispatch:
 
 
 def _due(asked: list[_Asked]) -> float:
-    return min((item.at + item.ask.start for item in asked), default=math.inf) - EARLY_S
+    return min((item.zero + item.ask.start for item in asked), default=math.inf) - EARLY_S
 
 
 def _input_bytes(stack: list[_Asked]) -> int:
@@ -143,10 +143,8 @@ def _input_bytes(stack: list[_Asked]) -> int:
 
 def _encode_offer(item: _Asked, now: float) -> Raw:
     ask = item.ask
-    start_ms = max(0, math.ceil((ask.start + item.at - now) * 1000))
-    times = (
-        max(0, int((t + item.at - now) * 1000) - start_ms) for t in (ask.remaining, ask.hold, ask.expires)
-    )
+    start_ms = max(0, math.ceil((ask.start + item.zero - now) * 1000))
+    times = (max(0, int((t + item.zero - now) * 1000) - start_ms) for t in (ask.due, ask.hold, ask.expires))
     return Raw(encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times)))
 
 

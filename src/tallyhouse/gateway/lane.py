@@ -11,6 +11,7 @@ from tallyhouse import limits
 from tallyhouse.gateway.holdings import Holdings, among
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
+from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
@@ -35,6 +36,7 @@ class Lane:
         self.session: tuple[int, int] | None = None
         self.needs: list[Need] = []
         self.pace = 0.0
+        self.clock = ShardClock(0.0)
         self.holdings = Holdings(roster)
         self._roster, self._mail = roster, mail
         self._fresh: list[Batch] = []
@@ -50,7 +52,7 @@ class Lane:
 
     @property
     def busy(self) -> bool:
-        return bool(self.session and (self._fresh or self._late or self._woken))
+        return bool(self.session and (self._fresh or self._late or self._woken or self.holdings.has_claims))
 
     @property
     def blob_bytes(self) -> int:
@@ -76,6 +78,7 @@ class Lane:
         if update.session != self.session:
             return False
         self.pace = update.pace
+        self.clock.heard(update.session[0], update.clock, now)
         if update.needs is not None:
             self.needs = update.needs
         if update.outcomes:

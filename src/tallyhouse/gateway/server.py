@@ -89,6 +89,7 @@ class Server:
         core.receive(reads)
         for shard, report in core.step(now):
             self._sessions[shard].send(report)
+        core.send(monotonic())
         writes, drops = core.mail.writes, core.door.drops
         core.mail.writes, core.door.drops = [], []
         sockets.write(writes)

@@ -11,13 +11,13 @@ from typing import Any
 from tallyhouse import limits
 from tallyhouse.config.files import write_file
 from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError
+from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.reads import Reads
 from tallyhouse.rounds import records
-from tallyhouse.rounds.clock import ShardClock
 from tallyhouse.rounds.entry import CheckedSubmit, Command
 from tallyhouse.rounds.gateways import Name
 from tallyhouse.rounds.jobs import changed_spec, repeated
@@ -141,7 +141,7 @@ class ShardApp(App):
     def flush(self) -> None:
         shard = self.service
         if shard.leader:
-            for name, update in shard.leader.updates():
+            for name, update in shard.leader.updates(shard.clock.read(monotonic())):
                 self._gateways[name].send(update)
         shard.store()
         self._reads.sealed(shard.seals)

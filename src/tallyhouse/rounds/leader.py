@@ -143,9 +143,10 @@ class Leader:
         for reply in (*self._pending.replies, *self._barriers, *(reply for _, reply in self._commands)):
             reply(NotLeader("the shard's leader changed"))
 
-    def updates(self) -> list[tuple[Name, Update]]:
+    def updates(self, clock: float) -> list[tuple[Name, Update]]:
         ready = [(name, s.update) for name, s in self.offers.sessions.items() if s.update is not None]
-        for name, _ in ready:
+        for name, update in ready:
+            update.clock, update.pace = clock, self._pace(clock)
             self.offers.sessions[name].update = None
         return ready
 
@@ -194,9 +195,9 @@ class Leader:
         for key in keys:
             round_ = self._machine.open[key]
             seating = self.seats.add(round_, max(clock, round_.started) + REFILL_S)
-            self.offers.first(jobs[key >> 32], seating, clock)
+            self.offers.first(jobs[key >> 32], seating)
         for seating, dealt in pending.refills:
-            self.offers.ask(jobs[seating.round.key >> 32], seating, dealt, clock, first=False)
+            self.offers.ask(jobs[seating.round.key >> 32], seating, dealt, first=False)
         touched = {*opened, *(skip.job for skip in entry.skips)}
         touched.update(c.call.job if isinstance(c, CheckedSubmit) else c.job for c in entry.commands)
         for job_id in touched & jobs.keys():
@@ -206,7 +207,6 @@ class Leader:
         if changed:
             self._review_jobs()
         ended = [job_id for job_id in touched if changed and job_id in jobs and jobs[job_id].ended]
-        pace = self._pace(clock)
         for session in sessions:
             if session.silent:
                 continue
@@ -217,8 +217,6 @@ class Leader:
                 session.next_update.ended += ended
             if needs != self._needs:
                 session.next_update.needs = self._needs
-            if session.update:
-                session.update.pace = pace
         self._next_look = min(
             self._next_look, self._schedule.next_at, clock + REFILL_S if opened else math.inf
         )

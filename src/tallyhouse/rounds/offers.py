@@ -33,12 +33,12 @@ class Offers:
         counts = [session.offers(need) for session in self.sessions.values()]
         return min(spec.fanout, sum(free for _, free in counts)), sum(matching for matching, _ in counts)
 
-    def first(self, job: Job, seating: Seating, clock: float) -> None:
+    def first(self, job: Job, seating: Seating) -> None:
         spec = seating.round.spec
         need = spec.need
         sessions = preferred(list(self.sessions.values()), need, spec.fanout, self.place)
         room = [session.offers(need)[1] for session in sessions]
-        self.ask(job, seating, self._deal(seating, np.arange(spec.fanout), sessions, room), clock, True)
+        self.ask(job, seating, self._deal(seating, np.arange(spec.fanout), sessions, room), True)
 
     def refill(self, job: Job, seating: Seating, clock: float) -> Deal:
         """Marks seats as owed. Ask for them only once the log says that the round is mixed."""
@@ -68,11 +68,10 @@ class Offers:
         seating.refill_at = clock + min(REFILL_MAX_S, REFILL_S * 2 ** min(seating.refills, 8))
         return dealt
 
-    def ask(self, job: Job, seating: Seating, dealt: Deal, clock: float, first: bool) -> None:
+    def ask(self, job: Job, seating: Seating, dealt: Deal, first: bool) -> None:
         round_ = seating.round
         spec = round_.spec
-        start, remaining = round_.started - clock, round_.due - clock
-        times = start, remaining, start + hold_s(job), remaining + spec.late_window
+        times = round_.started, round_.due, round_.started + hold_s(job), round_.due + spec.late_window
         for session, seats in dealt:
             stamp = session.stamp if first else None
             data = seats.astype("<u4").tobytes()

@@ -7,9 +7,9 @@ from collections.abc import Callable
 
 from msgspec.msgpack import Decoder, encode
 
+from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds import snapshot
-from tallyhouse.rounds.clock import ShardClock
 from tallyhouse.rounds.entry import Entry
 from tallyhouse.rounds.gateways import Name
 from tallyhouse.rounds.leader import Leader

@@ -48,7 +48,7 @@ class Clock(Notice):
 
 
 class Ask(Struct, array_like=True):
-    """Fill these seats of a round. Times are in seconds from now."""
+    """Fill these seats of a round. Times are on the shard's clock."""
 
     key: int
     seats: bytes  # 32 bits each
@@ -56,7 +56,7 @@ class Ask(Struct, array_like=True):
     job: str
     input: bytes
     start: float
-    remaining: float
+    due: float
     hold: float
     expires: float
     # Offer only to workers that cannot hold a seat in this round from an earlier connection: those new to
@@ -82,6 +82,7 @@ class Update(Notice):
     sealed: list[Sealed] = []
     opened: list[int] = []  # rounds; their jobs' waiting results should be sent again
     ended: list[int] = []  # jobs; likewise
+    clock: float = 0.0  # the shard's, as this is sent
     pace: float = 0.0  # seconds between the leader's entries; results may gather for about as long
 
 

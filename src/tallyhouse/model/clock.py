@@ -1,13 +1,13 @@
-"""A shard's own clock. Each replica runs it on its monotonic clock, in step with the leader's."""
+"""A shard's own clock. Replicas and gateways run it on their monotonic clocks, in step with the leader's."""
 
-DRIFT_S = 0.00005  # how far one reading from the leader may pull it back
+DRIFT = 0.01  # how much faster than the leader's our clock may run
 
 
 class ShardClock:
     def __init__(self, offset: float) -> None:
         """The first offset is a guess. The first reading from each leader replaces what came before."""
         self.offset = offset
-        self._term = 0
+        self._term, self._heard = 0, 0.0
 
     def read(self, now: float) -> float:
         return now + self.offset
@@ -18,8 +18,9 @@ class ShardClock:
 
     def heard(self, term: int, clock: float, now: float) -> None:
         """A reading is old by its transit, so the highest is the best."""
-        self.offset = max(clock - now, self.offset - DRIFT_S) if term == self._term else clock - now
-        self._term = term
+        least = self.offset - DRIFT * (now - self._heard)
+        self.offset = max(clock - now, least) if term == self._term else clock - now
+        self._term, self._heard = term, now
 
     def at_least(self, clock: float, now: float) -> None:
         self.offset = max(self.offset, clock - now)
