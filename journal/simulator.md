@@ -1,0 +1,77 @@
+# Simulating the whole cluster
+
+## The problem
+
+The consensus harness checks that committed entries never change. The promises are about more than that:
+receipts, seals and counts, as they pass through gateways, links and history. Real processes reach a given
+interleaving rarely, and never twice.
+
+## Real shells on a fake event loop
+
+One option was to drive the pure cores from a second, simulated set of shells. That copies the glue
+(sessions, leader tracking, reads, recall), and then tests the copy. It was not built. Instead each
+simulated process is a small `asyncio` loop on the fake clock, and the real servers run on it. Only the
+host's threads, the gateway's sockets and the history's thread have stand-ins.
+
+A seed costs 0.57 s of CPU. The profile is flat: about 30% in consensus steps, 15% in gateway steps and
+2% in SQLite, so the real history stayed in.
+
+The price is that shells are not deterministic by design. Three things broke replay:
+
+| Cause | Cure |
+| --- | --- |
+| Sets of links, futures and timeouts are walked by address | The simulator hashes them by a serial number |
+| The mesh dialled a set of names, in the order of the process's string hashes | It sorts them |
+| The process-wide list of ungreeted links outlived a run, and moved those serial numbers | Each run gets its own |
+
+A test replays one seed in a second process, after another seed in the first.
+
+## Bugs found
+
+Seeds 0 to 3,605 at commit 581967f failed five times. Two were the product's:
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 1795 | A result was queued in a gateway, and its worker left. The gateway still sent the result, but no longer had the name. The contributor list showed a bare id. | A gateway sends no result whose worker has left; the worker resends it. |
+| 1956 | TCP held censuses during a partition and delivered them at its end. They were taken for new, so a worker dead for over 2 s was counted again. | A census carries its gateway's clock, and is dated by it. |
+
+Both seeds stay in the test suite, but any change of timing or of the list of faults moves what a seed
+does. What guards each fix is a direct test, in `tests/gateway/` and `tests/liveness/`.
+
+The other three were the simulator's own: a client that did not expect `JobClosed` (twice), and a fake
+connection that was reset before it had a protocol and never said so.
+
+With the fixes, seeds 0 to 19,999 at commit 1d62987 broke no promise, nor did 20,000 to 20,405 at 0d884f5.
+
+## Checkers that were wrong
+
+Each of these failed on a correct cluster, and was narrowed to what the promise says:
+
+- A follower may give fewer seals than exist, so a short page is not a missing round. An empty one is.
+- Under a partial cut, a well node may not reach the leader. A client leaves such a node, so the first
+  reader anywhere stands in for it.
+- A frozen worker reckons a deadline late, so its reckoning cannot show that a start was shifted.
+- A frame that a cut held back is a sign of life when it arrives, even if its worker has since frozen.
+
+## Planted bugs
+
+Seeds, of 40, on which each bug failed the run, with the faults narrowed to those that suit it. The
+numbers move by a few with any change of timing. `python -m tests.sim.system.planted` measures them.
+
+| Bug | Caught | By promise |
+| --- | --- | --- |
+| A receipt before the sync | 9 | 1 |
+| A seal by a deposed leader | 36 | 1 or 2 on 17; on the rest the run raised or did not settle |
+| A forgotten refusal | 37 | 1 |
+| A snapshot without outcomes | 11 | 1 |
+| An old resend is not looked up | 37 | 1 |
+| A worker counts twice | 19 | 1 |
+| An old disk is trusted | 21 | 1 on 5; on the rest the run raised or did not settle |
+| A slow takeover | 6 | 3 |
+| Deaths lower the floor | 27 | 4 |
+| Late work joins another question | 6 | 5 |
+| Silent workers stay live | 7 | 6 |
+
+The guess that random faults would expose a trusted old disk was wrong. Old disks, isolation and strikes
+mid-seal together caught it on 0 of 40 seeds. It takes an entry on a bare majority, the death of all of
+those, and the return of just the one with the old disk. That sequence is now a fault of its own.
