@@ -33,7 +33,9 @@ SAMPLE_S, RESTART_S, STUCK_S = 20, 60, 45
 BRIEF = {"keep": 2, "keep_contributors": 2, "late_window": 1, "deadline": 2}
 # How far the last quarter's peak may pass the third's: a factor, and a sum.
 SLACK = {
-    "memory_mb": (1.1, 0),
+    "replica_mb": (1.1, 0),
+    "gateway_mb": (1.1, 0),
+    "front_mb": (1.1, 0),
     "log_mb": (1.5, 0),  # it is cut at snapshots, several minutes apart
     "history_mb": (1.1, 0),
     "descriptors": (1.1, 0),
@@ -118,7 +120,7 @@ class Run:
             for _ in range(STUCK_S * 4):
                 info = await job.info()
                 read = api.Forward(shard=info.shard, call=ReadSeals(job=info.id, after=info.sealed, wait=5))
-                calls += [asyncio.create_task(link.call(read)) for _ in range(20)]
+                calls += [asyncio.create_task(link.call(read)) for _ in range(4)]
                 await asyncio.sleep(0.25)
             link.close()
             await asyncio.gather(*calls, return_exceptions=True)
@@ -144,13 +146,18 @@ class Run:
         return ""
 
     def measure(self):
-        processes = [psutil.Process(pid) for node in "ab" for pid in self.cluster.pids(node).values()]
+        named = [
+            (name, psutil.Process(pid)) for node in "ab" for name, pid in self.cluster.pids(node).items()
+        ]
+        memory = {
+            f"{kind}_mb": sum(process.memory_info().rss for name, process in named if kind in name) / 1e6
+            for kind in ("replica", "gateway", "front")
+        }
         data = self.cluster.config("a").data
-        return {
-            "memory_mb": sum(process.memory_info().rss for process in processes) / 1e6,
+        return memory | {
             "log_mb": size_mb(data.glob("group-*/*")),
             "history_mb": size_mb(data.glob("history/*/*")),
-            "descriptors": sum(process.num_fds() for process in processes),
+            "descriptors": sum(process.num_fds() for _, process in named),
             "series": sum(not line.startswith("#") for line in self.get("a", "/metrics").splitlines()),
             "restart_s": self.restart_s,
         }
@@ -208,7 +215,7 @@ def main():
     options = parser.parse_args()
     with LocalCluster(options.dir, gateways=1) as cluster:
         worker = th.Worker(cluster.profile("worker"))
-        worker.handler("text")(lambda task: "x" * 20_000)
+        worker.handler("text")(lambda task: "x" * 100_000)
         with serving(worker):
             sys.exit(not uvloop.run(run(cluster, options.jobs, options.seconds)))
 

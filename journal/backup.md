@@ -1,0 +1,72 @@
+# Backup and restore, and what stays level
+
+## The problem
+
+A day of history at full load is about 170 GB, so a backup runs for a long time while jobs come and go. It must not
+delay a round. A restored cluster reuses the round numbers that came after the backup, and those must not pass for the
+old rounds, yet old seals must still verify.
+
+## Options
+
+Only the chosen side of each was built, so there are no figures for the others.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| What is copied? | Records, by the call that replicas heal with | Files: SQLite holds its file exclusively, and they are tied to one cluster's id. |
+| What is the cut? | Each job at its last seal | One snapshot a shard: it is large, pins the backup to one replica, and holds open rounds whose workers cannot join the new cluster. |
+| Which cluster sealed a round? | A field of the seal, 17 bytes | A list of former ids by job and round: every reader and export would need it too. |
+| How does a group start? | From a snapshot whose seats are vacant | Importing through the log: slow, and the cluster would be visible half restored. |
+
+Jobs share nothing, so they need no common instant. History is copied first, then the jobs, then the history added
+since. The restore drops records past each job's last seal. The leader gives only one barrier, which followers must
+have reached.
+
+## Traps
+
+- A worker's name is stored again from time to time, and the new record replaces the old. A copy that stopped at the
+  jobs' own sequence number could pass the old one's place after it had gone. So each pass runs to the replica's head.
+- A key is promised its round's number when it is submitted. Open rounds go back to the head of the queue, even those of
+  a standing input, or later keys would shift.
+- A job deleted and made again during a backup appears twice. The higher id wins.
+- A half-written node folder still has its founding files, and would start an empty cluster. Folders are written aside.
+
+## Measured
+
+On a shared 32-core machine whose load average was 45 to 66, so answer times are noisy. One run of each, at a fifth of the
+customer's load: 8,000 workers and 100,000 results a second.
+
+| Run | Answer p50 | p99 | Worst | Short or overdue | Cores |
+| --- | --- | --- | --- | --- | --- |
+| `calm.toml` | 892 ms | 1,194 ms | 1,446 ms | 0 | 3.1 |
+| The same, with 17 backups back to back | 901 ms | 1,129 ms | 1,312 ms | 0 | 3.2 |
+| `rolling-restart.toml` | 875 ms | 989 ms | 1,075 ms | 0 | 3.5 |
+
+Both calm runs missed their bounds on answer time and on the fleet's own lag. The last backup held 3,479 rounds in
+17.8 MB, took 2.8 s, and was restored to three folders in 1.9 s. Nothing larger was tried.
+
+In the rolling restart each node exited 3.1 to 3.2 s after SIGTERM and was ready 1.0 to 1.4 s later. The longest
+failover was 94 ms.
+
+## Slow growth
+
+`make decay` passed 1,000,016 workers and 10,001 jobs through in 24 minutes on 4 cores, and cut off 30 stuck readers.
+These are the peaks of the last two quarters. Memory and descriptors are for two nodes, and disk for one.
+
+| | Third quarter | Fourth | With lifetimes and snapshot intervals cut about tenfold |
+| --- | --- | --- | --- |
+| Memory | 1,343 MB | 1,369 MB | replicas 625 to 633, gateways 135 to 135, fronts 162 to 163 |
+| Log | 121 MB | 165 MB | 50 to 54 |
+| History | 102 MB | 103 MB | 44 to 43 |
+| Descriptors | 822 | 821 | 821 to 819 |
+| Metric series | 117 | 117 | 117 to 117 |
+| Restart until ready | 1.9 s | 1.9 s | 3.2 to 3.2 |
+
+The log had not levelled in the first run: one shard was still short of its first snapshot, at 128 MiB. The test's
+standing job now writes five times as much. The last column is a second run of 600,040 workers and 6,399 jobs, with the
+constants changed by hand so that every cycle came round several times. In it 308 rounds were short, at twice the rate of
+workers on the same cores; the first run had none.
+
+Replicas' memory still rose by 1 to 2% over the last quarter in both. No collection that grows with jobs or workers was
+found, and the cause is not known.
+
+A reader that stays stuck cannot be sent its reason, which waits behind the unread replies. The node logs it.
