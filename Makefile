@@ -7,7 +7,7 @@ demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
 
 test: lint
-	$(BIN)/pytest -q -n auto --maxprocesses 8
+	$(BIN)/pytest -q -n auto --maxprocesses 8 -m "not slow"
 
 # Whole clusters on a fake clock, network and disk: see docs/simulator.md.
 SEEDS ?= 0 1999

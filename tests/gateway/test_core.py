@@ -5,7 +5,7 @@ import pytest
 from msgspec.msgpack import encode
 
 from tallyhouse.errors import ProtocolError, Unauthorized
-from tallyhouse.gateway.roster import PROBE_S, STRIKES
+from tallyhouse.gateway.roster import REST_S, STRIKES
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
@@ -170,7 +170,7 @@ def test_a_worker_that_keeps_failing_gets_only_probes_until_it_answers():
         bench.run(0.05)
     assert bench.gateway.census(bench.now).benched == [("w1", "no_answer")]
     assert list(bench.ask(10, 2)) == [2]
-    bench.run(PROBE_S)
+    bench.run(REST_S[0])
     probe = bench.ask(11, 2)[1]
     assert list(bench.ask(12, 2)) == [2]
     bench.finish({1: probe})

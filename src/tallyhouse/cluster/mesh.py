@@ -13,7 +13,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
-from tallyhouse.wire.mesh import LEAD_SILENT_S, Crowd, Lead, NewView, Update
+from tallyhouse.wire.mesh import ECHO_S, LEAD_SILENT_S, Crowd, Lead, NewView, Update
 
 REDIAL_S = 0.1
 PROBE_S = 1.0  # each end of a link between nodes beats this often
@@ -104,6 +104,8 @@ class Mesh(Handler):
 
     def notice(self, link: Link, message: Lead | NewView | Update | Crowd) -> None:
         group = link.greeting.group
+        if isinstance(message, Lead) and message.term and monotonic() - link.sent > ECHO_S:
+            link.beat()
         if isinstance(message, NewView):
             self.learn(message.view)
         elif not isinstance(message, Lead):

@@ -41,6 +41,7 @@ class Leader:
         self._review_at = now
         self._proposed = 0
         self._disk_kept_up_at = now
+        self._disk_goal = 0  # what some follower had synced by then
         self._successor: str | None = None
         self._successor_told = False
         self._transfer_ends_at = -math.inf
@@ -109,8 +110,9 @@ class Leader:
         ready = [node for node, peer in live.items() if peer.fit and peer.match >= near]
         for node, peer in peers.items():
             peer.steady_since = min(peer.steady_since, now) if node in ready else math.inf
-        if all(peer.match <= log.synced for peer in live.values()):
+        if log.synced >= self._disk_goal:
             self._disk_kept_up_at = now
+            self._disk_goal = max((peer.match for peer in live.values()), default=0)
         if self._successor or log.commit < max(self._first, log.membership_index):
             return
         if (

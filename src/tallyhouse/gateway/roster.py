@@ -16,8 +16,9 @@ from tallyhouse.wire.worker import Hello
 Column = NDArray[Any]
 Kind = tuple[tuple[tuple[str, str | None], ...], tuple[str, ...]]
 
-STRIKES = 5  # seats missed in a row, where others answered, before a worker is benched
-PROBE_S = 5.0  # a benched worker gets one task this often
+STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
+REST_TURNS = 10  # a benched worker gets one task in about this many of its turns,
+REST_S = 2.0, 45.0  # but no more and no less often than this
 ZONES = 200
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
@@ -43,6 +44,8 @@ class Roster:
         self.unanswered = np.zeros(slots, "i8")  # results without an outcome
         self.strikes = np.zeros(slots, "i8")
         self.rests_until = np.zeros(slots)
+        self._struck = np.zeros(slots)
+        self._rest = np.zeros(slots)
         self.causes: dict[int, str] = {}  # of each slot's last strike
         self._place = np.zeros(slots)
         self._zone_places = [0.0]
@@ -114,12 +117,15 @@ class Roster:
     def give(self, slots: Column, now: float) -> None:
         self.given[slots] += 1
         if self.causes:
-            self.rests_until[slots[self.strikes[slots] >= STRIKES]] = now + PROBE_S
+            benched = slots[self.strikes[slots] >= STRIKES]
+            self.rests_until[benched] = now + self._rest[benched]
 
     def strike(self, slots: Column, cause: str, now: float) -> None:
         self.strikes[slots] += 1
-        benched = slots[self.strikes[slots] >= STRIKES]
-        self.rests_until[benched] = np.maximum(self.rests_until[benched], now + PROBE_S / 2)
+        self._struck[slots[self.strikes[slots] == 1]] = now
+        benched = slots[self.strikes[slots] == STRIKES]
+        self._rest[benched] = np.clip((now - self._struck[benched]) / (STRIKES - 1) * REST_TURNS, *REST_S)
+        self.rests_until[benched] = now + self._rest[benched]
         self.causes.update(dict.fromkeys(benched.tolist(), cause))
 
     def forgive(self, slots: Column) -> None:

@@ -58,6 +58,7 @@ class Server:
             await asyncio.sleep(CENSUS_S)
             now = monotonic()
             census = self.core.census(now)
+            census.siblings = self._config.gateways
             for (group, _), link in self.mesh.links.items():
                 if group == CATALOG:
                     link.send(census)

@@ -24,7 +24,7 @@ class Count(Struct, array_like=True):
 
     live: Live
     gateways: int = 0  # that it hears
-    whole: bool = False  # it hears every node
+    whole: bool = False  # it hears every gateway of every node
 
 
 class _Heard(NamedTuple):
@@ -86,7 +86,9 @@ class LiveCount:
             live.count = max(sum(counts) - merged.doubles, *counts, 0)
         if query.detail:
             _add_detail(live, censuses)
-        return Count(live, len(censuses), nodes <= {node for node, _ in censuses})
+        heard = Counter(node for node, _ in censuses)
+        whole = {node for (node, _), census in censuses.items() if heard[node] >= census.siblings}
+        return Count(live, len(censuses), nodes <= whole)
 
     def by_node(self, now: float) -> dict[str, int]:
         """Workers on each node that is heard. Empty while the count is unknown."""

@@ -17,9 +17,10 @@ from tallyhouse.replica.host import Host
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
 from tallyhouse.wire.link import Handler, Link, listen
-from tallyhouse.wire.mesh import LEAD_BEAT_S, Lead
+from tallyhouse.wire.mesh import ECHO_S, LEAD_BEAT_S, LEAD_SILENT_S, Lead
 
 HAND_OVER_S = 3.0
+UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader
 _RAFT = frozenset(get_args(Message))
 
 log = logging.getLogger(__name__)
@@ -34,6 +35,8 @@ class Server(Handler):
         self.app: App = CatalogApp(self) if group == CATALOG else ShardApp(self)
         self.notices, self.calls = Message | self.app.notices, ReplicaCall | self.app.calls
         self._told: int | None = None
+        self._listening_since = 0.0  # as leader, and without a stall of its own
+        self._unheard: set[Link] = set()
         nodes, service = self.mesh.view.groups[group], self.app.service
         self.host = Host(
             config.data,
@@ -67,6 +70,7 @@ class Server(Handler):
 
     def closed(self, link: Link) -> None:
         self.links.discard(link)
+        self._unheard.discard(link)
         if link.greeting.role == "replica":
             self.host.disconnected(link.greeting.node)
         self.app.closed(link)
@@ -81,13 +85,19 @@ class Server(Handler):
         return self._manage(call) if isinstance(call, ReplicaCall) else self.app.answer(link, call)
 
     async def beat(self) -> None:
-        probed = monotonic()
+        probed = now = monotonic()
         while True:
             await asyncio.sleep(LEAD_BEAT_S)
-            now = monotonic()
+            before, now = now, monotonic()
+            if now - before > LEAD_SILENT_S / 2:
+                self._listening_since = now
             if self._told is not None:
                 for link in self.links:
-                    if now - link.sent > LEAD_BEAT_S / 2:
+                    if (
+                        now - link.sent > LEAD_BEAT_S / 2
+                        or now - link.heard > ECHO_S
+                        or link in self._unheard
+                    ):
                         self._tell(link)
             if now - probed >= PROBE_S:
                 stalled, probed = now - probed > 2 * PROBE_S, now
@@ -124,7 +134,7 @@ class Server(Handler):
         term = self.app.leading
         if term != self._told:
             log.info("following" if term is None else f"leading in term {term}")
-            self._told = term
+            self._told, self._listening_since = term, monotonic()
             for link in self.links:
                 self._tell(link)
         self.app.flush()
@@ -132,7 +142,9 @@ class Server(Handler):
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
-            link.send(Lead(self._told or 0, self._told is not None))
+            hears = monotonic() - max(link.heard, self._listening_since) < UNHEARD_S
+            (self._unheard.discard if hears else self._unheard.add)(link)
+            link.send(Lead(self._told or 0, self._told is not None and hears))
 
 
 async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:

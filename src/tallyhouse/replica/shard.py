@@ -45,6 +45,7 @@ from tallyhouse.wire.mesh import Clock, Report
 
 CLOCK_S = 0.1
 PEER_PATIENCE_S = 1.0
+HEDGE_S = 0.05
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 
@@ -259,14 +260,31 @@ class ShardApp(App):
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]
 
     async def _ask_peers(self, call: HistoryCall) -> AsyncIterator[HistoryReply]:
-        """The leader is asked last, as it has the most to do."""
+        """The leader is asked last, as it has the most to do. A slow peer is not waited for alone."""
         leader = self.replica.host.status().leader
-        for link in sorted(self._peers(), key=lambda link: link.greeting.to == leader):
-            try:
-                reply = await asyncio.wait_for(link.call(call, HistoryReply), PEER_PATIENCE_S)
-            except (TallyhouseError, TimeoutError):
-                continue
-            yield reply
+        links = sorted(self._peers(), key=lambda link: link.greeting.to != leader)
+        asking: list[asyncio.Task[HistoryReply | None]] = []
+        try:
+            while links or asking:
+                if links:
+                    asking.append(asyncio.create_task(_ask(links.pop(), call)))
+                await asyncio.wait(
+                    asking, timeout=HEDGE_S if links else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in [task for task in asking if task.done()]:
+                    asking.remove(task)
+                    if reply := task.result():
+                        yield reply
+        finally:
+            for task in asking:
+                task.cancel()
+
+
+async def _ask(link: Link, call: HistoryCall) -> HistoryReply | None:
+    with contextlib.suppress(TallyhouseError, TimeoutError):
+        reply: HistoryReply = await asyncio.wait_for(link.call(call, HistoryReply), PEER_PATIENCE_S)
+        return reply
+    return None
 
 
 def _name(link: Link) -> Name:

@@ -30,6 +30,7 @@ from tallyhouse.wire.mesh import CLAIM, LEAD_BEAT_S, LEAD_SILENT_S, RESULT, Repo
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 MOST_PATIENCE_S = 1.0  # with a silent gateway
+LONE_PATIENCE_S = 0.6
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
@@ -250,7 +251,11 @@ class Leader:
         for session in sessions:
             if stalled > 0:
                 session.heard = min(clock, session.heard + stalled)
-            if not session.silent and clock - session.heard > self._patience:
+        # Gateways that fall silent with their whole node confirm each other. One alone may just be slow.
+        heard = {s.name[1] for s in sessions if clock - s.heard <= self._patience}
+        for session in sessions:
+            patience = max(self._patience, LONE_PATIENCE_S) if session.name[1] in heard else self._patience
+            if not session.silent and clock - session.heard > patience:
                 self._give_up(session)
         if self._takeover_ends is None:
             return

@@ -16,6 +16,7 @@ OWED, SILENT, VACANT = range(3)  # a claim's states
 
 LEAD_BEAT_S = 0.04  # how often a leader and a gateway hear from each other, at least
 LEAD_SILENT_S = 0.2  # after which either gives the other up
+ECHO_S = 0.1  # a leader is answered at least this often, to show that the link works both ways
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
 
 
@@ -28,9 +29,9 @@ class Notice(Struct, tag=True, array_like=True):
 
 
 class Lead(Notice):
-    """From a replica: sent when that changes, and as a leader's heartbeat."""
+    """From a replica: sent when that changes, and as a leader's heartbeat, which is answered."""
 
-    term: int
+    term: int  # 0 from a follower
     leading: bool
 
 
@@ -110,6 +111,7 @@ class Census(Notice):
     benched: list[tuple[str, str]]  # name and cause, of the first hundred
     counters: dict[str, float]  # totals since the process started, such as drained and lost workers
     stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
+    siblings: int = 1  # gateways on its node
 
 
 class Crowd(Notice):
