@@ -81,6 +81,7 @@ class Leader:
         self._looked = self._next_entry = clock
         self._next_look = 0.0
         self._patience = LEAD_SILENT_S
+        self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
         for round_ in machine.open.values():
             self.seats.inherit(round_, machine.pool["outcome"][round_.seats], clock)
         for name in gateways:
@@ -207,6 +208,8 @@ class Leader:
         needs = self._needs
         if changed:
             self._review_jobs()
+        if needs != self._needs:
+            self._supply_due = clock + TAKEOVER_S
         ended = [job_id for job_id in touched if changed and job_id in jobs and jobs[job_id].ended]
         for session in sessions:
             if session.silent:
@@ -318,6 +321,9 @@ class Leader:
             return
         clock = entry.clock
         for job in list(self._schedule.due(clock)):
+            if clock < self._supply_due and self.offers.awaits_supply(job.spec):
+                self._schedule.review(job, not_before=clock + REFILL_S / 4)
+                continue
             skip, times = starts(job, clock, bool(self.refusal))
             entry.skips += [skip] if skip else []
             entry.opens += [Open(job.id, started, *self.offers.supply(job.spec)) for started in times]

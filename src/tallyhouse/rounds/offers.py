@@ -33,6 +33,9 @@ class Offers:
         counts = [session.offers(need) for session in self.sessions.values()]
         return min(spec.fanout, sum(free for _, free in counts)), sum(matching for matching, _ in counts)
 
+    def awaits_supply(self, spec: JobSpec) -> bool:
+        return any(not s.silent and spec.need not in s.supply for s in self.sessions.values())
+
     def first(self, job: Job, seating: Seating) -> None:
         spec = seating.round.spec
         need = spec.need

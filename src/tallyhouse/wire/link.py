@@ -115,7 +115,8 @@ class Link(asyncio.Protocol):
             return
         if error is not None:
             self._transport.write(frame(CLOSE, encode((type(error).__name__, str(error)))))
-        self._transport.close()
+        if error is None or not self.open:  # or else a reset could overtake the reason, so the peer closes
+            self._transport.close()
         asyncio.get_running_loop().call_later(GREET_S, self._transport.abort)
         self._end(error or Unavailable("the connection was closed"))
 
@@ -134,6 +135,8 @@ class Link(asyncio.Protocol):
         self._end(Unavailable(f"the connection was lost: {exc}" if exc else "the peer closed the connection"))
 
     def data_received(self, data: bytes) -> None:
+        if self.ended.done():
+            return
         self.heard = monotonic()
         try:
             for kind, _, payload in self._splitter.feed(data):

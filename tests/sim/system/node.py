@@ -60,6 +60,7 @@ class Node(Machine):
         groups = {group: nodes for group, nodes in enumerate(world.view.groups) if nodes}
         self.hosts = {g: Host(name, g, nodes, world.random, world.tuning) for g, nodes in groups.items()}
         self.parts = [("replica", group) for group in groups] + [("gateway", i) for i in range(gateways)]
+        self.config.gateways = gateways
         self.running, self.apps = {}, {}
         self.front = self.new_process()
         self.router = Router(Mesh(self.config, "front"))
