@@ -6,6 +6,7 @@ import resource
 import select
 import socket
 import ssl
+import struct
 from collections import deque
 from collections.abc import Callable
 from time import monotonic
@@ -18,6 +19,7 @@ ACCEPTS = 128  # in one poll
 # Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
 HANDSHAKE_BUDGET_S = 0.003, 0.015
 HANDSHAKE_S = 5.0
+QUEUED_S = 0.6  # well within a worker's least patience
 HANDSHAKES = 1024  # at once
 WRITE_BUDGET_BYTES = 4 * limits.MIB  # of large writes in one poll
 LARGE_BYTES = 4096
@@ -26,12 +28,16 @@ BACKLOG_WRITES = 4096
 SPARE_FILES = 400
 
 _BLOCKED = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
-_TCP_ESTABLISHED = b"\x01"
+_TCP_INFO = struct.Struct("B51xI")  # its state, and the milliseconds since it last got data
+_TCP_ESTABLISHED = 1
 
 
 def _abandoned(connection: socket.socket) -> bool:
-    """Its worker gave up while it queued, so a handshake would only make the next one wait longer."""
-    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
+    """Its worker gave up while it queued, or soon will, so a handshake would only delay the next one."""
+    state, queued_ms = _TCP_INFO.unpack(
+        connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    )
+    return bool(state != _TCP_ESTABLISHED or queued_ms > QUEUED_S * 1000)
 
 
 class Sockets:
