@@ -20,6 +20,8 @@ async def count_live(router: Router, query: CountLive) -> Live:
     best = await _ask(router, first, query)
     if not best[0].whole:
         others = await asyncio.gather(*(_ask(router, link, query) for link in links if link is not first))
+        if len(mesh.view.holders(CATALOG)) > 1 and not any(count.gateways for count, _ in others):
+            return Live(count=None, age=0.0)  # it misses someone, and nobody can say that they are gone
         best = max([best, *others], key=lambda got: (got[0].live.count is not None, got[0].gateways))
     count, asked = best
     count.live.age += monotonic() - asked

@@ -82,10 +82,16 @@ class Gateway:
 
     def receive(self, reads: list[tuple[int, bytes]]) -> None:
         """Bytes from workers, with each slot at most once."""
-        if reads:
-            slots, datas = np.array([slot for slot, _ in reads]), [data for _, data in reads]
-            for place in self._intake.bulk(slots, datas, self.door.between_frames[slots]):
-                self._split(*reads[place])
+        if not reads:
+            return
+        slots, datas = np.array([slot for slot, _ in reads]), [data for _, data in reads]
+        ready = self.door.between_frames[slots]
+        others = self._intake.bulk(slots, datas, ready)
+        if others and self._held_bytes <= HELD_BYTES:
+            self._held_bytes += sum(map(len, datas))
+            others = self._intake.whole_values(reads, others, ready.tolist())
+        for place in others:
+            self._split(*reads[place])
 
     def update(self, shard: int, update: Update, now: float) -> None:
         lane = self.lane(shard)

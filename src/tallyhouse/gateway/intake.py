@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tallyhouse import limits
 from tallyhouse.errors import ProtocolError
-from tallyhouse.wire.frames import decode
+from tallyhouse.wire.frames import HEADER, decode
 from tallyhouse.wire.worker import BEAT, DRAIN, FRAME_ROWS, NUMBERS, ROW, VALUES
 
 Column = NDArray[Any]
@@ -74,21 +74,27 @@ class Intake:
         others: list[int] = (~fits).nonzero()[0].tolist()
         return others
 
+    def whole_values(self, reads: list[tuple[int, bytes]], places: list[int], ready: list[bool]) -> list[int]:
+        """Of these reads, take those that are one good VALUES frame. Returns the others' places."""
+        others = []
+        for place in places:
+            slot, data = reads[place]
+            if ready[place] and HEADER.size < len(data) < limits.VALUE_BYTES:
+                size, kind, count = HEADER.unpack_from(data)
+                if kind == VALUES and size == len(data) - HEADER.size:
+                    try:
+                        self._add_values(slot, count, data[HEADER.size :])
+                        continue
+                    except ProtocolError:
+                        pass  # `frame` raises it again, to a caller that knows whom to tell
+            others.append(place)
+        return others
+
     def frame(self, slot: int, kind: int, count: int, payload: bytes) -> None:
         if kind == NUMBERS and not len(payload) % ROW_BYTES and len(payload) <= ROWS_BYTES:
             self._plain.add(slot, count, payload)
         elif kind == VALUES:
-            rows, blobs = decode(_values, payload)
-            if len(rows) != len(blobs) * ROW_BYTES or len(blobs) > FRAME_ROWS:
-                raise ProtocolError(
-                    f"a VALUES frame needs one blob for each row, and at most {FRAME_ROWS} rows"
-                )
-            if len(payload) > limits.VALUE_BYTES:
-                blobs = [
-                    blob[: limits.VALUE_BYTES + 1] for blob in blobs
-                ]  # enough for the shard to refuse it
-            self._values.add(slot, count, rows)
-            self.blobs += blobs
+            self._add_values(slot, count, payload)
         elif kind in (BEAT, DRAIN):
             self._plain.add(slot, count, b"")
             self.draining += [slot] if kind == DRAIN else []
@@ -102,3 +108,12 @@ class Intake:
         parts = [*self._bulk, *(frames.columns() for frames in (self._plain, self._values) if frames.slots)]
         slots, done, counts = (np.concatenate([part[k] for part in parts]) for k in range(3))
         return slots, done, np.frombuffer(b"".join([part[3] for part in parts]), ROW), slots.repeat(counts)
+
+    def _add_values(self, slot: int, count: int, payload: bytes) -> None:
+        rows, blobs = decode(_values, payload)
+        if len(rows) != len(blobs) * ROW_BYTES or len(blobs) > FRAME_ROWS:
+            raise ProtocolError(f"a VALUES frame needs one blob for each row, and at most {FRAME_ROWS} rows")
+        if len(payload) > limits.VALUE_BYTES:
+            blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
+        self._values.add(slot, count, rows)
+        self.blobs += blobs

@@ -10,7 +10,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Invalid
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import Need, check_name
-from tallyhouse.wire.mesh import Census
+from tallyhouse.wire.mesh import NO_ANSWER, Census
 from tallyhouse.wire.worker import Hello
 
 Column = NDArray[Any]
@@ -45,6 +45,7 @@ class Roster:
         self.strikes = np.zeros(slots, "i8")
         self.rests_until = np.zeros(slots)
         self._struck = np.zeros(slots)
+        self._stuck = np.zeros(slots, bool)
         self._rest = np.zeros(slots)
         self.causes: dict[int, str] = {}  # of each slot's last strike
         self._place = np.zeros(slots)
@@ -78,7 +79,7 @@ class Roster:
     def leave(self, slot: int) -> None:
         del self.hellos[slot], self.slot_of[int(self.worker[slot])]
         self.causes.pop(slot, None)
-        self.worker[slot] = self.ready[slot] = self.live[slot] = 0
+        self.worker[slot] = self.ready[slot] = self.live[slot] = self._stuck[slot] = 0
 
     def free(self, slots: Column | slice) -> Column:
         busy = (self.given[slots] - self.done[slots]).view("i2")
@@ -115,6 +116,10 @@ class Roster:
         self._cursors[need] = float(self._place[last])
 
     def give(self, slots: Column, now: float) -> None:
+        if self._stuck[
+            : self.top
+        ].any():  # rounds stop missing a few hung workers, so each further task is a strike
+            self.strike(slots[self._stuck[slots] & (self.given[slots] != self.done[slots])], NO_ANSWER, now)
         self.given[slots] += 1
         if self.causes:
             benched = slots[self.strikes[slots] >= STRIKES]
@@ -122,6 +127,7 @@ class Roster:
 
     def strike(self, slots: Column, cause: str, now: float) -> None:
         self.strikes[slots] += 1
+        self._stuck[slots] = cause == NO_ANSWER
         self._struck[slots[self.strikes[slots] == 1]] = now
         benched = slots[self.strikes[slots] == STRIKES]
         self._rest[benched] = np.clip((now - self._struck[benched]) / (STRIKES - 1) * REST_TURNS, *REST_S)
@@ -129,7 +135,7 @@ class Roster:
         self.causes.update(dict.fromkeys(benched.tolist(), cause))
 
     def forgive(self, slots: Column) -> None:
-        self.strikes[slots] = 0
+        self.strikes[slots] = self._stuck[slots] = 0
         if self.causes:
             self.rests_until[slots] = 0
             self.causes = {slot: cause for slot, cause in self.causes.items() if self.strikes[slot]}

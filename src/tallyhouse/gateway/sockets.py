@@ -126,6 +126,8 @@ class Sockets:
         with contextlib.suppress(OSError):
             while len(parts) < 16 and (data := connection.recv(READ_BYTES)):
                 parts.append(data)
+                if len(data) < READ_BYTES and not isinstance(connection, ssl.SSLSocket):
+                    break
         return b"".join(parts)
 
     def _queue(self, slot: int, data: memoryview) -> None:

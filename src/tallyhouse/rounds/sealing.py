@@ -13,7 +13,7 @@ from tallyhouse.rounds.entry import Entry, Haul
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.records import values_of
 from tallyhouse.rounds.seats import FAILED, OWED, STATES, Seating, Seats
-from tallyhouse.wire.mesh import Sealed
+from tallyhouse.wire.mesh import NO_ANSWER, Sealed
 
 Cause = Literal["quorum", "deadline", "decided"]
 _BLAMELESS = (Code.ABSTAINED.reason, Code.ROUND_FULL.reason)
@@ -108,7 +108,7 @@ def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: b
     causes = {reason: count for reason, count in seal.failures.items() if reason not in _BLAMELESS}
     guilty = [FAILED + Code[reason.upper()] - FIRST_CODE for reason in causes]
     if seal.owed and seal.status != "complete" and seal.closed_by == "deadline":
-        causes["no_answer"] = seal.owed
+        causes[NO_ANSWER] = seal.owed
         guilty.append(OWED)
     if causes and seal.fresh:
         blamed = np.zeros(STATES, bool)

@@ -13,6 +13,7 @@ RESULT = np.dtype(
 )
 CLAIM = np.dtype([("key", "<u8"), ("seat", "<u4"), ("zone", "<u2"), ("state", "<u2")])
 OWED, SILENT, VACANT = range(3)  # a claim's states
+NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 
 LEAD_BEAT_S = 0.04  # how often a leader and a gateway hear from each other, at least
 LEAD_SILENT_S = 0.2  # after which either gives the other up
