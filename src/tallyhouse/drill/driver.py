@@ -95,7 +95,8 @@ class Driver:
             return
         async with asyncio.TaskGroup() as group:
             if job.kind.every_s:
-                group.create_task(run.feed(handle, clock))
+                founder = job.number < self._plan.founding_jobs
+                group.create_task(run.feed(handle, clock, self._plan.begin if founder else job.first))
             group.create_task(run.close(handle, clock))
             for reader, reading in enumerate(run.history.readings):
                 if not reading.stalls:

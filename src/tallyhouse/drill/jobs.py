@@ -12,7 +12,7 @@ from tallyhouse.drill.records import JobHistory
 from tallyhouse.errors import Conflict, JobClosed, Overloaded, TallyhouseError
 
 AHEAD_S = 3.0  # a periodic job's inputs are submitted this long before their starts
-RESUME_S = 1.0  # and it is told its schedule at most this long before the first
+RESUME_S = 1.0  # and it is told its schedule at most this long before it or the drill begins
 RETRY_S = 0.1
 AT_ONCE = 32  # submissions of one job
 
@@ -79,11 +79,14 @@ class JobRun:
         if self._kind.every_s:
             await self._top_up(handle, self._job.first + AHEAD_S)
 
-    async def feed(self, handle: aio.Job, clock: Clock) -> None:
-        """Start a periodic job, and keep it in inputs. Calls are staggered, so that they make no burst."""
+    async def feed(self, handle: aio.Job, clock: Clock, begin: float) -> None:
+        """Start a periodic job, and keep it in inputs. Calls are staggered, so that they make no burst.
+
+        Its schedule is set before `begin`, since a call that the load holds up would shift it.
+        """
         stagger = self._job.number * 0.618 % 1 / 2
         with self.noting_errors():
-            await clock.until(self._job.first - RESUME_S * (1 - stagger))
+            await clock.until(begin - RESUME_S * (1 - stagger))
             await handle.resume(start_at=clock.unix(self._job.first))
             while (start := self._start_of(self._submitted + 1)) < self._job.closes:
                 await clock.until(start - AHEAD_S + stagger)

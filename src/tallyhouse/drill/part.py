@@ -28,6 +28,7 @@ from tallyhouse.errors import TallyhouseError, Unavailable
 
 # What one process carries with room to spare.
 FLEET_SEATS_PER_S, FLEET_WORKERS, FLEET_MOST_WORKERS = 25_000, 2000, 8000
+TLS_COST = 2  # a crowd of handshakes comes on top of the usual load
 DRIVER_SEATS_PER_S, DRIVER_SEALS_PER_S = 85_000, 100
 PROBE_BEFORE_S, PROBE_AFTER_S = 0.2, 2.0  # a node fault
 
@@ -41,6 +42,8 @@ def size(orders: Orders, plan: Plan, cores: int) -> None:
     """Set how many processes this machine runs, given the cores that the drill may use."""
     workers = sum(pool.count for pool in plan.scenario.workers) / orders.parts
     wanted = max(plan.seats_per_s() / orders.parts / FLEET_SEATS_PER_S, workers / FLEET_WORKERS)
+    if load_profile(orders.worker_profile).tls():
+        wanted *= TLS_COST
     ever = len(plan.workers) / orders.parts
     orders.fleets = max(
         1, min(math.ceil(wanted), cores), math.ceil(min(ever, 2 * workers) / FLEET_MOST_WORKERS)

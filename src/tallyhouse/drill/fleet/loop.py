@@ -51,7 +51,7 @@ class Loop:
         self.stalls: list[tuple[float, float]] = []
         self._timers: Wheel[tuple[Action, Any]] = Wheel(lambda timer, now: timer[0](timer[1], monotonic()))
         self._wheels = [self._timers, *wheels]
-        self._turned = self._next_turn = monotonic()
+        self._turned = self._next_turn = self._drained = monotonic()
 
     def at(self, moment: float, action: Action, argument: Any = None) -> None:
         self._timers.at(moment, (action, argument))
@@ -61,7 +61,12 @@ class Loop:
         if not self.chores and (rest_s := self._next_turn - monotonic()) > 0:
             sleep(rest_s)
         self._next_turn = (int(monotonic() * 1000) + 1) / 1000
-        for fd, events in self.epoll.poll(0, EVENTS):
+        ready = self.epoll.poll(0, EVENTS)
+        if len(ready) < EVENTS:
+            self._drained = monotonic()
+        else:  # frames that wait in sockets are lag too, though no timer is late
+            self.lag_ms[int((monotonic() - self._drained) * 1000)] += EVENTS
+        for fd, events in ready:
             if watcher := self.watchers.get(fd):
                 watcher(events)
         for wheel in self._wheels:
