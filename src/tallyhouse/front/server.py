@@ -1,22 +1,17 @@
 """The front's listener: clients' links, their heartbeats, and the bounds on what they may hold."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Awaitable
 from time import monotonic
 from typing import Any
 
 from tallyhouse import limits
-from tallyhouse.cluster.mesh import Mesh
-from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
-from tallyhouse.front.steward import tend
-from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, View
-from tallyhouse.web.server import Web
+from tallyhouse.model.view import View
 from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall
-from tallyhouse.wire.link import Handler, Link, listen
+from tallyhouse.wire.link import Handler, Link
 
 LINKS = 10_000
 UNREAD_BYTES = 256 * limits.MIB  # replies that wait for all clients together
@@ -89,23 +84,3 @@ class Clients(Handler):
                 total -= size
                 log.warning("cut off a client for not reading", extra={"bytes": size})
                 link.close(Unavailable(f"cut off for not reading: {size:,} bytes of replies were waiting"))
-
-
-async def main(config: NodeConfig, stop: asyncio.Event) -> None:
-    mesh = Mesh(config, "front")
-    front = Front(mesh)
-    clients, web = Clients(front), Web(front)
-
-    def cut_revoked(view: View) -> None:
-        clients.cut_revoked(view)
-        web.cut_revoked()
-
-    mesh.on_view = cut_revoked
-    http = await web.listen(config.listen(HTTP_PORT))
-    server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)
-    with contextlib.closing(server), contextlib.closing(http):
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(work) for work in (mesh.run(), clients.run(), tend(front.router))]
-            await stop.wait()
-            for task in tasks:
-                task.cancel()

@@ -15,10 +15,9 @@ from time import monotonic, sleep
 
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Conflict, Invalid
-from tallyhouse.front import server as front
 from tallyhouse.gateway import server as gateway
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
-from tallyhouse.node import watcher
+from tallyhouse.node import front, watcher
 from tallyhouse.node.children import Children
 from tallyhouse.node.logs import log_as
 from tallyhouse.node.ports import check_free

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from tallyhouse.catalog.commands import ClaimFounding
 from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.cluster.tasks import running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import View
@@ -23,11 +24,8 @@ log = logging.getLogger(__name__)
 
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
     mesh = Mesh(config, "watcher")
-    async with asyncio.TaskGroup() as group:
-        tasks = list(map(group.create_task, (mesh.run(), _follow(config, mesh), keep_sweeping(config))))
+    async with running(mesh.run(), _follow(config, mesh), keep_sweeping(config)):
         await stop.wait()
-        for task in tasks:
-            task.cancel()
 
 
 async def _follow(config: NodeConfig, mesh: Mesh) -> None:
