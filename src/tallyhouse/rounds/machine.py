@@ -16,6 +16,7 @@ from tallyhouse.rounds.names import Names
 from tallyhouse.rounds.pool import Pool
 from tallyhouse.rounds.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
 from tallyhouse.wire.calls import CreateJob
+from tallyhouse.wire.columns import run_edges
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
 
@@ -76,7 +77,7 @@ class Machine:
         if not len(rows):
             return
         keys = rows["key"]
-        starts = np.flatnonzero(np.concatenate(([True], keys[1:] != keys[:-1], [True])))
+        starts = run_edges(keys)
         bases = [self.rounds[key].base for key in keys[starts[:-1]].tolist()]
         cells = np.repeat(bases, starts[1:] - starts[:-1]) + rows["seat"]
         workers, outcomes = self.pool["worker"], self.pool["outcome"]

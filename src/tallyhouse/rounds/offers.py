@@ -2,23 +2,22 @@
 
 import math
 import random
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.gateways import Name, Session, deal, preferred
 from tallyhouse.rounds.schedule import hold_s
 from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats
 from tallyhouse.rounds.state import Job
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import Ask
 
 REFILL_S = 0.01  # between tries at one round; it doubles while they go on
 REFILL_MAX_S = 0.16
 FLOOR_MARGIN = 1.03
 
-Deal = list[tuple[Session, NDArray[Any]]]
+Deal = list[tuple[Session, Column]]
 
 
 class Offers:
@@ -81,7 +80,7 @@ class Offers:
             ask = Ask(round_.key, data, spec.need, job.name, round_.asked.input, *times, stamp)
             session.next_update.asks.append(ask)
 
-    def _deal(self, seating: Seating, seats: NDArray[Any], sessions: list[Session], room: list[int]) -> Deal:
+    def _deal(self, seating: Seating, seats: Column, sessions: list[Session], room: list[int]) -> Deal:
         dealt, at = [], 0
         for session, share in zip(sessions, deal(room, len(seats), self._rng), strict=True):
             if share:

@@ -1,15 +1,15 @@
 """Columns with one cell for each seat of many rounds, so that a mixed batch is one array operation."""
 
 from collections.abc import Callable
-from typing import Any
 
 import numpy as np
 import zstandard
 from msgspec import Struct
-from numpy.typing import NDArray
 
-Cells = slice | NDArray[Any]
-Undo = list[tuple[Cells, list[NDArray[Any]]]]  # cells, and what each column held there
+from tallyhouse.wire.columns import Column
+
+Cells = slice | Column
+Undo = list[tuple[Cells, list[Column]]]  # cells, and what each column held there
 
 PIECE_CELLS = 1 << 19  # part of the stored format
 
@@ -30,7 +30,7 @@ class Pool:
         self._free: dict[int, list[int]] = {}
         self._undo: Undo | None = None  # while an image is being made
 
-    def __getitem__(self, column: str) -> NDArray[Any]:
+    def __getitem__(self, column: str) -> Column:
         return self._columns[column]
 
     def take(self, count: int) -> int:
@@ -46,7 +46,7 @@ class Pool:
     def give_back(self, base: int, count: int) -> None:
         self._free.setdefault(_size_class(count), []).append(base)
 
-    def write(self, cells: Cells, *values: NDArray[Any] | int) -> None:
+    def write(self, cells: Cells, *values: Column | int) -> None:
         """Set these cells of every column."""
         if (undo := self._undo) is not None:
             undo.append((cells, [column[cells].copy() for column in self._columns.values()]))

@@ -1,17 +1,14 @@
 """The leader's soft knowledge of open rounds: who owes each seat. A new leader rebuilds it from claims."""
 
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.rounds.pool import Pool
 from tallyhouse.rounds.state import Round
 from tallyhouse.wire import mesh
-
-Column = NDArray[Any]
+from tallyhouse.wire.columns import Column, run_edges
 
 # A seat's states. From FAILED up, each stands for one failure code.
 UNOFFERED, SILENT, OWED, FRESH, FAILED = range(5)
@@ -105,7 +102,7 @@ class Seats:
         keys = rows["key"]
         if not len(keys):
             return rows, np.zeros(0, int)
-        starts = np.flatnonzero(np.concatenate(([True], keys[1:] != keys[:-1], [True])))
+        starts = run_edges(keys)
         found = [self.open.get(key) for key in keys[starts[:-1]].tolist()]
         bases = np.repeat([seating.cells.start if seating else -1 for seating in found], np.diff(starts))
         known = np.flatnonzero(bases >= 0)

@@ -3,10 +3,8 @@
 import math
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse import limits
 from tallyhouse.model.job import share_of
@@ -14,10 +12,10 @@ from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.rounds.entry import DECIDED, ERROR_SAMPLES, Haul
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.state import Round
+from tallyhouse.wire.columns import Column, run_edges
 from tallyhouse.wire.values import BLOB, FLOAT, INT
 from tallyhouse.wire.worker import ERROR
 
-Column = NDArray[Any]
 _NO_NUMBERS = (math.nan, math.nan)
 _JOB = 0xFFFFFFFF << 32
 
@@ -242,7 +240,4 @@ def _has_room(round_: Round, more: Haul) -> bool:
 
 
 def _edges(values: Column) -> list[int]:
-    """Where each run of equal values starts, then where the last one ends."""
-    if not len(values):
-        return []
-    return [0, *(np.flatnonzero(values[1:] != values[:-1]) + 1).tolist(), len(values)]
+    return run_edges(values).tolist() if len(values) else []

@@ -1,14 +1,12 @@
 """Batches of RESULT rows with their blobs. A blob row's word is its index in the list."""
 
-from typing import Any
-
 import numpy as np
-from numpy.typing import NDArray
 
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import RESULT
 from tallyhouse.wire.values import BLOB
 
-Batch = tuple[NDArray[Any], list[bytes]]
+Batch = tuple[Column, list[bytes]]
 
 
 def join_results(batches: list[Batch]) -> Batch:
@@ -24,7 +22,7 @@ def join_results(batches: list[Batch]) -> Batch:
     return rows, blobs
 
 
-def take_results(batch: Batch, picked: NDArray[Any]) -> Batch:
+def take_results(batch: Batch, picked: Column) -> Batch:
     rows, blobs = batch[0].take(picked), batch[1]
     if blobs:
         with_blob = np.flatnonzero(rows["kind"] >= BLOB)
@@ -33,6 +31,6 @@ def take_results(batch: Batch, picked: NDArray[Any]) -> Batch:
     return rows, blobs
 
 
-def split_results(batch: Batch, mask: NDArray[Any]) -> tuple[Batch, Batch]:
+def split_results(batch: Batch, mask: Column) -> tuple[Batch, Batch]:
     """The rows that the mask picks, and the rest."""
     return take_results(batch, np.flatnonzero(mask)), take_results(batch, np.flatnonzero(~mask))

@@ -1,0 +1,13 @@
+"""What the whole-array code in gateways and shards has in common."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Column = NDArray[Any]
+
+
+def run_edges(values: Column) -> Column:
+    """Where each run of equal values starts, then where the last one ends. There must be a value."""
+    return np.flatnonzero(np.concatenate(([True], values[1:] != values[:-1], [True])))
