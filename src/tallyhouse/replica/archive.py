@@ -240,9 +240,7 @@ class Archive:
         return salvaged
 
     def _measure_disk(self) -> None:
-        usage = shutil.disk_usage(self._folder)
-        self.free_bytes = usage.free
-        self.free_share = usage.free / usage.total
+        self.free_bytes = shutil.disk_usage(self._folder).free
 
     async def _on_disk(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.wrap_future(self._disk.submit(work, *arguments))

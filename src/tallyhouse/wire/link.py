@@ -47,7 +47,6 @@ class Handler:
     notices: Any = None  # the union of one-way messages that it takes
     calls: Any = None  # and of calls
     frame_bytes = limits.LINK_FRAME_BYTES
-    backlog_bytes = BACKLOG_BYTES
 
     def admit(self, link: "Link") -> None:
         """Check `link.greeting` on a server, raising a TallyhouseError to refuse."""
@@ -206,7 +205,7 @@ class Link(asyncio.Protocol):
     def _write(self, kind: int, message: Any) -> None:
         if not self.open or self._transport.is_closing():
             return
-        if self.backlog > self.handler.backlog_bytes:
+        if self.backlog > BACKLOG_BYTES:
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
             self.sent = monotonic()

@@ -4,8 +4,6 @@ In each frame from a worker, the header's count is the number of tasks that it h
 this connection, modulo 65,536. The gateway takes the worker's free slots from that.
 """
 
-import struct
-
 import numpy as np
 from msgspec import Struct
 
@@ -40,7 +38,6 @@ TICKET = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("shard",
 ROW = np.dtype([*TICKET.descr, ("kind", "<u2"), ("word", "<u8")])
 # An outcome starts with the same twelve bytes as its ticket. The last field is a model.outcome number.
 OUTCOME = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("outcome", "<u4")])
-SEAT_ID = struct.Struct("<III")
 
 
 class Hello(Struct, kw_only=True):

@@ -98,7 +98,7 @@ class InlineArchive(Archive):
         return work(*arguments)
 
     def _measure_disk(self):
-        self.free_bytes, self.free_share = 1 << 40, 0.5
+        self.free_bytes = 1 << 40
 
 
 class Sockets:
