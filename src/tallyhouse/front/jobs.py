@@ -5,14 +5,12 @@ import contextlib
 import math
 from time import monotonic
 
-from msgspec.structs import fields
-
 from tallyhouse import limits
 from tallyhouse.catalog.commands import Listing, Mark, Relist, Weigh
 from tallyhouse.catalog.state import weight_of
 from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from tallyhouse.front.router import Router
-from tallyhouse.model.job import JobInfo, JobSpec, check_name
+from tallyhouse.model.job import JobInfo, check_name
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import OpenJob
 from tallyhouse.wire.calls import ChangeJob, CreateJob, DescribeJob, ListJobs
@@ -33,8 +31,11 @@ class Jobs:
         for _ in range(TRIES):
             job: Listing = await self._router.leader(CATALOG, call, Listing, since)
             if info := await self._reach(job, call, since):
-                if call.spec not in (None, job.spec, info.spec):
-                    raise Conflict(_difference(call, info.spec))
+                if call.spec is not None and call.spec not in (job.spec, info.spec):
+                    raise Conflict(
+                        f"job {call.name!r} exists with another definition: "
+                        f"{info.spec.differences(call.spec)}. Change it, or use another name"
+                    )
                 return info
             await self._drop(job.shard, job.name, job.id)
         raise Unavailable(f"job {call.name!r} keeps being deleted as it is opened")
@@ -119,9 +120,3 @@ class Jobs:
 
 def _load(job: JobInfo) -> int:
     return 0 if job.state == "closed" else weight_of(job.spec)
-
-
-def _difference(call: OpenJob, spec: JobSpec) -> str:
-    pairs = [(each.name, getattr(spec, each.name), getattr(call.spec, each.name)) for each in fields(spec)]
-    text = "; ".join(f"{name} is {old!r:.80}, not {new!r:.80}" for name, old, new in pairs if old != new)
-    return f"job {call.name!r} exists with another definition: {text}. Change it, or use another name"

@@ -69,6 +69,10 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def quorum_count(self, base: int) -> int:
         return max(self.floor_count, share_of(self.quorum, base))
 
+    def differences(self, other: "JobSpec") -> str:
+        pairs = ((name, getattr(self, name), getattr(other, name)) for name in self.__struct_fields__)
+        return "; ".join(f"{name} is {old!r:.80}, not {new!r:.80}" for name, old, new in pairs if old != new)
+
 
 _RANGES = (
     ("fanout", 1, limits.FANOUT),

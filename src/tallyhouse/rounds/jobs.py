@@ -27,7 +27,7 @@ class Jobs(dict[int, Job]):
             job = self.find(call.job)
             if call.spec not in (job.spec, job.first_spec):
                 raise Conflict(
-                    f"job {job.name!r} exists with another definition: {_diff(job.spec, call.spec)}"
+                    f"job {job.name!r} exists with another definition: {job.spec.differences(call.spec)}"
                 )
             return job
         if len(self) >= limits.JOBS:
@@ -146,8 +146,3 @@ def _delay(start_in: float) -> float:
     if not abs(start_in) < 1e9:
         raise Invalid(f"a start {start_in} seconds from now is out of range")
     return max(0.0, start_in)
-
-
-def _diff(old: JobSpec, new: JobSpec) -> str:
-    pairs = ((name, getattr(old, name), getattr(new, name)) for name in old.__struct_fields__)
-    return "; ".join(f"{name} is {was!r}, not {now!r}" for name, was, now in pairs if was != now)
