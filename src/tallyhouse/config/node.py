@@ -98,10 +98,13 @@ class NodeConfig:
     def founding(self, group: int) -> Path:
         return self.data / f"found-{group}"
 
+    def anchor(self, group: int) -> Path:
+        return self.data / f"clock-{group}"
+
     def files(self, group: int) -> list[Path]:
         """All that a replica of this group may have stored."""
-        damaged, clock = self.history(group).with_suffix(".damaged"), self.data / f"clock-{group}"
-        return [self.founding(group), self.log(group), self.history(group), damaged, clock]
+        damaged = self.history(group).with_suffix(".damaged")
+        return [self.founding(group), self.log(group), self.history(group), damaged, self.anchor(group)]
 
     def allow_founding(self, group: int, members: Sequence[str]) -> None:
         """Write the one-use file that lets this node's replica start that group from nothing."""

@@ -1,10 +1,13 @@
 """What the catalog and a shard each add to a replica process."""
 
+import asyncio
+from collections.abc import Callable
 from typing import Any, Protocol
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.consensus.service import Service
+from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.view import View
 from tallyhouse.replica.host import Host
 from tallyhouse.wire.calls import ReplicaStatus
@@ -53,3 +56,13 @@ class App:
 
     def describe(self, status: ReplicaStatus) -> None:
         """Fill in its own fields."""
+
+    async def through_log(self, submit: Callable[[Callable[[Any], None]], None]) -> Any:
+        """Call `submit` with a callback for the service's reply, and wait for that. An error is raised."""
+        future = asyncio.get_running_loop().create_future()
+        submit(lambda reply: None if future.done() else future.set_result(reply))
+        self.replica.host.poke()
+        reply = await future
+        if isinstance(reply, TallyhouseError):
+            raise reply
+        return reply

@@ -7,7 +7,7 @@ from typing import Any
 from tallyhouse.catalog.commands import Adopt, Command
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.config.init import PROFILES
-from tallyhouse.errors import ProtocolError, TallyhouseError
+from tallyhouse.errors import ProtocolError
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
@@ -58,14 +58,8 @@ class CatalogApp(App):
     async def answer(self, link: Link, call: Command | CountLive) -> Any:
         if isinstance(call, CountLive):
             return self._count.read(call, set(self.replica.mesh.view.nodes), self._tick())
-        future = asyncio.get_running_loop().create_future()
         self._adopt()
-        self.service.submit(call, lambda reply: None if future.done() else future.set_result(reply))
-        self.replica.host.poke()
-        reply = await future
-        if isinstance(reply, TallyhouseError):
-            raise reply
-        return reply
+        return await self.through_log(lambda done: self.service.submit(call, done))
 
     def flush(self) -> None:
         self._adopt()

@@ -1,21 +1,19 @@
 """A shard replica's application: carries gateways' reports and clients' commands to the pure shard."""
 
 import asyncio
-import contextlib
 import random
-import time
 from collections.abc import AsyncIterator, Callable
 from time import monotonic
 from typing import Any
 
 from tallyhouse import limits
-from tallyhouse.config.files import write_file
-from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError
-from tallyhouse.model.clock import ShardClock
+from tallyhouse.errors import NotLeader, Overloaded
 from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.exports import Exports
+from tallyhouse.replica.peers import ask_in_turn
 from tallyhouse.replica.reads import Reads
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import CheckedSubmit, Command
@@ -44,8 +42,6 @@ from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import Clock, Report
 
 CLOCK_S = 0.1
-PEER_PATIENCE_S = 1.0
-HEDGE_S = 0.05
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 
@@ -87,13 +83,8 @@ class ShardApp(App):
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
         config = replica.config
-        # Across a restart, the shard's clock runs on by our own wall clock until a leader is heard.
-        self._anchor = config.data / f"clock-{replica.group}"
-        self._anchored = -time.time()
-        with contextlib.suppress(OSError, ValueError):
-            self._anchored = _read_anchor(self._anchor.read_text())
-        clock = ShardClock(time.time() + self._anchored - monotonic())
-        self.service = shard = _ArchivedShard(config.cluster, clock, random.Random())
+        self._anchor = Anchor(config.anchor(replica.group))
+        self.service = shard = _ArchivedShard(config.cluster, self._anchor.clock, random.Random())
         self.archive = shard.archive = Archive(
             config.data / "history",
             replica.group,
@@ -112,7 +103,7 @@ class ShardApp(App):
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.archive.run())
-            tasks.create_task(self._keep_anchor())
+            tasks.create_task(self._anchor.run())
             while True:
                 await asyncio.sleep(CLOCK_S)
                 self.replica.host.set_cramped(bool(self._disk_refusal()))
@@ -218,12 +209,7 @@ class ShardApp(App):
         await self._commit(None)
 
     async def _commit(self, command: Command | None) -> Answer | None:
-        future: asyncio.Future[Answer | None] = asyncio.get_running_loop().create_future()
-        self._leader().command(command, lambda answer: None if future.done() else future.set_result(answer))
-        self.replica.host.poke()
-        answer = await future
-        if isinstance(answer, TallyhouseError):
-            raise answer
+        answer: Answer | None = await self.through_log(lambda done: self._leader().command(command, done))
         return answer
 
     def _leader(self) -> Leader:
@@ -247,53 +233,15 @@ class ShardApp(App):
         for link in self._peers():
             link.send(Clock(leader.term, self.service.clock.read(monotonic())))
 
-    async def _keep_anchor(self) -> None:
-        while True:
-            await asyncio.sleep(1.0)
-            lead = self.service.clock.read(monotonic()) - time.time()
-            if abs(lead - self._anchored) > 0.01 or not self._anchor.exists():
-                with contextlib.suppress(OSError):
-                    await asyncio.to_thread(write_file, self._anchor, f"1 {lead!r} {lead!r}\n")
-                    self._anchored = lead
-
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]
 
-    async def _ask_peers(self, call: HistoryCall) -> AsyncIterator[HistoryReply]:
-        """The leader is asked last, as it has the most to do. A slow peer is not waited for alone."""
+    def _ask_peers(self, call: HistoryCall) -> AsyncIterator[HistoryReply]:
+        """The leader is asked last, as it has the most to do."""
         leader = self.replica.host.status().leader
         links = sorted(self._peers(), key=lambda link: link.greeting.to != leader)
-        asking: list[asyncio.Task[HistoryReply | None]] = []
-        try:
-            while links or asking:
-                if links:
-                    asking.append(asyncio.create_task(_ask(links.pop(), call)))
-                await asyncio.wait(
-                    asking, timeout=HEDGE_S if links else None, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in [task for task in asking if task.done()]:
-                    asking.remove(task)
-                    if reply := task.result():
-                        yield reply
-        finally:
-            for task in asking:
-                task.cancel()
-
-
-async def _ask(link: Link, call: HistoryCall) -> HistoryReply | None:
-    with contextlib.suppress(TallyhouseError, TimeoutError):
-        reply: HistoryReply = await asyncio.wait_for(link.call(call, HistoryReply), PEER_PATIENCE_S)
-        return reply
-    return None
+        return ask_in_turn(links, call)
 
 
 def _name(link: Link) -> Name:
     return link.greeting.index, link.greeting.node
-
-
-def _read_anchor(text: str) -> float:
-    """A format version, then the shard's clock less the wall clock, twice so that damage shows."""
-    version, lead, again = text.split()
-    if version != "1" or lead != again:
-        raise ValueError("the clock's anchor is damaged")
-    return float(lead)
