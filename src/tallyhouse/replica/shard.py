@@ -229,7 +229,7 @@ class ShardApp(App):
     def _brief(self, leader: Leader) -> None:
         group, mesh = self.replica.group, self.replica.mesh
         leader.blocked = self._disk_refusal()
-        leader.offers.place = (group - 1) / max(group, len(mesh.view.groups) - 1)
+        leader.offers.place = group - 1, max(group, len(mesh.view.groups) - 1)
         for link in self._peers():
             link.send(Clock(leader.term, self.service.clock.read(monotonic())))
 

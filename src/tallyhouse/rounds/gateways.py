@@ -1,5 +1,6 @@
 """The leader's sessions with gateways, and how a round's seats are dealt among them."""
 
+import math
 import random
 from dataclasses import dataclass, field
 
@@ -8,7 +9,7 @@ from tallyhouse.wire.mesh import Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
-SPREAD = 8  # gateways that a shard prefers in a large cluster
+SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 
 
@@ -39,17 +40,22 @@ class Session:
         return self.supply.get(need, (0, 0)) if self.open and not self.silent else (0, 0)
 
 
-def preferred(sessions: list[Session], need: Need, seats: int, place: float) -> list[Session]:
-    """Each shard keeps to its own `place` on the circle of gateways, so that batches stay large."""
+def preferred(sessions: list[Session], need: Need, seats: int, place: tuple[int, int]) -> list[Session]:
+    """Each shard keeps to an arc of the circle of gateways, so that batches stay large.
+
+    `place` is its index among so many shards. Arcs end where others start, so all gateways lie in as many.
+    """
     able = [session for session in sessions if session.offers(need)[1]]
     if len(able) <= SMALL_CLUSTER:
         return able
-    start = int(place * len(able))
+    index, shards = place
+    layers = math.ceil(SPREAD * shards / len(able))
+    start, end = index * len(able) // shards, (index + layers) * len(able) // shards
     chosen, supply = [], 0
     for session in able[start:] + able[:start]:
         chosen.append(session)
         supply += session.offers(need)[1]
-        if len(chosen) >= SPREAD and supply >= 2 * seats:
+        if len(chosen) >= end - start and supply >= 2 * seats:
             break
     return chosen
 

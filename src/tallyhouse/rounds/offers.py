@@ -23,7 +23,7 @@ Deal = list[tuple[Session, Column]]
 class Offers:
     def __init__(self, seats: Seats, rng: random.Random) -> None:
         self.sessions: dict[Name, Session] = {}  # in order of name
-        self.place = 0.0  # this shard's, on the circle of gateways
+        self.place = 0, 1  # this shard's index, and the number of shards
         self._seats, self._rng = seats, rng
 
     def supply(self, spec: JobSpec) -> tuple[int, int]:
