@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config.node import NodeConfig
 from tallyhouse.front.router import Router
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, endpoint
@@ -33,6 +34,7 @@ class Config:
     """What the shells ask of a NodeConfig. Every token is good, and there is no TLS."""
 
     cluster, secret, node_token, marks = "sim", b"secret", "token", None
+    anchor = NodeConfig.anchor
 
     def __init__(self, name, data, view):
         self.name, self.data, self.view = name, data, lambda: view
