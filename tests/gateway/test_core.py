@@ -161,14 +161,23 @@ def test_random_rows_with_good_tickets_harm_nobody_else(seed):
     assert tasks[2].outcome == 1
 
 
+def test_a_worker_that_once_missed_a_deadline_is_benched_if_it_finishes_nothing():
+    bench = Bench(2)
+    seat = bench.ask(1, 2)[1].seat.to_bytes(4, "little")
+    bench.update(sealed=[Sealed(round_key(1, 1), b"", seat, "no_answer")])
+    bench.run(0.05)
+    assert [sorted(bench.ask(number, 2)) for number in range(2, STRIKES + 2)][-2:] == [[1, 2], [2]]
+    assert bench.gateway.census(bench.now).benched == [("w1", "no_answer")]
+
+
 def test_a_worker_that_keeps_failing_gets_only_probes_until_it_answers():
     bench = Bench(2)
     for number in range(1, STRIKES + 1):
         tasks = bench.ask(number, 2)
         seat = tasks[1].seat.to_bytes(4, "little")
-        bench.update(sealed=[Sealed(round_key(1, number), b"", seat, "no_answer")])
+        bench.update(sealed=[Sealed(round_key(1, number), b"", seat, "handler_error")])
         bench.run(0.05)
-    assert bench.gateway.census(bench.now).benched == [("w1", "no_answer")]
+    assert bench.gateway.census(bench.now).benched == [("w1", "handler_error")]
     assert list(bench.ask(10, 2)) == [2]
     bench.run(REST_S[0])
     probe = bench.ask(11, 2)[1]

@@ -231,15 +231,20 @@ class Leader:
 
     def _pace(self, clock: float) -> float:
         """Batches gather for longer when many rounds share them, and when those can afford the wait."""
-        oldest = next((seating.round.started for seating in self.seats.open.values()), clock)
-        return max(0.0, min(self._slowest_pace, PACE_S / 8 * len(self.seats.open), (clock - oldest) / 16))
+        count = len(self.seats.open)
+        if not count:
+            return 0.0
+        oldest = next(iter(self.seats.open.values())).round
+        _, usual = (self._machine.jobs[oldest.key >> 32].recent or [("", 0.0)])[-1]
+        affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
+        return min(self._slowest_pace, PACE_S / 4 * count, affordable)
 
     def _review_jobs(self) -> None:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
         specs += [round_.spec for round_ in self._machine.open.values()]
         self._needs = list(dict.fromkeys(spec.need for spec in specs))
         self._slowest_pace = min(
-            [PACE_S, *(min(spec.deadline, spec.every or math.inf) / 20 for spec in specs)]
+            [PACE_S, *(min(spec.deadline, spec.every or math.inf) / 10 for spec in specs)]
         )
 
     def _give_up(self, session: Session) -> None:
