@@ -3,6 +3,7 @@
 import pytest
 
 from tallyhouse.cli.inputs import csv_records, json_records, keyed
+from tallyhouse.config.profile import load_profile
 from tallyhouse.errors import Invalid
 
 CSV = 'id,text\n007,"Café, ""noir""\nsecond line"\n8,plain\n'
@@ -46,10 +47,24 @@ def test_spreadsheets_dialects_change_nothing(tmp_path, text):
     assert read(tmp_path, "csv", text) == WANTED
 
 
+def test_one_column_may_hold_delimiters(tmp_path):
+    assert [key for key, _ in read(tmp_path, "csv", 'id\n"a, b"\n"c, d"\ne; f\n')] == ["a, b", "c, d", "e; f"]
+
+
+def test_an_invisible_character_in_a_profile_is_named_and_its_token_is_not(tmp_path):
+    (tmp_path / "client.toml").write_text('cluster = "c"\ntoken =\xa0"secret"\n')
+    with pytest.raises(Invalid, match=r"line 2, column 8.*no-break space") as raised:
+        load_profile(tmp_path / "client.toml")
+    assert "secret" not in str(raised.value)
+
+
 @pytest.mark.parametrize(
     ("kind", "content", "told"),
     [
         ("csv", "Essays, \n" + CSV, "line 2: .* do not fit the header on line 1"),
+        ("csv", "Essays\nid;text\n1;a\n", r"most lines have a ';', but the first \('Essays'\)"),
+        ("csv", "# Exported today\n# By hand\n" + CSV + "9,more\n", "above the header"),
+        ("jsonl", '{"id": 1, "n": NaN}', "line 1: .*at 'NaN}'"),
         ("csv", "id,text\n1,a,b\n", "line 2: its 3 cells"),
         ("csv", "id,text\n1\n", "line 2: its 1 cells"),
         ("csv", 'id,text\n1,"open\n2,b\n', "line 2: .*quotes"),
@@ -64,7 +79,7 @@ def test_spreadsheets_dialects_change_nothing(tmp_path, text):
         ("jsonl", '{"id": 1.5}', "line 1: a key must be"),
         ("jsonl", '{"id": 1}\n{"id": 2, "text": "%s"}' % ("x" * 2**20), "line 2: .*the limit is 1,048,576"),
     ],
-    ids=range(14),
+    ids=range(17),
 )
 def test_what_cannot_be_read_safely_is_refused_with_its_line(tmp_path, kind, content, told):
     with pytest.raises(Invalid, match=told):

@@ -3,6 +3,7 @@
 import csv
 import hashlib
 import io
+import re
 import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -37,7 +38,12 @@ def json_lines(path: Path) -> Iterator[tuple[int, Any]]:
             if line.strip():
                 yield number, msgspec.json.decode(line)
         except (msgspec.DecodeError, RecursionError) as error:
-            raise Invalid(f"{path}, line {number}: {error}. Each line must be one whole JSON value") from None
+            place = re.search(r"byte (\d+)", str(error))
+            found = line.encode()[int(place[1]) if place else 0 :].decode(errors="replace")
+            raise Invalid(
+                f"{path}, line {number}: {error}, at {found[:30]!r}. Each line must be one whole JSON value: "
+                "no comments, NaN or Infinity, and no value spread over several lines"
+            ) from None
 
 
 def json_records(path: Path) -> list[tuple[int, Any]]:
@@ -74,7 +80,7 @@ def _csv_rows(path: Path, delimiter: str | None) -> Iterator[tuple[int, list[str
     text = read_text(path)
     first = text.lstrip("\n").partition("\n")[0]
     csv.field_size_limit(sys.maxsize)
-    delimiter = delimiter or max(DELIMITERS, key=first.count)
+    delimiter = delimiter or _delimiter(path, text, first)
     padded = f"{delimiter} " in first
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=padded, strict=True)
     number = 1
@@ -85,6 +91,19 @@ def _csv_rows(path: Path, delimiter: str | None) -> Iterator[tuple[int, list[str
             number = reader.line_num + 1
     except csv.Error as error:
         raise Invalid(f"{path}, line {number}: {error}; check its quotes") from None
+
+
+def _delimiter(path: Path, text: str, first: str) -> str:
+    """A title above a table would otherwise pass for the header of a single column."""
+    delimiter = max(DELIMITERS, key=first.count)
+    lines = [line for line in text.split("\n") if line.strip()][1:]
+    for other in DELIMITERS if delimiter not in first else ():
+        if 2 * sum(other in line and not line.startswith('"') for line in lines) > len(lines):
+            raise Invalid(
+                f"{path}: most lines have a {other!r}, but the first ({first!r:.60}) has none. Remove what "
+                "is above the header or, if there is only one column, give a --delimiter that is not in it"
+            )
+    return delimiter
 
 
 def keyed(

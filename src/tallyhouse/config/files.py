@@ -2,9 +2,11 @@
 
 import codecs
 import os
+import re
 import tomllib
+import unicodedata
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import tomli_w
@@ -28,10 +30,22 @@ def read_text(path: Path) -> str:
 
 
 def read_toml(path: Path, kind: type[T]) -> T:
+    text = read_text(path)
     try:
-        return msgspec.convert(tomllib.loads(read_text(path)), kind)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        return msgspec.convert(parse_toml(text), kind)
+    except (Invalid, msgspec.ValidationError) as error:
         raise Invalid(f"{path}: {str(error).replace('`$.', '`')}") from None
+
+
+def parse_toml(text: str) -> dict[str, Any]:
+    """An error names the character at fault, which may be invisible, but not its line: that may be secret."""
+    try:
+        return tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        place = re.search(r"line (\d+), column (\d+)", str(error))
+        found = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1] if place else ""
+        name = unicodedata.name(found, "").lower() if found else ""
+        raise Invalid(f"{error}: found {found!r} ({name})" if name else str(error)) from None
 
 
 def write_toml(path: Path, value: msgspec.Struct) -> None:

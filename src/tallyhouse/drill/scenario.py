@@ -1,6 +1,5 @@
 """The scenario file. docs/drills.md describes each key."""
 
-import tomllib
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -9,7 +8,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.config.files import read_text
+from tallyhouse.config.files import parse_toml, read_text
 from tallyhouse.drill.report import Report
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name
@@ -244,10 +243,10 @@ def load(path: Path) -> Scenario:
 
 def parse(text: str) -> Scenario:
     try:
-        data = tomllib.loads(text)
+        data = parse_toml(text)
         _check_bounds(data.get("expect"))
         scenario = msgspec.convert(data, Scenario)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    except msgspec.ValidationError as error:
         raise Invalid(
             str(error).replace("`$.", "`").replace("Object contains unknown field", "unknown key")
         ) from None
