@@ -105,7 +105,7 @@ class Session:
         self._ended(stuck)
         if unanswered := len(self._core.tasks):
             log.warning("worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered)
-        if self._transport is not None:
+        if self._transport is not None and not self._transport.is_closing():
             self._transport.write(self._core.flush(monotonic()))
             self._transport.close()
             self._transport = None
