@@ -10,6 +10,7 @@ import msgspec
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
+from tallyhouse.client.job import PAGE
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid
 from tallyhouse.model import export as exports
@@ -77,17 +78,31 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
 
 @click.command()
 @click.argument("name", metavar="JOB")
-@click.argument("round", type=click.IntRange(1))
+@click.argument("round", type=click.IntRange(1), required=False)
 @profile_option
 @json_option
-def explain(name: str, round: int, profile: str | None, as_json: bool) -> None:
-    """Account for every seat of a sealed round."""
+def explain(name: str, round: int | None, profile: str | None, as_json: bool) -> None:
+    """Account for every seat of a sealed round: by default the latest short one, or else the latest."""
     with connected(profile) as client:
-        explanation = attach(client, name).seal(round, timeout=0).explain()
+        job = attach(client, name)
+        explanation = job.seal(round or _most_telling(job), timeout=0).explain()
     if as_json:
         echo_json(explanation)
     else:
         click.echo(str(explanation))
+
+
+def _most_telling(job: Job) -> int:
+    info = job.info()
+    for end in range(info.sealed, 0, -PAGE) if info.short else ():
+        seals = islice(job.seals(max(0, end - PAGE), follow=False), min(end, PAGE))
+        try:
+            short = [seal.round for seal in seals if seal.status == "short"]
+        except Expired as error:
+            raise Expired(f"{error}. Name the round to explain") from None
+        if short:
+            return short[-1]
+    return max(1, info.sealed)
 
 
 @click.command()
