@@ -168,6 +168,16 @@ def test_a_reader_past_retention_is_told_the_oldest_round_kept(crew):
     assert [detail is None for detail in job.details([1, 2])] == [True, False]
 
 
+def test_a_seal_expires_on_every_node_of_an_idle_shard(cluster):
+    with th.connect() as client:
+        job = client.job("idle", handler="none", aggregate=th.Sum(), fanout=1, deadline=0.05, keep=1)
+        assert job.submit(0).result(timeout=10) == job.seal(1)
+        time.sleep(1.5)
+    for node in cluster.names:
+        with th.connect(node=node) as client, pytest.raises(th.Expired):
+            client.job("idle").seal(1)
+
+
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_readers_go_on_with_no_gap_or_repeat_when_their_node_is_lost(cluster, fault):
     async def follow(client):

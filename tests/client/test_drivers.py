@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import tallyhouse as th
+from tests.worker.hosts import eventually
 
 
 def echo(task, number):
@@ -218,3 +219,33 @@ def test_closing_rules(crew):
     assert graced.record.elapsed < 1.5 <= deadline.record.elapsed
     assert decided.record.closed_by == "decided" and decided.value.decided and 6 <= decided.fresh <= 8
     assert floored.fresh >= 9
+
+
+def test_a_grace_ends_without_the_workers_that_never_answer(crew):
+    crew.hire(lambda task, number: asyncio.sleep({8: 0.2, 9: 60}.get(number, 0), 1))
+    seal = crew.job(th.Sum(), deadline=20, grace=1).submit(0).result(timeout=10)
+    assert (seal.status, seal.value, seal.record.owed, seal.record.closed_by) == ("complete", 9, 1, "quorum")
+    assert seal.record.elapsed >= 1
+
+
+def test_a_decided_vote_stops_the_tasks_that_cannot_change_it(crew):
+    stopped = []
+
+    async def answer(task, number):
+        try:
+            return await asyncio.sleep(60 if number >= 6 else 0, "pass")
+        except asyncio.CancelledError:
+            stopped.append(number)
+            raise
+
+    crew.hire(answer)
+    job = crew.job(th.Vote(), deadline=60, close="decided")
+    seal = job.submit(0, key="essay").result(timeout=10)
+    assert (seal.status, seal.record.closed_by, seal.value.winner) == ("partial", "decided", "pass")
+    eventually(lambda: sorted(stopped) == [6, 7, 8, 9], timeout=5)
+
+
+def test_an_undecided_vote_waits_for_the_last_seat(crew):
+    crew.hire(lambda task, number: asyncio.sleep(0.5 * (number == 8), "yn"[number % 2]), 9)
+    seal = crew.job(th.Vote(), fanout=9, deadline=10, close="decided").submit(0).result(timeout=10)
+    assert seal.value.counts == {"y": 5, "n": 4}

@@ -222,3 +222,39 @@ def test_the_javascript_worker_and_the_library_ride_out_restarts(tmp_path, tls):
             '{"origin":3,"round":3}',
         ]
         assert process.returncode == 0
+
+
+def test_the_start_up_hook_comes_first_and_slots_bound_the_tasks(cluster, client):
+    worker, model, running, most = th.Worker(cluster.profile("worker"), slots=2), [], [], []
+
+    @worker.on_start
+    def load():
+        time.sleep(0.3)
+        model.append(7)
+
+    @worker.handler("h")
+    async def handler(task):
+        running.append(task)
+        most.append(len(running))
+        await asyncio.sleep(0.1)
+        running.remove(task)
+        return model[0]
+
+    with serving(worker):
+        seals = job_for(client, 1, deadline=10).map({str(n): n for n in range(8)})
+        assert [seal.value for seal in seals] == [7] * 8
+    assert max(most) == 2
+
+
+def test_a_handler_may_fork(cluster, client):
+    body = """
+        @worker.handler("h")
+        def forking(task):
+            if not (child := os.fork()):
+                os._exit(task.input)
+            return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    """
+    with script(cluster.profile("worker"), body):
+        job = job_for(client, 1)
+        assert [job.submit(n).result(10).value for n in (3, 4)] == [3, 4]
+        assert client.live().count == 1
