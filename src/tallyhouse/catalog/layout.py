@@ -6,9 +6,7 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from tallyhouse.errors import Conflict, NotFound
-from tallyhouse.model.view import CATALOG, PORTS, REPLICA_PORT, NodeInfo, View
-
-GROUPS = PORTS - REPLICA_PORT
+from tallyhouse.model.view import CATALOG, GROUPS, NodeInfo, View
 
 
 def add(view: View, name: str, info: NodeInfo) -> View:

@@ -15,14 +15,14 @@ from tallyhouse.config.addresses import check_address, check_node, uses_tls
 from tallyhouse.config.files import read_text, read_toml, write_file
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Invalid
-from tallyhouse.model.view import PORTS, REPLICA_PORT, NodeInfo, View, endpoint
+from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
 
 SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
 SECRET_BYTES = 32
 GATEWAYS = 2
 MAX_GATEWAYS = 64
-MAX_SHARDS = PORTS - REPLICA_PORT - 1
+MAX_SHARDS = GROUPS - 1
 
 log = logging.getLogger(__name__)
 

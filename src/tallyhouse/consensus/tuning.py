@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-MIB = 1 << 20
+from tallyhouse.limits import MIB
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@ HTTP_PORT = 1
 WORKER_PORT = 2
 REPLICA_PORT = 10  # plus the group's number
 PORTS = 100
+GROUPS = PORTS - REPLICA_PORT  # as many as have a port
 
 
 class NodeInfo(Struct, frozen=True):

@@ -18,7 +18,6 @@ from tallyhouse.rounds.state import Job
 from tallyhouse.wire.calls import ReadDetail, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT
 
-WAIT_S = 30.0
 PAGE_SEALS = 1024
 PAGE_BYTES = 2 * limits.MIB
 
@@ -51,7 +50,7 @@ class Reads:
             raise Invalid("after and wait may not be negative, and limit must be at least 1")
         job = await self.job(call.job)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(min(call.wait, WAIT_S)):
+            async with asyncio.timeout(min(call.wait, limits.WAIT_S)):
                 while call.wait and job.sealed <= call.after and not _ended(job, call.after):
                     seals = await self._next(job.id)
                     job = self._shard.machine.jobs.find(call.job)

@@ -7,6 +7,7 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
 FORMAT = 1  # of entries and snapshots
+ERROR_SAMPLES = 3  # of one round
 
 DECIDED = np.dtype(
     [("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u2"), ("kind", "<u2"), ("outcome", "<u4")]
@@ -37,9 +38,6 @@ class Haul(Struct, array_like=True):
         both = Haul(list(self.rows), list(self.blobs), self.fresh, self.late, self.size, self.errors)
         both.add(more or Haul())
         return both
-
-
-ERROR_SAMPLES = 3
 
 
 class Open(Struct, array_like=True):

@@ -5,7 +5,6 @@ a damaged tree no longer finds. So every search is made in two separate trees, w
 """
 
 import math
-import os
 import sqlite3
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -15,6 +14,7 @@ import xxhash
 from msgspec.structs import replace
 
 from tallyhouse.errors import Invalid
+from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.wire.history import DROP, Row, Spans
 
 VERSION = 1
@@ -95,7 +95,7 @@ class HistoryFile:
             for statement in _SCHEMA:
                 self._run(statement)
             for parent in folder.parents[:2]:
-                _sync_folder(parent)
+                DiskFolder(parent).sync()
             return State(VERSION)
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
         if state.version != VERSION:
@@ -211,11 +211,3 @@ def _verified(checked: object, kind: type[T], seq: int | None) -> T:
         return msgspec.msgpack.decode(checked[8:], type=kind)
     except msgspec.ValidationError:
         raise Damaged("one table leads to another's row") from None
-
-
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -13,7 +13,6 @@ from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import HEADERS, Refused
-from tallyhouse.web.shapes import WAIT_S
 from tallyhouse.web.site import Site
 from tallyhouse.wire import values
 from tallyhouse.wire.api import ApiCall
@@ -23,7 +22,7 @@ BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of flo
 BODY_NESTS = 200_000  # arrays, objects and members
 BODY_ITEMS = 600_000
 BODY_S = 10.0
-ANSWER_S = WAIT_S + 10.0
+ANSWER_S = limits.WAIT_S + 10.0
 UNREAD_S = 30.0  # for the client to take one chunk of its reply
 CHUNK_BYTES = 64 << 10
 

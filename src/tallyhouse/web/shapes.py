@@ -6,12 +6,12 @@ from msgspec import UNSET, Meta, Struct, UnsetType, defstruct
 from msgspec.structs import fields
 
 from tallyhouse.aggregates import Aggregate
+from tallyhouse.limits import WAIT_S
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import Status
 from tallyhouse.wire import api
 
-WAIT_S = 30.0
 PAGE = 256
 
 Count = Annotated[int, Meta(ge=0, le=2**32 - 1)]

@@ -59,7 +59,7 @@ class ReadSeals(JobCall, kw_only=True):
 
     after: int
     limit: int = 256
-    wait: float = 0.0  # at most 30
+    wait: float = 0.0  # at most limits.WAIT_S
 
 
 class Seals(Struct, array_like=True):

@@ -36,6 +36,7 @@ RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
 TICKET_BYTES = 22
 TICKET = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("shard", "<u2"), ("mac", "<u8")])
 ROW = np.dtype([*TICKET.descr, ("kind", "<u2"), ("word", "<u8")])
+ROW_BYTES = ROW.itemsize
 # An outcome starts with the same twelve bytes as its ticket. The last field is a model.outcome number.
 OUTCOME = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("outcome", "<u4")])
 

@@ -10,13 +10,13 @@ from tallyhouse import limits
 from tallyhouse.wire import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
+from tallyhouse.wire.worker import ROW_BYTES
 from tallyhouse.worker.task import Abstain, Task
 
 Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
 
 NO_WORD = bytes(8)
 pack_row = struct.Struct("<22sH8s").pack
-ROW_BYTES = wire.ROW.itemsize
 
 _TRACEBACK_FRAMES = 20
 _PIECE_CHARS = 800  # of one message, so that a huge one leaves room for its type and its frames
