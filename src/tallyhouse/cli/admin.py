@@ -16,15 +16,14 @@ from rich.table import Table
 from rich.text import Text
 
 from tallyhouse.cli.common import echo_json, json_option, profile_option
-from tallyhouse.client.sync import connect
+from tallyhouse.cli.connect import connected
 from tallyhouse.config.init import PROFILES, init_node
 from tallyhouse.config.profile import ProfileSource, load_profile, write_profile
-from tallyhouse.errors import Conflict, Invalid, Unavailable
+from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import View
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import Call
 
-TIMEOUT_S = 10.0
 POLL_S = 0.5
 
 node_option = click.option("--node", "through", metavar="NAME", help="Ask this node alone.")
@@ -32,11 +31,8 @@ dir_type = click.Path(exists=True, file_okay=False, path_type=Path)
 
 
 def _call(profile: ProfileSource, call: Call, reply: Any = NoneType, through: str | None = None) -> Any:
-    try:
-        with connect(profile, node=through, timeout=TIMEOUT_S) as client:
-            return client.call(call, reply)
-    except TimeoutError as error:
-        raise Unavailable(str(error)) from None
+    with connected(profile, through, advice="") as client:
+        return client.call(call, reply)
 
 
 def _table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
