@@ -181,12 +181,13 @@ def time_history(bench: Bench) -> None:
         ms(lambda: bench.http(job, f"rounds?limit={ITEMS}"), 5),
         ms(lambda: bench.command("job", "export", job.name, "--no-contributors"), 3),
     )
-    row(
-        f"The same, each with {FANOUT} contributors",
-        ms(lambda: [seal.contributors() for seal in job.seals(follow=False)], 1),
-        ms(lambda: [bench.http(job, f"rounds/{n + 1}/export") for n in range(ITEMS)], 1),
-        ms(lambda: bench.command("job", "export", job.name), 1),
-    )
+    with ThreadPoolExecutor(8) as pool:
+        row(
+            f"The same, each with {FANOUT} contributors",
+            ms(lambda: job.contributors(seal.round for seal in job.seals(follow=False)), 1),
+            ms(lambda: list(pool.map(lambda n: bench.http(job, f"rounds/{n + 1}/export"), range(ITEMS))), 1),
+            ms(lambda: bench.command("job", "export", job.name), 1),
+        )
 
 
 def time_crowd(bench: Bench) -> None:

@@ -166,6 +166,7 @@ def test_a_reader_past_retention_is_told_the_oldest_round_kept(crew):
         next(job.seals(after=0))
     assert next(job.seals(after=1)).value == 1
     assert [detail is None for detail in job.details([1, 2])] == [True, False]
+    assert job.contributors([1, *[2] * 100]) == [None, *[[("w0", 2, 0)]] * 100]
 
 
 def test_a_seal_expires_on_every_node_of_an_idle_shard(cluster):

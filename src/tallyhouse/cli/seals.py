@@ -10,14 +10,13 @@ import msgspec
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
-from tallyhouse.client.job import PAGE
+from tallyhouse.client.job import DETAILS_AT_ONCE, PAGE
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid
 from tallyhouse.model import export as exports
 from tallyhouse.text import counted, printable
 
 VALUE_CHARS = 100
-DETAILS_AT_ONCE = 64
 HEADING = f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  {'key':<16}  value"
 
 count_option = click.option("--count", type=click.IntRange(1), help="Stop after this many seals.")

@@ -25,6 +25,7 @@ from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadDetail, ReadSeals,
 
 POLL_S = 20.0
 PAGE = 256
+DETAILS_AT_ONCE = 64
 
 
 class Changes:
@@ -106,15 +107,21 @@ class Job:
         )
         return detail
 
-    async def details(self, rounds: Iterable[int]) -> list[Detail | None]:
-        """Several rounds' details, with names and any values, read at once. None for one that has expired."""
+    async def details(self, rounds: Iterable[int], *, values: bool = True) -> list[Detail | None]:
+        """Several rounds' details, with names, read at once. None for one that has expired."""
+        turns = asyncio.Semaphore(DETAILS_AT_ONCE)
 
         async def read(round: int) -> Detail | None:
-            with contextlib.suppress(Expired):
-                return await self.detail(round, values=True)
+            async with turns:
+                with contextlib.suppress(Expired):
+                    return await self.detail(round, values=values)
             return None
 
         return await asyncio.gather(*map(read, rounds))
+
+    async def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
+        """Several rounds' lists, far sooner than by asking each seal. None for one that has expired."""
+        return [detail and contributors_of(detail) for detail in await self.details(rounds, values=False)]
 
     async def info(self) -> JobInfo:
         """The job's definition, state and counts, as of now."""

@@ -135,8 +135,11 @@ class Job:
     def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         return self._loop.run(self._job.detail(round, names=names, values=values))
 
-    def details(self, rounds: Iterable[int]) -> list[Detail | None]:
-        return self._loop.run(self._job.details(rounds))
+    def details(self, rounds: Iterable[int], *, values: bool = True) -> list[Detail | None]:
+        return self._loop.run(self._job.details(list(rounds), values=values))
+
+    def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
+        return self._loop.run(self._job.contributors(list(rounds)))
 
     def info(self) -> JobInfo:
         return self._loop.run(self._job.info())
