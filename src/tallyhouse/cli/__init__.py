@@ -1,5 +1,6 @@
 """The `tallyhouse` command."""
 
+import os
 from importlib import import_module
 
 import click
@@ -27,6 +28,9 @@ COMMANDS = {
     "verify": "seals:verify",
 }
 
+# Importing NumPy otherwise starts a spinning thread for each core, and no command multiplies matrices.
+ONE_BLAS_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
+
 
 class LazyCommands(Commands):
     def list_commands(self, ctx: click.Context) -> list[str]:
@@ -35,6 +39,8 @@ class LazyCommands(Commands):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
             return None
+        if cmd_name != "worker":  # whose program is the user's, and inherits the environment
+            os.environ.update(ONE_BLAS_THREAD)
         module, name = COMMANDS[cmd_name].split(":")
         command: click.Command = getattr(import_module(f"{__name__}.{module}"), name)
         return command

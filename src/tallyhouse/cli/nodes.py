@@ -1,6 +1,5 @@
 """Commands that make and run nodes. Each imports what it needs, so that `--help` stays quick."""
 
-import os
 import shlex
 import signal
 import time
@@ -14,8 +13,6 @@ from tallyhouse.config.node import load_node
 from tallyhouse.config.profile import up_link
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import HTTP_PORT
-
-ONE_BLAS_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 
 shards_option = click.option("--shards", type=int, help="Default: one for each node that holds replicas.")
 gateways_option = click.option("--gateways", type=int, help="Gateway processes on each node. Default: 2.")
@@ -100,7 +97,6 @@ def renew(dir: Path) -> None:
 def serve(folder: Path) -> None:
     """Run the node in FOLDER until SIGTERM or Ctrl-C."""
     config = load_node(folder)
-    os.environ.update(ONE_BLAS_THREAD)  # read when NumPy is first imported
     from tallyhouse.node import supervisor
 
     supervisor.serve(config)
