@@ -6,7 +6,7 @@ The names load on first use, so that a node's processes import neither the clien
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-_HOMES = ("errors", "wire.values", "aggregates", "client.sync", "worker")
+_HOMES = ("errors", "values", "aggregates", "client.sync", "worker")
 
 if TYPE_CHECKING:
     from tallyhouse import aio
@@ -26,7 +26,7 @@ if TYPE_CHECKING:
         Unauthorized,
         Unavailable,
     )
-    from tallyhouse.wire.values import Scored, Weighted
+    from tallyhouse.values import Scored, Weighted
     from tallyhouse.worker import Abstain, Outcome, Task, Worker
 else:
 

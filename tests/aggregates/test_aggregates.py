@@ -24,7 +24,7 @@ from tallyhouse.aggregates import (
     coerce,
 )
 from tallyhouse.limits import RESULT_BYTES
-from tallyhouse.wire.values import Scored, Weighted, encode, split, to_json
+from tallyhouse.values import Scored, Weighted, encode, split, to_json
 
 seeded = settings(derandomize=True, deadline=None, max_examples=200)
 floats = st.floats(allow_nan=False, allow_infinity=False)

@@ -9,7 +9,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse import limits
-from tallyhouse.wire.values import encode
+from tallyhouse.values import encode
 
 
 def eventually(check):

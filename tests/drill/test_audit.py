@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tallyhouse import values
 from tallyhouse.drill import records
 from tallyhouse.drill.audit.findings import Findings
 from tallyhouse.drill.audit.job import audit_job
@@ -17,7 +18,6 @@ from tallyhouse.drill.audit.truth import Truth
 from tallyhouse.drill.crew import ORDERS_FILE, Orders, restore
 from tallyhouse.drill.plan import Plan
 from tallyhouse.model.outcome import Code
-from tallyhouse.wire import values
 
 pytestmark = pytest.mark.xdist_group("drill-audit")
 

@@ -11,10 +11,10 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.view import CATALOG
+from tallyhouse.values import encode
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadSeals, Submit
 from tallyhouse.wire.link import Greeting, Handler, dial
-from tallyhouse.wire.values import encode
 
 SPEC = JobSpec(handler="h", aggregate=th.Sum(), fanout=2, deadline=0.1)
 

@@ -13,10 +13,10 @@ from pathlib import Path
 import numpy as np
 
 import tallyhouse as th
+from tallyhouse import values
 from tallyhouse.aggregates import Values, coerce
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.model.job import Need
-from tallyhouse.wire import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.mesh import RESULT, Ask, Update, round_key

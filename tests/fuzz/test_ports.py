@@ -9,11 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 import tallyhouse as th
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.config.profile import load_profile
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
-from tallyhouse.wire import api, calls, link, values
+from tallyhouse.wire import api, calls, link
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, frame
 from tests.fuzz.mutate import FLOATS, NUMBERS, ODD, SCALE, altered, damaged, seeded

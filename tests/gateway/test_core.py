@@ -7,10 +7,10 @@ from msgspec.msgpack import encode
 from tallyhouse.errors import ProtocolError, Unauthorized
 from tallyhouse.gateway.roster import REST_S, STRIKES
 from tallyhouse.model.outcome import Code
+from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
 from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Sealed, Update, round_key
-from tallyhouse.wire.values import BLOB, INT
 from tallyhouse.worker.results import NO_WORD, pack_row
 from tests.gateway.bench import SHARD, Bench
 

@@ -18,10 +18,11 @@ import uvloop
 from msgspec.msgpack import encode
 
 import tallyhouse as th
+from tallyhouse import values
 from tallyhouse.config.profile import load_profile
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
-from tallyhouse.wire import api, values
+from tallyhouse.wire import api
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.calls import ReadSeals
 from tallyhouse.wire.frames import PROTOCOL, Splitter, frame

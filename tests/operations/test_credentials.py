@@ -10,13 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse import values
 from tallyhouse.config import certs
 from tallyhouse.config.files import write_file
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
-from tallyhouse.wire import link, values
+from tallyhouse.wire import link
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import PROTOCOL, Splitter, frame
 from tests.operations.helpers import fleet, job_of, run

@@ -5,13 +5,13 @@ from random import Random
 
 import numpy as np
 
+from tallyhouse import values
 from tallyhouse.aggregates import Sum
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire import values
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import CLAIM, OWED, RESULT, Report, round_key
 

@@ -2,9 +2,9 @@ import math
 
 import pytest
 
+from tallyhouse import values
 from tallyhouse.aggregates import Stats
 from tallyhouse.model.outcome import Code
-from tallyhouse.wire import values
 from tallyhouse.wire.mesh import VACANT
 from tests.rounds.bench import Bench
 

@@ -8,8 +8,8 @@ import tallyhouse as th
 from tallyhouse import limits
 from tallyhouse.model.export import verify
 from tallyhouse.node.local import LocalCluster
+from tallyhouse.values import to_json
 from tallyhouse.wire.api import IssueToken, RevokeToken
-from tallyhouse.wire.values import to_json
 from tests.web.api import JOB, ROUND, ROUNDS, Api, events
 
 EVENTS = JOB + "/events"

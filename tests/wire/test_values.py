@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 from msgspec.msgpack import Ext
 
-from tallyhouse.wire.values import (
+from tallyhouse.values import (
     BLOB,
     FLOAT,
     INT,

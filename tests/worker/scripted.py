@@ -7,9 +7,9 @@ from collections import deque
 
 import msgspec
 
+from tallyhouse import values
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import WORKER_PORT
-from tallyhouse.wire import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import Splitter, frame
 

@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 
 from tallyhouse import errors, limits
 from tallyhouse.model.outcome import Code
+from tallyhouse.values import FLOAT, INT
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
-from tallyhouse.wire.values import FLOAT, INT
 from tallyhouse.worker import Outcome, results
 from tallyhouse.worker.core import WorkerCore, is_plain_beat
 from tallyhouse.worker.dialer import Dialer, Moved, NoWelcome

@@ -12,9 +12,9 @@ import psutil
 import pytest
 
 import tallyhouse as th
+from tallyhouse import values
 from tallyhouse.config.profile import write_profile
 from tallyhouse.model.outcome import Code
-from tallyhouse.wire import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tests.worker.hosts import eventually, script, serving

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.limits import RESULT_BYTES, VALUE_BYTES
-from tallyhouse.wire.values import decode
+from tallyhouse.values import decode
 
 LARGEST = sys.float_info.max
 FINITE = (-LARGEST, LARGEST)

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates.base import Base, Footprint, Values, judge_number, whole
-from tallyhouse.wire.values import BLOB, FLOAT, Scored, decode, encode
+from tallyhouse.values import BLOB, FLOAT, Scored, decode, encode
 
 MAX_K = 1000
 

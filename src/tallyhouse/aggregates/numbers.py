@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, finite, several
 from tallyhouse.aggregates.exact import rounded, sum_floats
-from tallyhouse.wire.values import FLOAT, INT, decode, encode
+from tallyhouse.values import FLOAT, INT, decode, encode
 
 MAX_QUANTILES = 101
 MAX_EDGES = 4097

@@ -8,7 +8,7 @@ from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, judge_number, whole
-from tallyhouse.wire.values import Weighted, decode, encode
+from tallyhouse.values import Weighted, decode, encode
 
 MAX_DIM = 262_000  # as float32, this just fits in a value
 

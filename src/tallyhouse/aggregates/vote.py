@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, Values, several
-from tallyhouse.wire.values import decode, encode
+from tallyhouse.values import decode, encode
 
 MAX_CHOICES = 1024
 MAX_CHOICE_BYTES = 256

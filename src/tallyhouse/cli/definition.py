@@ -7,10 +7,10 @@ from typing import Any, TypeVar, get_args
 import click
 import msgspec
 
+from tallyhouse import values
 from tallyhouse.aggregates import Aggregate, Fields, coerce
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
-from tallyhouse.wire import values
 
 F = TypeVar("F", bound=Callable[..., Any])
 

@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 import click
 import msgspec
 
+from tallyhouse import values
 from tallyhouse.config.files import read_text
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
-from tallyhouse.wire import values
 
 DELIMITERS = ",;\t|"
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from tallyhouse import aggregates
 from tallyhouse.drill.scenario import JobKind
-from tallyhouse.wire.values import Scored
+from tallyhouse.values import Scored
 
 HANDLER = "drill"
 EDGES = tuple(float(edge) for edge in range(11))

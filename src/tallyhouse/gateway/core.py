@@ -19,9 +19,9 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
+from tallyhouse.values import BLOB, FLOAT, INT
 from tallyhouse.wire.batches import take_results
 from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Census, Report, Update
-from tallyhouse.wire.values import BLOB, FLOAT, INT
 from tallyhouse.wire.worker import ABSTAINED, ERROR, HELD, RELEASED, UNANSWERED_ROWS
 
 Column = NDArray[Any]

@@ -14,9 +14,9 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
+from tallyhouse.values import BLOB
 from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
 from tallyhouse.wire.mesh import LEAD_BEAT_S, RETELL_S, Report, Sealed, Update
-from tallyhouse.wire.values import BLOB
 
 Column = NDArray[Any]
 

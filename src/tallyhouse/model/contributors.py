@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tallyhouse.model.seal import Detail, KeptValues
-from tallyhouse.wire.values import BLOB, FLOAT, decode
+from tallyhouse.values import BLOB, FLOAT, decode
 
 
 class Contributor(NamedTuple):

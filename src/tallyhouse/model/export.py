@@ -9,11 +9,11 @@ import numpy as np
 from msgspec import UNSET, Struct
 from numpy.typing import NDArray
 
+from tallyhouse import values
 from tallyhouse.aggregates import Aggregate, Values
 from tallyhouse.errors import Invalid
 from tallyhouse.model.contributors import contributors_of, kept_values
 from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, SealRecord, digest_of
-from tallyhouse.wire import values
 
 
 class Contribution(Struct):

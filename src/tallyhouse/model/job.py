@@ -7,10 +7,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.errors import Invalid
-from tallyhouse.wire import values
 
 DAY = 86_400.0
 

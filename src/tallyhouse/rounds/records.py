@@ -10,9 +10,9 @@ from tallyhouse.aggregates import Values
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import CONTRIBUTOR, Detail, SealRecord, unpack_rows
 from tallyhouse.rounds.entry import DECIDED, Haul
+from tallyhouse.values import BLOB
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.history import DROP, Record
-from tallyhouse.wire.values import BLOB
 
 OUTCOME_MEMORY_S = 150.0  # past the window for late work
 REQUEST_MEMORY_S = 3600.0  # for a repeated submit without a key

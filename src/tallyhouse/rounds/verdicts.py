@@ -12,8 +12,8 @@ from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.rounds.entry import DECIDED, ERROR_SAMPLES, Haul
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.state import Round
+from tallyhouse.values import BLOB, FLOAT, INT
 from tallyhouse.wire.columns import Column, run_edges
-from tallyhouse.wire.values import BLOB, FLOAT, INT
 from tallyhouse.wire.worker import ERROR
 
 _NO_NUMBERS = (math.nan, math.nan)

@@ -8,13 +8,12 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import HEADERS, Refused
 from tallyhouse.web.site import Site
-from tallyhouse.wire import values
 from tallyhouse.wire.api import ApiCall
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats

@@ -1,1 +1,1 @@
-"""What goes over sockets: frames, values and the messages of each protocol."""
+"""What goes over sockets: frames and the messages of each protocol."""

@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from tallyhouse.values import BLOB
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import RESULT
-from tallyhouse.wire.values import BLOB
 
 Batch = tuple[Column, list[bytes]]
 

@@ -26,7 +26,7 @@ GATEWAY_SILENT_S = 1.5  # after which a worker tries another node
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
 
-# Row kinds beyond wire.values' FLOAT, INT and BLOB.
+# Row kinds beyond the values' FLOAT, INT and BLOB.
 ERROR = 4  # the blob is UTF-8 text
 ABSTAINED = 5  # the blob is UTF-8 text
 HELD = 6  # after a reconnect: I still work on this seat. The word is the milliseconds to its deadline.
@@ -71,7 +71,7 @@ class Offer(Struct, array_like=True, gc=False):
     job: str
     handler: str
     version: str | None
-    input: bytes  # as wire.values encodes it
+    input: bytes  # as tallyhouse.values encodes it
     start_ms: int  # from the frame's arrival. A periodic round's tasks are sent a little ahead.
     remaining_ms: int  # to the round's deadline
     hold_ms: int  # until then a result cannot decide the answer time, and may wait for the next frame

@@ -6,9 +6,8 @@ import shutil
 import signal
 from collections.abc import Sequence
 
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
-from tallyhouse.wire import values
 from tallyhouse.wire.worker import ABSTAINED, ERROR
 from tallyhouse.worker.results import Result, of_text, of_value
 from tallyhouse.worker.task import Task

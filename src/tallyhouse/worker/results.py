@@ -6,8 +6,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from tallyhouse import limits
-from tallyhouse.wire import values
+from tallyhouse import limits, values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import ROW_BYTES

@@ -7,8 +7,8 @@ from typing import Any, Literal
 import xxhash
 from msgspec import Struct
 
+from tallyhouse import values
 from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.wire import values
 from tallyhouse.wire.worker import Offer
 
 _field = struct.Struct("<I").unpack_from

@@ -5,10 +5,10 @@ from contextlib import suppress
 
 from msgspec.msgpack import decode
 
+from tallyhouse import values
 from tallyhouse.errors import Expired, JobClosed, NotFound, Unavailable
 from tallyhouse.front.live import count_live
 from tallyhouse.model.seal import Detail
-from tallyhouse.wire import values
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadDetail, ReadSeals, Seals, Submit
 from tests.sim.system.seen import Work

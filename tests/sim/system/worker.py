@@ -3,8 +3,8 @@
 import math
 import struct
 
+from tallyhouse import values
 from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.wire import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results

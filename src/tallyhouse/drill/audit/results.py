@@ -11,7 +11,7 @@ from tallyhouse.drill.plan import PlannedJob
 from tallyhouse.drill.records import Rows
 from tallyhouse.drill.scenario import JobKind
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.wire.values import decode
+from tallyhouse.values import decode
 
 Bits = NDArray[np.uint64]
 

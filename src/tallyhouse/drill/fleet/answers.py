@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterator
 import numpy as np
 from msgspec import Struct
 
+from tallyhouse import values
 from tallyhouse.drill import records, workload
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.scenario import JobKind, Pool
-from tallyhouse.wire import values
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.results import Result, of_text, of_value
 
