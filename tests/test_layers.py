@@ -1,0 +1,52 @@
+"""Holds the source to what docs/architecture.md says of it."""
+
+import ast
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1]
+SOURCE = ROOT / "src/tallyhouse"
+MODULES = [path for path in SOURCE.rglob("*.py") if path.parent != SOURCE or not path.stem.startswith("__")]
+
+PURE = {"aggregates", "catalog", "consensus", "gateway", "liveness", "model", "rounds", "values"}
+SHELLS = {SOURCE / "gateway/server.py", SOURCE / "gateway/sockets.py"}
+CORES = {SOURCE / "worker/core.py", SOURCE / "worker/dialer.py"}
+IMPURE = {"asyncio", "datetime", "logging", "os", "pathlib", "secrets", "socket", "threading", "time"}
+
+
+def package_of(path):
+    return path.relative_to(SOURCE).parts[0].removesuffix(".py")
+
+
+def imports_of(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name.split(".") for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert not node.level, f"{path} has a relative import"
+            yield from ([*node.module.split("."), alias.name] for alias in node.names)
+
+
+def test_imports_point_down_the_table():
+    table = (ROOT / "docs/architecture.md").read_text().partition("## The source")[2]
+    rows = re.findall(r"^\| (`.*?) \|", table, re.MULTILINE)
+    depth = {name: at for at, row in enumerate(rows) for name in re.findall(r"`(\w+)`", row)}
+    assert depth.keys() == set(map(package_of, MODULES))
+    wrong = [
+        f"{path.relative_to(SOURCE)} imports {name[1]}"
+        for path in MODULES
+        for name in imports_of(path)
+        if name[0] == "tallyhouse"
+        and name[1] != package_of(path)
+        and depth[name[1]] <= depth[package_of(path)]
+    ]
+    assert not wrong
+
+
+def test_cores_import_no_clock_socket_or_file():
+    cores = {path for path in MODULES if package_of(path) in PURE} - SHELLS | CORES
+    assert not [(path, name) for path in cores for name in imports_of(path) if name[0] in IMPURE]
+
+
+def test_no_file_is_over_500_lines():
+    assert not [path for path in MODULES if path.read_text().count("\n") > 500]
