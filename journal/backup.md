@@ -63,7 +63,7 @@ These are the peaks of the last two quarters. Memory and descriptors are for two
 
 The log had not levelled in the first run: one shard was still short of its first snapshot, at 128 MiB. The test's
 standing job now writes five times as much. The last column is a second run of 600,040 workers and 6,399 jobs, with the
-constants changed by hand so that every cycle came round several times. In it 308 rounds were short, at twice the rate of
+constants changed so that every cycle came round several times. In it 308 rounds were short, at twice the rate of
 workers on the same cores; the first run had none.
 
 Replicas' memory still rose by 1 to 2% over the last quarter in both. No collection that grows with jobs or workers was

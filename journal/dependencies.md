@@ -14,7 +14,7 @@ Timings are the best of five runs of a micro-benchmark, on Python 3.11 and one c
 | xxhash | Checksums on what is stored | 64 KiB: 0.7 µs, against 16 µs for CRC-32 and 37 µs for SHA-256. |
 | zstandard | Contributor lists and snapshots | 2,000 worker names, 25 KB, at level 1: 6.0 KB in 39 µs, against 7.4 KB in 68 µs for zlib. |
 | uvloop | The event loop of a node's processes | Not measured here. It has asyncio's interface, so it is one line to remove. |
-| cryptography | Making the CA and certificates | `ssl` cannot make them, and the `openssl` command may be absent. |
+| cryptography | Making the CA and certificates; AES for tasks' tickets | `ssl` cannot make them, and the `openssl` command may be absent. |
 | aiohttp | The HTTP API and dashboard | `http.server` is not meant for production, and an HTTP parser is risky to write. |
 | prometheus-client | The metrics format | None. |
 | click | The command line | `argparse` would do; click makes it easy to import only the command that runs. |
@@ -22,7 +22,7 @@ Timings are the best of five runs of a micro-benchmark, on Python 3.11 and one c
 | psutil | Finding a node's processes, and their CPU and memory | Parsing `/proc` by hand. |
 | tomli-w | Writing settings and profiles | `tomllib` only reads. |
 
-For development: pytest with xdist and timeout, hypothesis, ruff and mypy.
+For development: pytest with xdist and timeout, hypothesis, jsonschema, ruff and mypy.
 
 ## Not taken
 

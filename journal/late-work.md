@@ -19,7 +19,7 @@ cannot be skipped, because a resend must be looked up before it is judged.
 
 ## Keeping it behind fresh work
 
-A report carries all fresh rows and at most 768 late ones, and late rows may use only half of the rows in flight.
+A report carries up to 8,192 fresh rows and at most 1,536 late ones, and late rows may use only half of the rows in flight.
 The worker also sends results that are still before their deadline first. In a round, late work may take only half
 of the bytes, so that a `Collect` job cannot be filled by stragglers.
 

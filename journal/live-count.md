@@ -8,7 +8,7 @@ may not count twice. A node that is cut off must say `unknown` rather than count
 
 ## Where it is merged
 
-Each gateway sends the sorted ids of its live workers to every catalog replica, five times a second. Merging only
+Each gateway sends the ids of its live workers to every catalog replica, five times a second. Merging only
 on the leader would send a third as much, but a new leader would know nothing until it had heard every gateway.
 That was ruled out on paper, and not built.
 
@@ -23,7 +23,7 @@ Best of 15 runs on random ids, one core of an AMD EPYC, NumPy 2.4:
 | Method | 40,000 ids, 6 gateways | 400,000 ids, 60 gateways |
 | --- | --- | --- |
 | Join, default sort, count equal neighbours (chosen) | 0.16 ms | 2.5 ms |
-| The same with a stable sort, which can use the sorted runs | 0.45 ms | 10 ms |
+| The same with a stable sort, which could use runs that gateways had sorted | 0.45 ms | 10 ms |
 | A Python set | 2.9 ms | 65 ms |
 | `numpy.unique` | 5.2 ms | 160 ms |
 
