@@ -3,10 +3,8 @@
 import math
 import random
 from collections.abc import Callable
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
@@ -21,10 +19,9 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, FLOAT, INT
 from tallyhouse.wire.batches import take_results
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Census, Report, Update
 from tallyhouse.wire.worker import ABSTAINED, ERROR, HELD, RELEASED, UNANSWERED_ROWS
-
-Column = NDArray[Any]
 
 SLOTS = 1 << 16
 JUDGE_S = 0.013

@@ -3,23 +3,20 @@
 import math
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import Any
 
 import numpy as np
 from msgspec import Raw
 from msgspec.msgpack import encode
-from numpy.typing import NDArray
 
 from tallyhouse.gateway.holdings import Holdings
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.job import Need
+from tallyhouse.wire.columns import Column, run_edges
 from tallyhouse.wire.frames import HEADER
 from tallyhouse.wire.mesh import Ask
 from tallyhouse.wire.worker import TASKS, TICKET, TICKET_BYTES, Offer
-
-Column = NDArray[Any]
 
 STACK = 8  # tasks in a frame; more would pile aligned jobs onto a few workers
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
@@ -117,7 +114,7 @@ class Dispatch:
         tickets["mac"] = self._tickets.macs(tickets, self._roster.worker[slots])
         self.tasks += len(slots)
 
-        starts = np.flatnonzero(np.concatenate(([True], slots[1:] != slots[:-1], [True])))
+        starts = run_edges(slots)
         workers, sets = slots[starts[:-1]], np.add.reduceat(1 << which, starts[:-1]).tolist()
         offers = [_encode_offer(item, now) for item in stack]
         shapes = {

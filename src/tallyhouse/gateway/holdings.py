@@ -1,14 +1,11 @@
 """Which of a gateway's workers hold which seats in one shard's open rounds."""
 
-from typing import Any
-
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse.gateway.roster import Roster
+from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.mesh import CLAIM, OWED, SILENT, VACANT
 
-Column = NDArray[Any]
 Rows = tuple[Column, Column, Column]  # round keys, seats and slots
 
 _NONE: Rows = np.zeros(0, "u8"), np.zeros(0, "u4"), np.zeros(0, "i8")
@@ -102,10 +99,3 @@ class Holdings:
             claims["key"], claims["seat"], claims["state"] = keys, seats, state
             claims["zone"] = self._roster.zone[slots]
             self._claims.append(claims.tobytes())
-
-
-def among(values: Column, ordered: Column) -> Column:
-    if not len(ordered):
-        return np.zeros(len(values), bool)
-    found: Column = ordered.take(np.searchsorted(ordered, values), mode="clip") == values
-    return found

@@ -1,20 +1,16 @@
 """Reads workers' frames into columns. A read is nearly always one small frame, and those are read in bulk."""
 
 from dataclasses import dataclass, field
-from typing import Any
 
 import numpy as np
 from msgspec.msgpack import Decoder
-from numpy.typing import NDArray
 
 from tallyhouse import limits
 from tallyhouse.errors import ProtocolError
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import HEADER, decode
-from tallyhouse.wire.worker import BEAT, DRAIN, FRAME_ROWS, NUMBERS, ROW, VALUES
+from tallyhouse.wire.worker import BEAT, DRAIN, FRAME_ROWS, NUMBERS, ROW, ROW_BYTES, VALUES
 
-Column = NDArray[Any]
-
-ROW_BYTES = ROW.itemsize
 ROWS_BYTES = FRAME_ROWS * ROW_BYTES
 
 _HEADER = np.dtype([("size", "<u4"), ("kind", "<u2"), ("count", "<u2")])

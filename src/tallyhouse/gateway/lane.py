@@ -2,13 +2,11 @@
 
 import math
 from collections import deque
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse import limits
-from tallyhouse.gateway.holdings import Holdings, among
+from tallyhouse.gateway.holdings import Holdings
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.clock import ShardClock
@@ -16,9 +14,8 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
+from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.mesh import LEAD_BEAT_S, RETELL_S, Report, Sealed, Update
-
-Column = NDArray[Any]
 
 FRESH_ROWS = 8192  # in one report
 LATE_ROWS = 1536  # in one report, behind those

@@ -1,17 +1,14 @@
 """Frames for workers. Outcomes wait to ride along with tasks, since a write costs more than its bytes."""
 
 from itertools import pairwise
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
+from tallyhouse.wire.columns import Column, run_edges
 from tallyhouse.wire.frames import HEADER, frame
 from tallyhouse.wire.worker import BEAT, GATEWAY_BEAT_S, OUTCOME, OUTCOMES
-
-Column = NDArray[Any]
 
 LOOK_S = 0.04  # between looks for workers that are due a frame
 PROMPT_ROWS = 2000  # a second, that are worth a write of their own
@@ -67,7 +64,7 @@ class Mail:
             return {}
         order = np.argsort(owners.astype("u2"), kind="stable")
         owners, data = owners[order], rows.take(order).tobytes()
-        starts = np.flatnonzero(np.concatenate(([True], owners[1:] != owners[:-1], [True])))
+        starts = run_edges(owners)
         spans, pack = pairwise((starts * OUTCOME.itemsize).tolist()), HEADER.pack
         return {
             slot: pack(stop - start, OUTCOMES, 0) + data[start:stop]

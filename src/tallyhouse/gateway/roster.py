@@ -1,19 +1,17 @@
 """A gateway's workers, as columns indexed by slot, and the ring in which they take turns."""
 
 import math
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import Need, check_name
-from tallyhouse.wire.mesh import NO_ANSWER, Census
+from tallyhouse.wire.columns import Column
+from tallyhouse.wire.mesh import BENCHED, NO_ANSWER, Census
 from tallyhouse.wire.worker import Hello
 
-Column = NDArray[Any]
 Kind = tuple[tuple[tuple[str, str | None], ...], tuple[str, ...]]
 
 STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
@@ -159,7 +157,7 @@ class Roster:
         pools = [(list(hs), list(tags), sizes[n]) for (hs, tags), n in self._pools.items() if n in sizes]
         workers = np.concatenate((self.worker[top][live], np.array(moving, "u8"))).tobytes()
         return Census(
-            workers, max(0.0, now - self.detector.current_at), zones, pools, benched[:100], counters, now
+            workers, max(0.0, now - self.detector.current_at), zones, pools, benched[:BENCHED], counters, now
         )
 
     def _match(self, need: Need) -> Column:

@@ -2,14 +2,13 @@
 
 import hmac
 import random
-from typing import Any
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-from numpy.typing import NDArray
 
 from tallyhouse.errors import Unauthorized
 from tallyhouse.model.seal import SERIAL_BITS
+from tallyhouse.wire.columns import Column
 
 
 class Tickets:
@@ -32,7 +31,7 @@ class Tickets:
             raise Unauthorized("this worker's identity was not given by this cluster")
         return int.from_bytes(identity[:8])
 
-    def macs(self, rows: NDArray[Any], workers: NDArray[Any]) -> NDArray[Any]:
+    def macs(self, rows: Column, workers: Column) -> Column:
         """AES CBC-MAC over two blocks: each ticket's seat, then its worker."""
         blocks = np.empty((len(rows), 4), "<u4")
         for column, name in enumerate(("job", "origin", "seat", "shard")):

@@ -4,11 +4,9 @@ Workers are short-lived, so the margin for a late beat is learned from all of th
 silence is given a few beats. Many silences at once confirm each other, and are believed after one.
 """
 
-from typing import Any
-
 import numpy as np
-from numpy.typing import NDArray
 
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.worker import BEAT_S
 
 CAP_S = 1.1  # no silence is forgiven past this, which leaves the live count its two seconds
@@ -26,11 +24,11 @@ class Detector:
     def __init__(self, slots: int) -> None:
         self.heard = np.zeros(slots)
         self.margin = FIRST_MARGIN_S
-        self._lateness: list[NDArray[Any]] = []
+        self._lateness: list[Column] = []
         self.current_at = 0.0  # the last verdict that rested on recent frames only
         self._looked = self._unsure_until = self._blind_until = 0.0
 
-    def hear(self, slots: NDArray[Any], now: float) -> None:
+    def hear(self, slots: Column, now: float) -> None:
         gaps = now - self.heard[slots]
         self.heard[slots] = now
         if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
@@ -38,7 +36,7 @@ class Detector:
             return
         self._lateness.append(gaps[(gaps > BEAT_S) & (gaps < CAP_S)])  # an outage says nothing about jitter
 
-    def judge(self, connected: NDArray[Any], live: NDArray[Any], now: float) -> NDArray[Any]:
+    def judge(self, connected: Column, live: Column, now: float) -> Column:
         """Who is live now. Call it only once everything that had arrived by `now` has been heard."""
         self._learn()
         if now - self._looked > STALL_S:
@@ -54,7 +52,7 @@ class Detector:
         lately = np.count_nonzero(connected & overdue & (silence < CAP_S))
         if now >= self._unsure_until and lately >= max(CROWD_LEAST, CROWD_SHARE * np.count_nonzero(live)):
             patience = 0.0
-        alive: NDArray[Any] = connected & (~overdue | (live & (silence <= patience)))
+        alive: Column = connected & (~overdue | (live & (silence <= patience)))
         return alive
 
     def _learn(self) -> None:

@@ -11,3 +11,11 @@ Column = NDArray[Any]
 def run_edges(values: Column) -> Column:
     """Where each run of equal values starts, then where the last one ends. There must be a value."""
     return np.flatnonzero(np.concatenate(([True], values[1:] != values[:-1], [True])))
+
+
+def among(values: Column, ordered: Column) -> Column:
+    """Which of the values are in a sorted column."""
+    if not len(ordered):
+        return np.zeros(len(values), bool)
+    found: Column = ordered.take(np.searchsorted(ordered, values), mode="clip") == values
+    return found

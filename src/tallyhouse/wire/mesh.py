@@ -18,6 +18,8 @@ NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadli
 LEAD_BEAT_S = 0.04  # how often a leader and a gateway hear from each other, at least
 LEAD_SILENT_S = 0.2  # after which either gives the other up
 ECHO_S = 0.1  # a leader is answered at least this often, to show that the link works both ways
+CENSUS_S = 0.2
+BENCHED = 100  # workers that a census, or a live count, lists
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
 
 
@@ -109,7 +111,7 @@ class Census(Notice):
     age: float  # seconds since the detector judged them
     zones: dict[str, tuple[int, int]]  # live and suspect workers
     pools: list[tuple[list[tuple[str, str | None]], list[str], int]]  # handlers, tags, live workers
-    benched: list[tuple[str, str]]  # name and cause, of the first hundred
+    benched: list[tuple[str, str]]  # name and cause, of the first BENCHED
     counters: dict[str, float]  # totals since the process started, such as drained and lost workers
     stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
     siblings: int = 1  # gateways on its node
@@ -119,6 +121,3 @@ class Crowd(Notice):
     """From the catalog's leader to gateways: live workers on each node that is taking them."""
 
     nodes: dict[str, int]
-
-
-CENSUS_S = 0.2
