@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.cluster.tasks import linger, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.core import SLOTS, Gateway
@@ -133,15 +134,9 @@ class Server:
 
 async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
     server = Server(config, index)
-    async with asyncio.TaskGroup() as tasks:
-        parts = server.mesh.run(), server.pump(), server.take_census(), server.recall()
-        running = [tasks.create_task(part) for part in parts]
+    async with running(server.mesh.run(), server.pump(), server.take_census(), server.recall()):
         await stop.wait()
         server.stopping = True
         server.sockets.stop_listening()
         server.mind_door(monotonic())
-        ends = monotonic() + 2 * EMPTY_S
-        while server.core.roster.hellos and monotonic() < ends:
-            await asyncio.sleep(0.05)
-        for task in running:
-            task.cancel()
+        await linger(lambda: server.core.roster.hellos, 2 * EMPTY_S)

@@ -7,6 +7,7 @@ from time import monotonic
 from typing import Any, get_args
 
 from tallyhouse.cluster.mesh import DEAD_S, PROBE_S, Mesh
+from tallyhouse.cluster.tasks import linger, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.consensus.messages import Message
 from tallyhouse.errors import Unauthorized
@@ -109,9 +110,7 @@ class Server(Handler):
 
     async def hand_over(self) -> None:
         self.host.hand_over()
-        ends = monotonic() + HAND_OVER_S
-        while self.host.status().role == "leader" and monotonic() < ends:
-            await asyncio.sleep(0.02)
+        await linger(lambda: self.host.status().role == "leader", HAND_OVER_S)
 
     async def _manage(self, call: ReplicaState | ForceRecover) -> ReplicaStatus | None:
         if isinstance(call, ForceRecover):
@@ -150,11 +149,7 @@ class Server(Handler):
 async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:
     server = Server(config, group)
     listener = await listen(config.listen(REPLICA_PORT + group), config.server_tls(), server)
-    async with asyncio.TaskGroup() as tasks:
-        parts = server.host.run(), server.mesh.run(), server.app.run(), server.beat()
-        running = [tasks.create_task(part) for part in parts]
+    async with running(server.host.run(), server.mesh.run(), server.app.run(), server.beat()):
         await stop.wait()
         await server.hand_over()
         listener.close()
-        for task in running:
-            task.cancel()
