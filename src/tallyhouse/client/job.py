@@ -121,7 +121,8 @@ class Job:
 
     async def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
         """Several rounds' lists, far sooner than by asking each seal. None for one that has expired."""
-        return [detail and contributors_of(detail) for detail in await self.details(rounds, values=False)]
+        details = await self.details(rounds, values=False)
+        return [None if detail is None else contributors_of(detail) for detail in details]
 
     async def info(self) -> JobInfo:
         """The job's definition, state and counts, as of now."""
