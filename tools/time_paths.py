@@ -31,6 +31,7 @@ FANOUT = 10
 CROWD = 1000
 ITEMS = 1000
 IDLE_S = 3
+SETTLE_S = 3  # for a crowd to be evened out over the nodes
 SMALL, LARGE = "x" * 100, "x" * (2**20 - 16)
 
 keys = map(str, itertools.count())
@@ -72,7 +73,7 @@ class Bench:
             process.kill()
 
     def job(self, handler: str = "async", fanout: int = FANOUT) -> th.Job:
-        settings: dict[str, Any] = {"aggregate": th.Sum(), "quorum": 1, "floor": 1, "deadline": 10}
+        settings: dict[str, Any] = {"aggregate": th.Sum(), "quorum": 1, "deadline": 10}
         return self.client.job(next(keys), handler=handler, fanout=fanout, **settings)
 
     def http(self, job: th.Job, path: str, body: object = None) -> Any:
@@ -191,6 +192,7 @@ def time_history(bench: Bench) -> None:
 
 
 def time_crowd(bench: Bench) -> None:
+    time.sleep(SETTLE_S)
     job = bench.job("crowd-async", CROWD)
     time_round(bench, f"fan-out {CROWD:,}", job, SMALL, 9)
     row(
