@@ -13,7 +13,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
-from tallyhouse.wire.mesh import ECHO_S, LEAD_SILENT_S, Crowd, Lead, NewView, Update
+from tallyhouse.wire.mesh import ECHO_S, IDLE_SILENT_S, LEAD_SILENT_S, Crowd, Lead, NewView, Update
 
 REDIAL_S = 0.1
 PROBE_S = 1.0  # each end of a link between nodes beats this often
@@ -36,6 +36,7 @@ class Mesh(Handler):
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
         self._role, self._index = role, index
+        self._silent_s = IDLE_SILENT_S if role == "gateway" else LEAD_SILENT_S
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
@@ -51,7 +52,7 @@ class Mesh(Handler):
                 if now - ticked > (LEAD_SILENT_S / 2 if self._role == "front" else PROBE_S):
                     awake = now  # after a stall of our own, silence proves nothing
                 ticked = now
-                for link in [link for link in self._calls if now - max(link.heard, awake) > LEAD_SILENT_S]:
+                for link in [link for link in self._calls if now - max(link.heard, awake) > self._silent_s]:
                     self._abandon(link)
                 if now - probed >= PROBE_S:
                     probed = now
@@ -72,7 +73,7 @@ class Mesh(Handler):
     def leader(self, group: int) -> Link | None:
         """The link to the group's leader, if it has been heard lately."""
         _, link = self._leaders.get(group, (0, None))
-        return link if link and monotonic() - link.heard < LEAD_SILENT_S else None
+        return link if link and monotonic() - link.heard < self._silent_s else None
 
     async def call(self, group: int, call: Any, reply: Any = Raw, patience: float = 0.15) -> Any:
         """Ask the group's leader, once. Unavailable if none appears in time, or it is lost meanwhile."""

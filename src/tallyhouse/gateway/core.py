@@ -15,12 +15,13 @@ from tallyhouse.gateway.lane import Lane
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.liveness.detector import STALL_S
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, FLOAT, INT
 from tallyhouse.wire.batches import take_results
-from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Census, Report, Update
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import RESULT, Census, Report, Update
 from tallyhouse.wire.worker import ABSTAINED, ERROR, HELD, RELEASED, UNANSWERED_ROWS
 
 SLOTS = 1 << 16
@@ -70,7 +71,8 @@ class Gateway:
         """When to step next if nothing arrives. A time past means as soon as is convenient."""
         if self.door.gone or any(lane.busy for lane in self.lanes.values()):
             return -math.inf
-        return min(self._dispatch.wake_at, self._judged + LEAD_BEAT_S)
+        reports = (lane.report_by for lane in self.lanes.values())
+        return min(self._dispatch.wake_at, self._judged + STALL_S * 0.7, *reports)
 
     def lane(self, shard: int) -> Lane:
         if shard not in self.lanes:
@@ -199,20 +201,20 @@ class Gateway:
         good &= workers != 0
         offered = self._tickets.macs(rows, workers) == rows["mac"]
         if not offered.all():
-            forged = np.flatnonzero(good & ~offered & (kind < HELD))
+            forged = true_at(good & ~offered & (kind < HELD))
             self.mail.post(slots[forged], results["key"][forged], rows["seat"][forged], Code.NOT_OFFERED)
         shards = rows["shard"] * (good & offered)
         notes = kind >= HELD
         np.add.at(roster.unanswered, slots[(shards != 0) & ~notes], 1)
         any_notes = notes.any()
-        for shard in (np.flatnonzero(np.bincount(shards)[1:]) + 1).tolist():
+        for shard in (true_at(np.bincount(shards)[1:]) + 1).tolist():
             lane, mine = self.lane(shard), shards == shard
             if any_notes:
                 for code, note in (HELD, lane.holdings.add), (RELEASED, lane.holdings.release):
-                    if len(picked := np.flatnonzero(mine & (kind == code))):
+                    if len(picked := true_at(mine & (kind == code))):
                         note(results["key"][picked], results["seat"][picked], slots[picked])
                 mine &= ~notes
-            lane.add(take_results((results, intake.blobs), np.flatnonzero(mine)))
+            lane.add(take_results((results, intake.blobs), true_at(mine)))
         for slot in set(slots[roster.unanswered[slots] > 2 * UNANSWERED_ROWS].tolist()):
             self.door.reject(slot, Overloaded("too many of this worker's results await outcomes"))
 

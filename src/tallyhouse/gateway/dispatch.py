@@ -13,7 +13,7 @@ from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.job import Need
-from tallyhouse.wire.columns import Column, run_edges
+from tallyhouse.wire.columns import Column, run_edges, true_at
 from tallyhouse.wire.frames import HEADER
 from tallyhouse.wire.mesh import Ask
 from tallyhouse.wire.worker import TASKS, TICKET, TICKET_BYTES, Offer
@@ -98,7 +98,7 @@ class Dispatch:
         for some in turns[: len(seats) + 16], turns:
             able = roster.free(some)
             able &= ~np.isin(some, seated) if stamp is None else roster.returned[some] < stamp
-            places = np.flatnonzero(able)[: len(seats)]
+            places = true_at(able)[: len(seats)]
             if len(places) == len(seats):
                 break
         return places

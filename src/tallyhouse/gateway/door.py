@@ -12,6 +12,7 @@ from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavai
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.wire.columns import true_at
 from tallyhouse.wire.frames import Splitter, check_protocol, decode, frame
 from tallyhouse.wire.worker import HELLO, MOVE, REJECT, WELCOME, Hello, Reject, Welcome
 
@@ -135,7 +136,7 @@ class Door:
         self._owed = min(self._owed + self._rate * (now - self._looked), max(1.0, self._rate / 4))
         self._looked = now
         if self._owed >= 1:
-            staying = np.flatnonzero(roster.worker[: roster.top] != 0)
+            staying = true_at(roster.worker[: roster.top] != 0)
             staying = staying[roster.live[staying] & ~roster.leaving[staying] | bool(self.shut)]
             for slot in self._rng.sample(staying.tolist(), min(len(staying), int(self._owed))):
                 self._move(slot, now)
@@ -146,7 +147,7 @@ class Door:
         del self._unwelcomed[-200:]
         silent = (roster.detector.heard[: roster.top] < now - SILENT_S) & (roster.worker[: roster.top] != 0)
         late = [slot for slot, since in self._strangers.items() if now - since > HELLO_S]
-        for slot in (*late, *np.flatnonzero(silent).tolist()[:200]):
+        for slot in (*late, *true_at(silent).tolist()[:200]):
             self.reject(slot, Unavailable("nothing was heard for too long"))
 
     def in_transit(self, now: float) -> list[int]:

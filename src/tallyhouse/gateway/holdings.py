@@ -3,7 +3,7 @@
 import numpy as np
 
 from tallyhouse.gateway.roster import Roster
-from tallyhouse.wire.columns import Column, among
+from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import CLAIM, OWED, SILENT, VACANT
 
 Rows = tuple[Column, Column, Column]  # round keys, seats and slots
@@ -45,7 +45,7 @@ class Holdings:
     def reassign(self, key: int, seats: Column) -> Column:
         """Forget who held these seats. Returns the slots of all who have had a seat in the round."""
         keys, held_seats, slots = self._rows()
-        rows = np.flatnonzero(keys == key)
+        rows = true_at(keys == key)
         holders = slots[rows]
         slots[rows[np.isin(held_seats[rows], seats)]] = 0
         return holders
@@ -53,7 +53,7 @@ class Holdings:
     def changed(self, changed: Column, gone: Column) -> None:
         """Both are masks by slot: of workers whose liveness changed, and of those that have left."""
         keys, seats, slots = self._rows()
-        hit = np.flatnonzero(changed[slots])
+        hit = true_at(changed[slots])
         if len(hit):
             who = slots[hit]
             self._claim(keys[hit], seats[hit], who, np.where(self._roster.live[who], OWED, SILENT))
@@ -68,7 +68,7 @@ class Holdings:
 
     def tidy(self) -> None:
         keys, _, slots = rows = self._rows()
-        keep = np.flatnonzero(among(keys, np.array(sorted(self.open), "u8")) & (slots != 0))
+        keep = true_at(among(keys, np.array(sorted(self.open), "u8")) & (slots != 0))
         self._parts = [(rows[0][keep], rows[1][keep], rows[2][keep])]
 
     def find(self, keys: Column, seats: Column) -> tuple[Column, Column]:
@@ -76,7 +76,7 @@ class Holdings:
         all_keys, all_seats, slots = self._rows()
         likely = np.zeros(1 << 16, bool)
         likely[seats] = True
-        rows = np.flatnonzero(likely[all_seats] & (slots != 0))
+        rows = true_at(likely[all_seats] & (slots != 0))
         rounds, number = np.unique(keys, return_inverse=True)
         rows = rows[among(all_keys[rows], rounds)]
         wanted, ours = number << 16 | seats, np.searchsorted(rounds, all_keys[rows]) << 16 | all_seats[rows]

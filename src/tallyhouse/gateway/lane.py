@@ -14,8 +14,8 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
-from tallyhouse.wire.columns import Column, among
-from tallyhouse.wire.mesh import LEAD_BEAT_S, RETELL_S, Report, Sealed, Update
+from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, RETELL_S, Report, Sealed, Update
 
 FRESH_ROWS = 8192  # in one report
 LATE_ROWS = 1536  # in one report, behind those
@@ -50,6 +50,19 @@ class Lane:
     @property
     def busy(self) -> bool:
         return bool(self.session and (self._fresh or self._late or self._woken or self.holdings.has_claims))
+
+    @property
+    def report_by(self) -> float:
+        """The leader must hear from us by then, with news or without."""
+        return (
+            self._reported + (LEAD_BEAT_S if self.holdings.open else IDLE_BEAT_S)
+            if self.session
+            else math.inf
+        )
+
+    @property
+    def has_retired(self) -> bool:
+        return bool(self._retired)
 
     @property
     def blob_bytes(self) -> int:
@@ -99,7 +112,7 @@ class Lane:
                 (Code.AGAIN, self._fresh),
                 (Code.RETIRED, self._retired),
             ):
-                if len(picked := np.flatnonzero(outcomes == code.value)):
+                if len(picked := true_at(outcomes == code.value)):
                     queue.append(take_results(batch, picked))
         self._mail.answer(rows, outcomes, final, now)
 
@@ -125,12 +138,7 @@ class Lane:
         counts = [(need, *supply.get(need, (0, 0))) for need in self.needs]
         if counts != self._supply:
             report.supply = self._supply = counts
-        if (
-            batch is None
-            and not report.claims
-            and report.supply is None
-            and now - self._reported < LEAD_BEAT_S
-        ):
+        if batch is None and not report.claims and report.supply is None and now < self.report_by:
             return None
         self._reported = now
         return report
@@ -196,7 +204,7 @@ class Lane:
         """A worker that has gone took its name with it, and sends its results again by itself."""
         rows = batch[0]
         present = self._roster.worker[rows["slot"]] == rows["worker"]
-        return batch if present.all() else take_results(batch, np.flatnonzero(present))
+        return batch if present.all() else take_results(batch, true_at(present))
 
     def _names(self, rows: Column, now: float) -> dict[int, str]:
         slots, roster = rows["slot"], self._roster

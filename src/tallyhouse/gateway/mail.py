@@ -6,12 +6,13 @@ import numpy as np
 
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
-from tallyhouse.wire.columns import Column, run_edges
+from tallyhouse.wire.columns import Column, run_edges, true_at
 from tallyhouse.wire.frames import HEADER, frame
 from tallyhouse.wire.worker import BEAT, GATEWAY_BEAT_S, OUTCOME, OUTCOMES
 
 LOOK_S = 0.04  # between looks for workers that are due a frame
-PROMPT_ROWS = 2000  # a second, that are worth a write of their own
+PROMPT_ROWS = 2000  # outcomes that are worth writes of their own, in a burst
+PROMPT_ROWS_PER_S = 250
 
 _BEAT = frame(BEAT)
 
@@ -34,7 +35,7 @@ class Mail:
         roster, slots = self._roster, rows["slot"].astype(int)
         present = roster.worker[slots] == rows["worker"]
         roster.forgive(slots[present & ((outcomes < FIRST_CODE) | (outcomes > LAST_FAILURE))])
-        picked = np.flatnonzero(present & final)
+        picked = true_at(present & final)
         slots = slots[picked]
         np.subtract.at(roster.unanswered, slots, 1)
         self._due[slots[roster.leaving[slots]]] = now
@@ -73,14 +74,14 @@ class Mail:
 
     def flush(self, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""
-        self._allowance = min(PROMPT_ROWS, self._allowance + (now - self._allowed) * PROMPT_ROWS)
+        self._allowance = min(PROMPT_ROWS, self._allowance + (now - self._allowed) * PROMPT_ROWS_PER_S)
         self._allowed = now
         if 0 < self._count <= self._allowance:
             self._allowance -= self._count
             self.writes += self.collect(np.concatenate(self._slots), now).items()
         if now - self._looked >= LOOK_S:
             self._looked, top = now, self._roster.top
-            slots = np.flatnonzero((self._due[:top] <= now) & (self._roster.worker[:top] != 0))
+            slots = true_at((self._due[:top] <= now) & (self._roster.worker[:top] != 0))
             if len(slots):
                 frames = self.collect(slots, now)
                 self.writes += [(slot, frames.get(slot, _BEAT)) for slot in slots.tolist()]
@@ -88,6 +89,6 @@ class Mail:
     def _take(self, wanted: Column) -> tuple[Column, Column]:
         slots, rows = np.concatenate(self._slots), np.frombuffer(b"".join(self._rows), "V16")
         mask = wanted[slots]
-        taken, kept = np.flatnonzero(mask), np.flatnonzero(~mask)
+        taken, kept = true_at(mask), true_at(~mask)
         self._slots, self._rows, self._count = [slots[kept]], [rows.take(kept).tobytes()], len(kept)
         return slots[taken], rows.take(taken)

@@ -19,10 +19,10 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import CENSUS_S, Crowd, Update
+from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Crowd, Update
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
-ADRIFT_S = 1.0  # without any leader, after which workers are sent elsewhere
+ADRIFT_S = 0.7  # without any leader, after which workers are sent elsewhere
 
 
 class Server:
@@ -68,8 +68,9 @@ class Server:
     async def recall(self) -> None:
         """Results too old for a shard's memory get their outcomes from its history."""
         while True:
-            await asyncio.sleep(0.05)
-            await asyncio.gather(*(self._recall(shard, lane) for shard, lane in self.core.lanes.items()))
+            lanes = [(shard, lane) for shard, lane in self.core.lanes.items() if lane.has_retired]
+            await asyncio.gather(*(self._recall(shard, lane) for shard, lane in lanes))
+            await asyncio.sleep(0.01 if lanes else IDLE_BEAT_S)
 
     def mind_door(self, now: float) -> None:
         if any(self.mesh.leader(group) for group in range(len(self.mesh.view.groups))):
@@ -87,17 +88,22 @@ class Server:
         """Returns when it began, and how many connections it read."""
         core, sockets, now = self.core, self.sockets, monotonic()
         self._wake.clear()
+        self._write()  # a refusal made between steps must not reach its descriptor's next owner
         reads = sockets.poll(now)
         core.receive(reads)
         for shard, report in core.step(now):
             self._sessions[shard].send(report)
         core.send(monotonic())
+        self._write()
+        return now, len(reads)
+
+    def _write(self) -> None:
+        core, sockets = self.core, self.sockets
         writes, drops = core.mail.writes, core.door.drops
         core.mail.writes, core.door.drops = [], []
         sockets.write(writes)
         for slot in drops:
             sockets.close(slot)
-        return now, len(reads)
 
     async def _recall(self, shard: int, lane: Lane) -> None:
         if (batch := lane.take_retired()) and len(batch[0]):

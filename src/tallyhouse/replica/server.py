@@ -18,7 +18,7 @@ from tallyhouse.replica.host import Host
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
 from tallyhouse.wire.link import Handler, Link, listen
-from tallyhouse.wire.mesh import ECHO_S, LEAD_BEAT_S, LEAD_SILENT_S, Lead
+from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, LEAD_SILENT_S, Lead
 
 HAND_OVER_S = 3.0
 UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader
@@ -88,18 +88,13 @@ class Server(Handler):
     async def beat(self) -> None:
         probed = now = monotonic()
         while True:
-            await asyncio.sleep(LEAD_BEAT_S)
+            await asyncio.sleep(LEAD_BEAT_S if self._told is not None else 2 * LEAD_BEAT_S)
             before, now = now, monotonic()
             if now - before > LEAD_SILENT_S / 2:
                 self._listening_since = now
-            if self._told is not None:
-                for link in self.links:
-                    if (
-                        now - link.sent > LEAD_BEAT_S / 2
-                        or now - link.heard > ECHO_S
-                        or link in self._unheard
-                    ):
-                        self._tell(link)
+            for link in self.links if self._told is not None else ():
+                if self._is_due(link, now):
+                    self._tell(link)
             if now - probed >= PROBE_S:
                 stalled, probed = now - probed > 2 * PROBE_S, now
                 for link in list(self.links):
@@ -137,6 +132,13 @@ class Server(Handler):
             for link in self.links:
                 self._tell(link)
         self.app.flush()
+
+    def _is_due(self, link: Link, now: float) -> bool:
+        """Readers wait behind a front, so it must miss a leader quickly. A gateway need not."""
+        if link.greeting.role == "front":
+            return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
+        changed = (now - link.heard > UNHEARD_S) != (link in self._unheard)
+        return link.greeting.role == "gateway" and (changed or now - link.sent > IDLE_BEAT_S)
 
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index

@@ -15,6 +15,7 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.peers import ask_in_turn
 from tallyhouse.replica.reads import Reads
+from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import CheckedSubmit, Command
 from tallyhouse.rounds.gateways import Name
@@ -103,6 +104,7 @@ class ShardApp(App):
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.archive.run())
+            tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
             while True:
                 await asyncio.sleep(CLOCK_S)
@@ -232,6 +234,14 @@ class ShardApp(App):
         leader.offers.place = group - 1, max(group, len(mesh.view.groups) - 1)
         for link in self._peers():
             link.send(Clock(leader.term, self.service.clock.read(monotonic())))
+
+    async def _mind_strain(self) -> None:
+        strain = Strain()
+        while True:
+            await asyncio.sleep(0.5)
+            if leader := self.service.leader:
+                strain.measure()
+                leader.stretch = strain.stretch
 
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]

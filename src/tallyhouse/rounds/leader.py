@@ -26,7 +26,17 @@ from tallyhouse.rounds.state import load_of
 from tallyhouse.rounds.verdicts import decide
 from tallyhouse.wire.batches import join_results
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import CLAIM, LEAD_BEAT_S, LEAD_SILENT_S, RESULT, Report, Sealed, Update, round_key
+from tallyhouse.wire.mesh import (
+    CLAIM,
+    IDLE_SILENT_S,
+    LEAD_BEAT_S,
+    LEAD_SILENT_S,
+    RESULT,
+    Report,
+    Sealed,
+    Update,
+    round_key,
+)
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 MOST_PATIENCE_S = 1.0  # with a silent gateway
@@ -65,12 +75,13 @@ class Leader:
     ) -> None:
         self.term = term
         self.blocked = ""  # why no round may open; set by the owner
+        self.stretch = 1.0  # of the time between entries; likewise
         self.seats = Seats()
         self.offers = Offers(self.seats, rng)
         self._cluster, self._machine = cluster, machine
         self._schedule = Schedule(machine.jobs)
         self._needs: list[Need] = []
-        self._slowest_pace = PACE_S
+        self._slowest_pace = math.inf
         self._review_jobs()
         self._sessions_started = 0
         self._reports: deque[tuple[Session, Report]] = deque()
@@ -78,7 +89,7 @@ class Leader:
         self._barriers: list[Reply] = []
         self._pending = _Pending()
         self._takeover_ends: float | None = clock + TAKEOVER_S
-        self._looked = self._next_entry = clock
+        self._looked = self._next_entry = self._busy_since = clock
         self._next_look = 0.0
         self._patience = LEAD_SILENT_S
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
@@ -237,15 +248,13 @@ class Leader:
         oldest = next(iter(self.seats.open.values())).round
         _, usual = (self._machine.jobs[oldest.key >> 32].recent or [("", 0.0)])[-1]
         affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
-        return min(self._slowest_pace, PACE_S / 4 * count, affordable)
+        return min(self._slowest_pace, self.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
 
     def _review_jobs(self) -> None:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
         specs += [round_.spec for round_ in self._machine.open.values()]
         self._needs = list(dict.fromkeys(spec.need for spec in specs))
-        self._slowest_pace = min(
-            [PACE_S, *(min(spec.deadline, spec.every or math.inf) / 10 for spec in specs)]
-        )
+        self._slowest_pace = min((min(s.deadline, s.every or math.inf) / 10 for s in specs), default=math.inf)
 
     def _give_up(self, session: Session) -> None:
         session.silent = True
@@ -260,9 +269,17 @@ class Leader:
             if stalled > 0:
                 session.heard = min(clock, session.heard + stalled)
         # Gateways that fall silent with their whole node confirm each other. One alone may just be slow.
-        heard = {s.name[1] for s in sessions if clock - s.heard <= self._patience}
+        # They speak less often while no round is open.
+        if not self.seats.open:
+            self._busy_since = clock
+        least = (
+            self._patience
+            if self._busy_since + self._patience < clock
+            else max(self._patience, IDLE_SILENT_S)
+        )
+        heard = {s.name[1] for s in sessions if clock - s.heard <= least}
         for session in sessions:
-            patience = max(self._patience, LONE_PATIENCE_S) if session.name[1] in heard else self._patience
+            patience = max(least, LONE_PATIENCE_S) if session.name[1] in heard else least
             if not session.silent and clock - session.heard > patience:
                 self._give_up(session)
         if self._takeover_ends is None:

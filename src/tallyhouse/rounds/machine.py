@@ -16,7 +16,7 @@ from tallyhouse.rounds.names import Names
 from tallyhouse.rounds.pool import Pool
 from tallyhouse.rounds.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.columns import run_edges
+from tallyhouse.wire.columns import run_edges, true_at
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
 
@@ -82,7 +82,7 @@ class Machine:
         cells = np.repeat(bases, starts[1:] - starts[:-1]) + rows["seat"]
         workers, outcomes = self.pool["worker"], self.pool["outcome"]
         worker, outcome = rows["worker"].copy(), rows["outcome"].copy()
-        if len(used := np.flatnonzero(outcomes[cells])):
+        if len(used := true_at(outcomes[cells])):
             others = rows.take(used)
             ousts = others["outcome"] < FIRST_CODE
             for name, new, column in ("worker", worker, workers), ("outcome", outcome, outcomes):
@@ -166,7 +166,7 @@ class Machine:
             return
         round_ = self.rounds.pop(key)
         outcome = self.pool["outcome"][round_.seats]
-        seats = np.flatnonzero((outcome != 0) & (outcome != round_.number))
+        seats = true_at((outcome != 0) & (outcome != round_.number))
         ledger = np.empty(len(seats) + len(round_.others), records.LEDGER)
         head = ledger[: len(seats)]
         head["outcome"], head["seat"] = outcome[seats], seats

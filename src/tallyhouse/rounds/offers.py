@@ -10,7 +10,7 @@ from tallyhouse.rounds.gateways import Name, Session, deal, preferred
 from tallyhouse.rounds.schedule import hold_s
 from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats
 from tallyhouse.rounds.state import Job
-from tallyhouse.wire.columns import Column
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import Ask
 
 REFILL_S = 0.01  # between tries at one round; it doubles while they go on
@@ -56,9 +56,9 @@ class Offers:
             return []
         if round_.due - clock < min(hold_s(job), spec.deadline / 4):
             return []
-        wanted = np.flatnonzero(state == UNOFFERED)
+        wanted = true_at(state == UNOFFERED)
         if lacking > 0:
-            wanted = np.concatenate((wanted, np.flatnonzero(state == SILENT)[:lacking]))
+            wanted = np.concatenate((wanted, true_at(state == SILENT)[:lacking]))
         need, holders = spec.need, self._seats.gateway(seating)[state >= OWED]
         sessions = [session for session in self.sessions.values() if session.offers(need)[1]]
         room = []

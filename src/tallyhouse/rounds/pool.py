@@ -6,7 +6,7 @@ import numpy as np
 import zstandard
 from msgspec import Struct
 
-from tallyhouse.wire.columns import Column
+from tallyhouse.wire.columns import Column, true_at
 
 Cells = slice | Column
 Undo = list[tuple[Cells, list[Column]]]  # cells, and what each column held there
@@ -67,7 +67,7 @@ class Pool:
             copies = [column[start:stop].copy() for column in columns]
             for cells, olds in reversed(undo[:]):
                 at = np.arange(cells.start, cells.stop) if isinstance(cells, slice) else cells
-                if len(inside := np.flatnonzero((at >= start) & (at < stop))):
+                if len(inside := true_at((at >= start) & (at < stop))):
                     for copy, old in zip(copies, olds, strict=True):
                         copy[at[inside] - start] = old[inside]
             return [zstandard.compress(copy.data, 1) for copy in copies]

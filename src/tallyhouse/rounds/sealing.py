@@ -13,6 +13,7 @@ from tallyhouse.rounds.entry import Entry, Haul
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.records import values_of
 from tallyhouse.rounds.seats import FAILED, OWED, STATES, Seating, Seats
+from tallyhouse.wire.columns import true_at
 from tallyhouse.wire.mesh import NO_ANSWER, Sealed
 
 Cause = Literal["quorum", "deadline", "decided"]
@@ -104,7 +105,7 @@ def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: b
     state = seats.state(seating)
     cancel = blame = b""
     if seal.owed and (job_ended or not seating.round.carries):
-        cancel = np.flatnonzero(state == OWED).astype("<u4").tobytes()
+        cancel = true_at(state == OWED).astype("<u4").tobytes()
     causes = {reason: count for reason, count in seal.failures.items() if reason not in _BLAMELESS}
     guilty = [FAILED + Code[reason.upper()] - FIRST_CODE for reason in causes]
     if seal.owed and seal.status != "complete" and seal.closed_by == "deadline":
@@ -113,5 +114,5 @@ def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: b
     if causes and seal.fresh:
         blamed = np.zeros(STATES, bool)
         blamed[guilty] = True
-        blame = np.flatnonzero(blamed[state]).astype("<u4").tobytes()
+        blame = true_at(blamed[state]).astype("<u4").tobytes()
     return Sealed(seating.round.key, cancel, blame, max(causes, key=causes.__getitem__, default=""))

@@ -8,7 +8,7 @@ from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.rounds.pool import Pool
 from tallyhouse.rounds.state import Round
 from tallyhouse.wire import mesh
-from tallyhouse.wire.columns import Column, run_edges
+from tallyhouse.wire.columns import Column, run_edges, true_at
 
 # A seat's states. From FAILED up, each stands for one failure code.
 UNOFFERED, SILENT, OWED, FRESH, FAILED = range(5)
@@ -44,7 +44,7 @@ class Seats:
         """Seats that an earlier leader gave out are owed, by gateway 0, until gateways have had their say."""
         state = self.state(self.add(round_, refill_at))
         state[: round_.planned] = OWED
-        settled = np.flatnonzero((outcome != 0) & (outcome <= LAST_FAILURE))
+        settled = true_at((outcome != 0) & (outcome <= LAST_FAILURE))
         state[settled] = _settled(outcome[settled])
 
     def remove(self, key: int) -> None:
@@ -105,7 +105,7 @@ class Seats:
         starts = run_edges(keys)
         found = [self.open.get(key) for key in keys[starts[:-1]].tolist()]
         bases = np.repeat([seating.cells.start if seating else -1 for seating in found], np.diff(starts))
-        known = np.flatnonzero(bases >= 0)
+        known = true_at(bases >= 0)
         rows = rows.take(known)
         return rows, bases[known] + rows["seat"]
 

@@ -13,7 +13,7 @@ from tallyhouse.rounds.entry import DECIDED, ERROR_SAMPLES, Haul
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.state import Round
 from tallyhouse.values import BLOB, FLOAT, INT
-from tallyhouse.wire.columns import Column, run_edges
+from tallyhouse.wire.columns import Column, run_edges, true_at
 from tallyhouse.wire.worker import ERROR
 
 _NO_NUMBERS = (math.nan, math.nan)
@@ -39,7 +39,7 @@ def decide(machine: Machine, results: Column, blobs: list[bytes], clock: float) 
     hauls = batch.share_out()
     outcomes = np.empty(len(order), "<u4")
     outcomes[order] = batch.outcome
-    new = batch.decided(np.flatnonzero(batch.new & (batch.outcome < Code.UNKNOWN.value)))
+    new = batch.decided(true_at(batch.new & (batch.outcome < Code.UNKNOWN.value)))
     refused = new[new["outcome"] >= FIRST_CODE]
     return Verdicts(outcomes, hauls, refused.tobytes(), new)
 
@@ -101,12 +101,12 @@ class _Batch:
         number = np.where(kind == INT, word.view("<i8"), word.view("<f8"))
         fits = ((number >= self.low) & (number <= self.high)) | (self.high == math.inf)
         is_number = (kind == FLOAT) | (kind == INT)
-        for i in np.flatnonzero(self.new & is_number & ~fits).tolist():
+        for i in true_at(self.new & is_number & ~fits).tolist():
             bad = Code.OUT_OF_RANGE if math.isfinite(number[i]) else Code.NOT_FINITE
             self.outcome[i] = Code.WRONG_TYPE if math.isnan(self.low[i]) else bad
         if self.blobs:
-            self._check_blobs(np.flatnonzero(self.new & (kind == BLOB)))
-            for i in np.flatnonzero(self.new & (kind > BLOB)).tolist():
+            self._check_blobs(true_at(self.new & (kind == BLOB)))
+            for i in true_at(self.new & (kind > BLOB)).tolist():
                 self.outcome[i] = Code.HANDLER_ERROR if kind[i] == ERROR else Code.ABSTAINED
                 round_ = self.round_of(i)
                 samples = self.errors.setdefault(round_.key, [])
@@ -130,13 +130,13 @@ class _Batch:
         """A resend gets its first outcome, whatever it would get now. A seat counts once."""
         cell, pool = self.cell, self.machine.pool
         earlier = pool["outcome"][cell] * self.new
-        used = np.flatnonzero(earlier)
+        used = true_at(earlier)
         same = pool["worker"][cell[used]] == self.rows["worker"][used]
         self.outcome[used[same]] = earlier[used[same]]
         self.new[used[same]] = False
         if not same.all():
             self._contest(used[~same], earlier[used[~same]])
-        new = np.flatnonzero(self.new)
+        new = true_at(self.new)
         self.outcome[new[1:][cell[new[1:]] == cell[new[:-1]]]] = Code.AGAIN.value  # one a seat in each entry
 
     def _contest(self, picked: Column, earlier: Column) -> None:
@@ -154,7 +154,7 @@ class _Batch:
         mixed = np.array([round_ is not None and round_.mixed for round_ in self.rounds], bool)
         if not mixed.any():
             return
-        picked = np.flatnonzero(mixed[self.origin] & self.new & (self.outcome < FIRST_CODE))
+        picked = true_at(mixed[self.origin] & self.new & (self.outcome < FIRST_CODE))
         workers, pool = self.rows["worker"][picked], self.machine.pool
         for start, stop in pairwise(_edges(self.origin[picked])):
             seats, some = self.round_of(picked[start]).seats, workers[start:stop]
@@ -162,7 +162,7 @@ class _Batch:
             # Ids end in a serial number, so a table of their last 16 bits rules out nearly every seat.
             likely = np.zeros(1 << 16, bool)
             likely[some.view("u2")[::4]] = True
-            hits = np.flatnonzero(likely.take(holders.view("u2")[::4]))
+            hits = true_at(likely.take(holders.view("u2")[::4]))
             counted = set(holders[hits[pool["outcome"][seats][hits] < FIRST_CODE]].tolist())
             seen = set()
             for i, worker in enumerate(some.tolist(), start):
@@ -172,7 +172,7 @@ class _Batch:
 
     def share_out(self) -> dict[int, Haul]:
         """Group what is counted by the round that takes it, refusing what that round has no room for."""
-        picked = np.flatnonzero(self.new & (self.outcome < FIRST_CODE))
+        picked = true_at(self.new & (self.outcome < FIRST_CODE))
         target = self.rows["key"][picked] & np.uint64(_JOB) | self.outcome[picked]
         order = np.argsort(target, kind="stable")
         picked, target = picked[order], target[order]

@@ -15,8 +15,10 @@ CLAIM = np.dtype([("key", "<u8"), ("seat", "<u4"), ("zone", "<u2"), ("state", "<
 OWED, SILENT, VACANT = range(3)  # a claim's states
 NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 
-LEAD_BEAT_S = 0.04  # how often a leader and a gateway hear from each other, at least
-LEAD_SILENT_S = 0.2  # after which either gives the other up
+LEAD_BEAT_S = 0.04  # how often a front hears a leader, and a leader with open rounds hears a gateway
+LEAD_SILENT_S = 0.2  # after which the other is given up
+IDLE_BEAT_S = 0.2  # the same two, where no round waits on it
+IDLE_SILENT_S = 0.6
 ECHO_S = 0.1  # a leader is answered at least this often, to show that the link works both ways
 CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists

@@ -211,6 +211,7 @@ def simulated():
         (replica_server, "Host", _host),
         (replica_shard, "Archive", InlineArchive),
         (replica_shard, "_ArchivedShard", partial(replica_shard._ArchivedShard, cells=CELLS)),
+        (replica_shard.Strain, "measure", lambda strain: None),  # it reads the real machine
         (gateway_server, "Sockets", Sockets),
         (gateway_server, "Gateway", partial(gateway_server.Gateway, slots=SLOTS)),
         (link, "_strangers", {}),  # or the last run's would be left in it
