@@ -7,7 +7,7 @@ from tallyhouse.limits import MIB
 
 @dataclass(frozen=True)
 class Tuning:
-    beat_s: float = 0.04
+    beat_s: float = 0.03
     election_s: float = 0.13  # silence before the first in rank stands
     election_rank_s: float = 0.04
     reset_election_s: float = 0.003  # the same two, once the leader's connection has reset
