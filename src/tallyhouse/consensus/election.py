@@ -33,6 +33,8 @@ class Election:
         self._log = log
         self._writer = writer
         self._output = output
+        self._heard_at: dict[str, float] = {}
+        self._leeway = 0.0, now
         self._tuning = tuning
         self._random = random
         self._forced_until = -math.inf
@@ -53,9 +55,20 @@ class Election:
         if leader != self._leader or not leader:  # a steady leader's every message comes through here
             self._leader = leader
             self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
-        self.stand_at = now + self._timeout_s
+        self.stand_at = now + self._timeout_s + self._leeway_s(now)
         if leader:
             self.obstacle, self._forced_until = "", -math.inf
+
+    def hear(self, leader: str, now: float) -> None:
+        """A leader, even one deposed meanwhile, has spoken. If it was only slow, the next may be too."""
+        gap_s, self._heard_at[leader] = now - self._heard_at.get(leader, -math.inf), now
+        if self._tuning.election_s < gap_s < self._tuning.slow_leader_s:
+            self._leeway = max(self._leeway_s(now), gap_s), now
+
+    def _leeway_s(self, now: float) -> float:
+        """Under overload, each election adds to the load that caused it."""
+        leeway_s, given_at = self._leeway
+        return max(0.0, leeway_s - (now - given_at) * self._tuning.leeway_fade)
 
     def hurry(self, ruled_out: str, now: float) -> None:
         """Stand soon, because the leader's connection has reset or a candidate's log is too short."""

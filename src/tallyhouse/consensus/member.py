@@ -85,6 +85,8 @@ class Member:
 
     def receive(self, node: str, message: Message, now: float) -> None:
         trial = isinstance(message, VoteRequest) and message.trial
+        if isinstance(message, Append):
+            self._election.hear(node, now)
         if message.term > self._term and not trial and not isinstance(message, Force):
             self._writer.change(term=message.term, vote=0)
             self._abandon_term(now)

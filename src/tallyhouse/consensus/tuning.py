@@ -10,7 +10,9 @@ class Tuning:
     beat_s: float = 0.03
     election_s: float = 0.13  # silence before the first in rank stands
     election_rank_s: float = 0.04
-    reset_election_s: float = 0.003  # the same two, once the leader's connection has reset
+    slow_leader_s: float = 0.5  # a silence that ends sooner is added to the next timeouts,
+    leeway_fade: float = 0.05  # less this much each second
+    reset_election_s: float = 0.003  # election_s and its rank, once the leader's connection has reset
     reset_rank_s: float = 0.015
     retry_s: float = 0.06  # between trial ballots
     loyalty_s: float = 0.1  # a leader heard this recently is not voted against

@@ -58,10 +58,7 @@ class Roster:
     def join(self, slot: int, worker: int, hello: Hello, now: float) -> None:
         self.top = max(self.top, slot + 1)
         self.hellos[slot], self.slot_of[worker], self.worker[slot] = hello, slot, worker
-        if hello.zone not in self.zones and len(self.zones) < ZONES:
-            self.zones.append(hello.zone)
-            self._zone_places.append(len(self.zones) / math.e % 1)
-        zone = self.zone[slot] = self.zones.index(hello.zone) if hello.zone in self.zones else 0
+        zone = self.zone[slot] = self._zone_number(hello.zone)
         # Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each.
         self._place[slot] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
         self._ring = None
@@ -159,6 +156,19 @@ class Roster:
         return Census(
             workers, max(0.0, now - self.detector.current_at), zones, pools, benched[:BENCHED], counters, now
         )
+
+    def _zone_number(self, name: str) -> int:
+        """When the table is full, a zone that has no workers left gives up its number, or else this is 0."""
+        if name in self.zones:
+            return self.zones.index(name)
+        if len(self.zones) < ZONES:
+            self.zones.append(name)
+            self._zone_places.append(len(self.zones) / math.e % 1)
+            return len(self.zones) - 1
+        number = min(set(range(1, ZONES)) - set(self.zone[self.worker != 0].tolist()), default=0)
+        if number:
+            self.zones[number] = name
+        return number
 
     def _match(self, need: Need) -> Column:
         if need not in self._matches:

@@ -198,8 +198,6 @@ class ShardApp(App):
             self._check_room(changed_spec(job.spec, call), job.load)
         answer = await self._commit(call)
         assert isinstance(answer, Job)
-        if answer.ended:
-            self._reads.wake(answer.id)
         return self._info(answer)
 
     def _check_room(self, spec: JobSpec, instead_of: float) -> None:

@@ -5,7 +5,7 @@ import os
 import psutil
 
 MOST_STRETCH = 3.0
-STARVED_PERCENT, EASY_PERCENT = 93, 75
+STARVED_PERCENT, EASY_PERCENT = 90, 70
 
 
 class Strain:
