@@ -97,7 +97,7 @@ class Dispatch:
         seated = item.holdings.reassign(item.ask.key, seats) if stamp is None else ()
         for some in turns[: len(seats) + 16], turns:
             able = roster.free(some)
-            able &= ~np.isin(some, seated) if stamp is None else roster.returned[some] < stamp
+            able &= ~np.isin(roster.worker[some], seated) if stamp is None else roster.returned[some] < stamp
             places = true_at(able)[: len(seats)]
             if len(places) == len(seats):
                 break

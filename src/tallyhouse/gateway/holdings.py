@@ -19,6 +19,7 @@ class Holdings:
         self._roster = roster
         self._parts: list[Rows] = [_NONE]
         self._claims: list[bytes] = []
+        self._former: dict[int, Column] = {}  # by round, once its seats are offered again
 
     @property
     def has_claims(self) -> bool:
@@ -43,10 +44,12 @@ class Holdings:
         all_slots[held] = 0
 
     def reassign(self, key: int, seats: Column) -> Column:
-        """Forget who held these seats. Returns the slots of all who have had a seat in the round."""
+        """Forget who held these seats. Returns the ids of all who have had a seat in the round."""
         keys, held_seats, slots = self._rows()
         rows = true_at(keys == key)
-        holders = slots[rows]
+        holders = self._former[key] = np.union1d(
+            self._roster.worker[slots[rows]], self._former.get(key, _NONE[0])
+        )
         slots[rows[np.isin(held_seats[rows], seats)]] = 0
         return holders
 
@@ -67,6 +70,7 @@ class Holdings:
         self.add(*rows)
 
     def tidy(self) -> None:
+        self._former = {key: holders for key, holders in self._former.items() if key in self.open}
         keys, _, slots = rows = self._rows()
         keep = true_at(among(keys, np.array(sorted(self.open), "u8")) & (slots != 0))
         self._parts = [(rows[0][keep], rows[1][keep], rows[2][keep])]

@@ -43,6 +43,8 @@ from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import Clock, Report
 
 CLOCK_S = 0.1
+SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
+NODE_HEARD_S = 0.15
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 
@@ -96,6 +98,7 @@ class ShardApp(App):
         self._reads = Reads(shard, self.archive, self._barrier)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._gateways: dict[Name, Link] = {}
+        shard.is_up = self._is_up
 
     @property
     def leading(self) -> int | None:
@@ -209,8 +212,21 @@ class ShardApp(App):
         await self._commit(None)
 
     async def _commit(self, command: Command | None) -> Answer | None:
-        answer: Answer | None = await self.through_log(lambda done: self._leader().command(command, done))
+        def start(done: Callable[[Answer | None], None]) -> None:
+            def reply(answer: Answer | None) -> None:
+                if isinstance(answer, Job) and answer.ended:  # even if the caller has given up
+                    self._reads.wake(answer.id)
+                done(answer)
+
+            self._leader().command(command, reply)
+
+        answer: Answer | None = await self.through_log(start)
         return answer
+
+    def _is_up(self, node: str) -> bool:
+        since = monotonic() - NODE_HEARD_S
+        heard = (link.heard > since for link in self.replica.links if link.greeting.node == node)
+        return node == self.replica.config.name or any(heard)
 
     def _leader(self) -> Leader:
         if self.service.leader is None:
@@ -239,7 +255,8 @@ class ShardApp(App):
             await asyncio.sleep(0.5)
             if leader := self.service.leader:
                 strain.measure()
-                leader.stretch = strain.stretch
+                seats = sum(round_.spec.fanout for round_ in self.service.machine.open.values())
+                leader.stretch = strain.stretch if seats < SMALL_SEATS else 1.0
 
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]

@@ -76,6 +76,7 @@ class Leader:
         self.term = term
         self.blocked = ""  # why no round may open; set by the owner
         self.stretch = 1.0  # of the time between entries; likewise
+        self.is_up: Callable[[str], bool] = lambda node: False  # likewise
         self.seats = Seats()
         self.offers = Offers(self.seats, rng)
         self._cluster, self._machine = cluster, machine
@@ -89,7 +90,7 @@ class Leader:
         self._barriers: list[Reply] = []
         self._pending = _Pending()
         self._takeover_ends: float | None = clock + TAKEOVER_S
-        self._looked = self._next_entry = self._busy_since = clock
+        self._looked = self._next_entry = self._busy_since = self._led_at = clock
         self._next_look = 0.0
         self._patience = LEAD_SILENT_S
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
@@ -268,30 +269,36 @@ class Leader:
         for session in sessions:
             if stalled > 0:
                 session.heard = min(clock, session.heard + stalled)
-        # Gateways that fall silent with their whole node confirm each other. One alone may just be slow.
-        # They speak less often while no round is open.
-        if not self.seats.open:
+        if not self.seats.open:  # gateways speak less often then
             self._busy_since = clock
         least = (
             self._patience
             if self._busy_since + self._patience < clock
             else max(self._patience, IDLE_SILENT_S)
         )
-        heard = {s.name[1] for s in sessions if clock - s.heard <= least}
         for session in sessions:
-            patience = max(least, LONE_PATIENCE_S) if session.name[1] in heard else least
-            if not session.silent and clock - session.heard > patience:
+            if not session.silent and self._is_overdue(session, clock, least):
                 self._give_up(session)
         if self._takeover_ends is None:
             return
         self._takeover_ends += max(0.0, stalled)
-        if clock >= self._takeover_ends or (sessions and all(s.stamp is not None for s in sessions)):
+        awaited = [s for s in sessions if s.stamp is None and not self._is_overdue(s, clock, TAKEOVER_S)]
+        if clock > self._led_at + MOST_PATIENCE_S:
+            awaited = []  # a gateway that keeps restarting must not hold up deadlines
+        if awaited and clock >= self._takeover_ends:
+            self._takeover_ends = clock + REFILL_S
+        elif not awaited and (sessions or clock >= self._takeover_ends):
             self._takeover_ends = None
             for seating in self.seats.open.values():
                 state, gateway = self.seats.state(seating), self.seats.gateway(seating)
                 # If nobody knows of the round, the last leader was lost before it asked anyone.
                 known = gateway.any() or (state > OWED).any()
                 state[(state == OWED) & (gateway == 0)] = SILENT if known else UNOFFERED
+
+    def _is_overdue(self, session: Session, clock: float, patience: float) -> bool:
+        """A gateway that falls silent with its whole node is soon given up. One alone may just be busy."""
+        silence = clock - session.heard
+        return silence >= patience and (silence > LONE_PATIENCE_S or not self.is_up(session.name[1]))
 
     def _admit(self, entry: Entry, pending: _Pending) -> None:
         taken, size = [], 0
@@ -306,7 +313,7 @@ class Leader:
         rows, blobs = join_results([(np.frombuffer(r.results, RESULT), r.blobs) for _, r in taken])
         verdicts = decide(self._machine, rows, blobs, entry.clock)
         entry.hauls, entry.refused = verdicts.hauls, verdicts.refused
-        self.seats.settle(verdicts.new)
+        self.seats.settle(verdicts.news)
         at = 0
         for session, report in taken:
             count = len(report.results) // RESULT.itemsize

@@ -28,6 +28,7 @@ class Shard:
         self.clock = clock
         self.machine = Machine(cells)
         self.leader: Leader | None = None
+        self.is_up: Callable[[str], bool] = lambda node: False  # whether any process of a node is heard
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
         self._cluster, self._rng, self._cells = cluster, rng, cells
@@ -82,6 +83,7 @@ class Shard:
         self.leader = Leader(
             self._cluster, term, self.machine, self._gateways, self.clock.read(now), self._rng
         )
+        self.leader.is_up = self.is_up
         self.counters["elections_won"] += 1
 
     def follow(self, now: float) -> None:

@@ -25,7 +25,7 @@ class Verdicts:
     outcomes: Column  # for each result, in the order given
     hauls: dict[int, Haul]
     refused: bytes
-    new: Column  # DECIDED rows of everything that is to be logged
+    news: Column  # DECIDED rows of all that is to be logged, and of second seats that were answered again
 
 
 def decide(machine: Machine, results: Column, blobs: list[bytes], clock: float) -> Verdicts:
@@ -41,6 +41,8 @@ def decide(machine: Machine, results: Column, blobs: list[bytes], clock: float) 
     outcomes[order] = batch.outcome
     new = batch.decided(true_at(batch.new & (batch.outcome < Code.UNKNOWN.value)))
     refused = new[new["outcome"] >= FIRST_CODE]
+    if len(again := true_at(~batch.new & (batch.outcome == Code.SECOND_SEAT.value))):
+        new = np.concatenate((new, batch.decided(again)))
     return Verdicts(outcomes, hauls, refused.tobytes(), new)
 
 
