@@ -46,8 +46,8 @@ PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
-SHARD_SEATS_PER_S = 600_000
-GATEWAY_SEATS_PER_S = 300_000
+SHARD_SEATS_PER_S = 300_000
+GATEWAY_SEATS_PER_S = 150_000
 SEATS_HELD = 40_000_000  # of rounds in memory, at 12 bytes each
 
 Reply = Callable[[Answer | None], None]

@@ -65,6 +65,8 @@ class Offers:
         for session in sessions:
             matching, free = session.offers(need)
             room.append(max(0, min(free, matching - int(np.count_nonzero(holders == session.number)))))
+        if not any(room) and len(holders) < spec.floor_count <= self.supply(spec)[1]:
+            room = [1] * len(sessions)  # workers that moved hide a spare one somewhere
         dealt = self._deal(seating, wanted, sessions, room)
         seating.refills += bool(dealt)
         seating.refill_at = clock + min(REFILL_MAX_S, REFILL_S * 2 ** min(seating.refills, 8))
