@@ -118,8 +118,8 @@ class Leader:
         most = min(SHARD_SEATS_PER_S, GATEWAY_SEATS_PER_S * gateways / shards)
         if load + more > most:
             raise Overloaded(
-                f"the shard's jobs ask for {load:,.0f} seats a second, this one for {more:,.0f} more, and its "
-                f"capacity is {most:,.0f}; use a smaller fan-out or a longer period, or add nodes"
+                f"the shard's jobs ask for {load:,.0f} seats a second, this one for {more:,.0f} more, and "
+                f"its capacity is {most:,.0f}; use a smaller fan-out or a longer period, or add nodes"
             )
 
     def command(self, command: Command | None, reply: Reply) -> None:
