@@ -107,7 +107,7 @@ def test_unencodable(value):
         b"\xdd\xff\xff\xff\xff",
         b"\x81\x80\x01",
         pack({1: 2}),
-        pack(datetime.datetime.now(datetime.UTC)),
+        pack(datetime.datetime(2027, 1, 1, tzinfo=datetime.UTC)),
         pack(Ext(9, b"")),
         pack(Ext(2, bytes(513))),
         pack(Ext(1, pack(["object", [1], bytes(8)]))),
