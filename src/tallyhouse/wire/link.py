@@ -113,7 +113,8 @@ class Link(asyncio.Protocol):
             return
         if error is not None:
             self._transport.write(frame(CLOSE, encode((type(error).__name__, str(error)))))
-        self._transport.close()
+        if error is None or not self.open:  # or else a reset could overtake the reason, so the peer closes
+            self._transport.close()
         asyncio.get_running_loop().call_later(GREET_S, self._transport.abort)
         self._end(error or Unavailable("the connection was closed"))
 
