@@ -13,7 +13,6 @@ from tallyhouse.config.addresses import check_layout, uses_tls
 from tallyhouse.config.certs import Pair, make_ca, make_node_cert
 from tallyhouse.config.files import read_text, write_file, write_toml
 from tallyhouse.config.node import (
-    GATEWAYS,
     MAX_GATEWAYS,
     MAX_SHARDS,
     SECRET_BYTES,
@@ -118,10 +117,10 @@ def found_groups(names: list[str], shards: int | None, replicas: int | None = No
     return [[names[(first + i) % len(names)] for i in range(size)] for first in [0, *range(shards)]]
 
 
-def _gateways(count: int | None) -> int:
+def _gateways(count: int | None) -> int | None:
     if count is not None and not 1 <= count <= MAX_GATEWAYS:
         raise Invalid(f"gateways is {count}; it must be from 1 to {MAX_GATEWAYS}")
-    return count or GATEWAYS
+    return count
 
 
 @contextmanager

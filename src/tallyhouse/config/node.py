@@ -20,7 +20,8 @@ from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
 SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
 SECRET_BYTES = 32
-GATEWAYS = 2
+# Three leave room for 40,000 workers when a node is lost. On a small machine they would only compete.
+GATEWAYS = 3 if len(os.sched_getaffinity(0)) >= 8 else 2
 MAX_GATEWAYS = 64
 MAX_SHARDS = GROUPS - 1
 
@@ -32,7 +33,7 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
 
     name: str
     cluster: Annotated[str, Meta(pattern="^[A-Za-z0-9_-]{1,64}$")]
-    gateways: Annotated[int, Meta(ge=1, le=MAX_GATEWAYS)] = GATEWAYS
+    gateways: Annotated[int, Meta(ge=1, le=MAX_GATEWAYS)] | None = None
     listen: str | None = None
     marks: str | None = None
     tls: bool | None = None
@@ -57,7 +58,11 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
 class NodeConfig:
     def __init__(self, folder: Path, settings: NodeSettings, secret: bytes) -> None:
         self.folder, self.settings, self.secret = folder, settings, secret
-        self.name, self.cluster, self.gateways = settings.name, settings.cluster, settings.gateways
+        self.name, self.cluster, self.gateways = (
+            settings.name,
+            settings.cluster,
+            settings.gateways or GATEWAYS,
+        )
         self.data = folder / "data"
         self.marks = folder / (settings.marks or f"/dev/shm/tallyhouse-{self.cluster}-{self.name}")
         self.node_token = tokens.issue(secret, self.cluster, "node", f"node-{self.name}")

@@ -9,7 +9,7 @@ from msgspec import Struct
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.mesh import BENCHED, CENSUS_S, Census
 
-MAX_AGE_S = 0.6  # of a census; with 1.1 s to detect a silence, this leaves 0.3 s of the promised two
+MAX_AGE_S = 0.75  # of a census; with 1 s to detect a silence, this leaves 0.25 s of the promised two
 CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut

@@ -9,7 +9,7 @@ import numpy as np
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.worker import BEAT_S
 
-CAP_S = 1.1  # no silence is forgiven past this, which leaves the live count its two seconds
+CAP_S = 1.0  # no silence is forgiven past this, which leaves the live count its two seconds
 LEAST_MARGIN_S = 0.03
 FIRST_MARGIN_S = 0.15  # until enough beats have been seen
 LONE_BEATS = 3
