@@ -17,8 +17,8 @@ These were compared on paper; only the last was built.
 | Stop and wait, every replica decides | Deciding is done three times. Resends and waiting late work go through the log. |
 | **Stop and wait, the leader decides** | A batch can wait one commit. |
 
-A sync takes 0.33 ms here (30 KB appends, median of 1,000), and a busy leader wants to gather 12 ms of results
-anyway, so the wait is hidden until a round trip passes about 12 ms. Beyond that, batches just grow.
+A sync takes 0.33 ms here (30 KB appends, median of 1,000), and a busy leader wants to gather 24 ms of results
+anyway, so the wait is hidden until a round trip passes about 24 ms. Beyond that, batches just grow.
 
 ## What followed from it
 
@@ -26,7 +26,7 @@ anyway, so the wait is hidden until a round trip passes about 12 ms. Beyond that
   them into two columns.
 - The entry that completes a quorum carries the seal, since the leader already knows those rows' outcomes.
 - Seals, opens, commands and results share entries. Separate entries would have been about 750 a second at full
-  load instead of 240, each with its own sync on three nodes.
+  load instead of 125, each with its own sync on three nodes.
 
 ## A worker counts once, without a hash table
 
