@@ -1,8 +1,4 @@
-"""Judges which of a gateway's workers are silent.
-
-Workers are short-lived, so the margin for a late beat is learned from all of them together. One worker's
-silence is given a few beats. Many silences at once confirm each other, and are believed after one.
-"""
+"""Judges which of a gateway's workers are silent."""
 
 from typing import Any
 
@@ -12,12 +8,7 @@ from numpy.typing import NDArray
 from tallyhouse.wire.worker import BEAT_S
 
 CAP_S = 1.1  # no silence is forgiven past this, which leaves the live count its two seconds
-LEAST_MARGIN_S = 0.03
-FIRST_MARGIN_S = 0.15  # until enough beats have been seen
-LONE_BEATS = 3
-CROWD_SHARE = 0.01
-CROWD_LEAST = 8
-SAMPLES = 50
+TIMEOUT_S = 0.35
 STALL_S = 0.1  # a gap in our own looking
 LONG_STALL_S = 0.7
 
@@ -25,22 +16,16 @@ LONG_STALL_S = 0.7
 class Detector:
     def __init__(self, slots: int) -> None:
         self.heard = np.zeros(slots)
-        self.margin = FIRST_MARGIN_S
-        self._lateness: list[NDArray[Any]] = []
         self.current_at = 0.0  # the last verdict that rested on recent frames only
         self._looked = self._unsure_until = self._blind_until = 0.0
 
     def hear(self, slots: NDArray[Any], now: float) -> None:
-        gaps = now - self.heard[slots]
         self.heard[slots] = now
         if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
             self.heard[slots] = now - CAP_S + 1.5 * BEAT_S
-            return
-        self._lateness.append(gaps[(gaps > BEAT_S) & (gaps < CAP_S)])  # an outage says nothing about jitter
 
     def judge(self, connected: NDArray[Any], live: NDArray[Any], now: float) -> NDArray[Any]:
         """Who is live now. Call it only once everything that had arrived by `now` has been heard."""
-        self._learn()
         if now - self._looked > STALL_S:
             self._unsure_until = now + BEAT_S  # whatever stalled us may have stalled them
         if now - self._looked > LONG_STALL_S:
@@ -49,19 +34,6 @@ class Detector:
             self.current_at = now
         self._looked = now
         silence = now - self.heard[: len(connected)]
-        overdue = silence > min(CAP_S, BEAT_S + self.margin)
-        patience = CAP_S if now < self._unsure_until else min(CAP_S, LONE_BEATS * BEAT_S + self.margin)
-        lately = np.count_nonzero(connected & overdue & (silence < CAP_S))
-        if now >= self._unsure_until and lately >= max(CROWD_LEAST, CROWD_SHARE * np.count_nonzero(live)):
-            patience = 0.0
-        alive: NDArray[Any] = connected & (~overdue | (live & (silence <= patience)))
+        patience = CAP_S if now < self._unsure_until else TIMEOUT_S
+        alive: NDArray[Any] = connected & ((silence <= TIMEOUT_S) | (live & (silence <= patience)))
         return alive
-
-    def _learn(self) -> None:
-        gaps = np.concatenate([np.zeros(0), *self._lateness])
-        self._lateness = [gaps]
-        if len(gaps) >= SAMPLES:
-            self._lateness = []
-            rank = len(gaps) * 9 // 10
-            wanted = LEAST_MARGIN_S + 2 * (float(np.partition(gaps, rank)[rank]) - BEAT_S)
-            self.margin += (wanted - self.margin) * (0.2 if wanted > self.margin else 0.05)
