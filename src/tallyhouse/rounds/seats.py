@@ -77,7 +77,7 @@ class Seats:
         claims, cells = claims[mine], cells[mine]
         holder[cells] = gateway
         self.pool["zone"][cells] = np.array([self._zone(zone) for zone in zones], np.uint8)[claims["zone"]]
-        unsettled = state[cells] < FRESH
+        unsettled = (state[cells] < FRESH) & (state[cells] != SILENT)
         state[cells[unsettled]] = _CLAIMED[claims["state"][unsettled]]
 
     def settle(self, decided: Column) -> None:
