@@ -112,17 +112,9 @@ class WorkerCore:
         self._done += 1
         if self.welcome is None:
             return
-        offer = task.offer
-        if (now - task.starts) * 1000 < offer.remaining_ms:
-            self._fresh.append(task)
-            due = task.starts + offer.hold_ms / 1000
-        else:
-            self._late.append(task)
-            due = inf
-        if not self.running or self.draining or self.running + self._done - self._told >= self._crowded:
-            due = now
-        if due < self.wake_at:
-            self.wake_at = due if due > now else now
+        in_time = (now - task.starts) * 1000 < task.offer.remaining_ms
+        (self._fresh if in_time else self._late).append(task)
+        self._hurry(now)
 
     def flush(self, now: float) -> bytes:
         """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome."""
