@@ -44,6 +44,9 @@ class Lane:
         self._flight: deque[Batch] = deque()
         self._waiting: list[Batch] = []  # for their job's next round
         self._retired: list[Batch] = []  # to be looked up in history
+        self._kept: list[Batch] = []  # counted, but not safe until their rounds seal
+        self._kept_in: list[Column] = []  # the keys of those rounds
+        self._released = -math.inf
         self._woken: set[int] = set()
         self._sealed: list[Sealed] = []
         self._told = np.full(len(roster.worker), -math.inf)  # when each worker's name was last sent
@@ -56,7 +59,7 @@ class Lane:
 
     @property
     def blob_bytes(self) -> int:
-        queues = self._fresh, self._late, self._flight, self._waiting, self._retired
+        queues = self._fresh, self._late, self._flight, self._waiting, self._retired, self._kept
         return sum(sum(map(len, blobs)) for queue in queues for _, blobs in queue)
 
     def joined(self, slot: int) -> None:
@@ -69,6 +72,8 @@ class Lane:
         """Returns whether it is from the current session. A deposed leader's is not."""
         if update.start is not None and (self.session is None or update.session > self.session):
             self.session, self._supply, self._reported = update.session, None, -math.inf
+            self._flight.extendleft(self._kept)
+            self._kept, self._kept_in = [], []
             for rows, _ in self._flight:
                 self._told[rows["slot"]] = -math.inf
             self._fresh = [self._present(batch) for batch in (*self._flight, *self._fresh)]
@@ -81,10 +86,16 @@ class Lane:
         self.clock.heard(update.session[0], update.clock, now)
         if update.needs is not None:
             self.needs = update.needs
+        self.holdings.open.update(update.opened)
         if update.outcomes:
             batch = join_results([self._flight.popleft() for _ in update.outcomes])
-            self.answer(batch, np.frombuffer(b"".join(update.outcomes), "<u4"), now)
-        self.holdings.open.update(update.opened)
+            outcomes = np.frombuffer(b"".join(update.outcomes), "<u4")
+            rounds = batch[0]["key"] >> 32 << 32 | outcomes
+            unsafe = among(rounds, np.array(sorted(self.holdings.open), "u8"))
+            kept, rest = split_results(batch, unsafe)
+            self._kept.append(kept)
+            self._kept_in.append(rounds[unsafe])
+            self.answer(rest, outcomes[~unsafe], now)
         for sealed in update.sealed:
             self.holdings.open.discard(sealed.key)
             if sealed.cancel or sealed.blame:
@@ -157,7 +168,18 @@ class Lane:
         batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
         return batch if len(batch[0]) else None
 
+    def _release(self, now: float) -> None:
+        """Give receipts for the rounds that have sealed."""
+        self._released = now
+        batch, rounds = join_results(self._kept), np.concatenate(self._kept_in)
+        unsafe = among(rounds, np.array(sorted(self.holdings.open), "u8"))
+        kept, safe = split_results(batch, unsafe)
+        self._kept, self._kept_in = ([kept], [rounds[unsafe]]) if unsafe.any() else ([], [])
+        self.answer(safe, rounds[~unsafe].astype("<u4"), now)
+
     def _upkeep(self, now: float) -> None:
+        if self._kept and now - self._released >= WAKE_S:
+            self._release(now)
         if now - self._retried >= RETRY_S:
             self._retried = now
             self._late += self._waiting

@@ -8,7 +8,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.outcome import FIRST_CODE
-from tallyhouse.model.seal import Detail, KeptValues, SealRecord, pack_rows
+from tallyhouse.model.seal import CONTRIBUTOR, Detail, KeptValues, SealRecord, pack_rows, unpack_rows
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import DECIDED, CheckedSubmit, Command, Entry, Haul, Open, Skip
 from tallyhouse.rounds.jobs import Jobs
@@ -40,11 +40,7 @@ class Machine:
         """Returns the answer to each command."""
         self.clock = entry.clock
         self._store_names(self.names.tell(entry.names, self.clock))
-        self._record_outcomes(entry)
-        for key, haul in entry.hauls.items():
-            round_ = self.open[key]
-            round_.haul.add(haul)
-            round_.arrivals[round_.arrival_bin(self.clock)] += haul.fresh
+        self._record_outcomes([entry.refused])
         for key in entry.mixed:
             self.rounds[key].mixed = True
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
@@ -59,6 +55,22 @@ class Machine:
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         return answers
 
+    def keep(self, hauls: dict[int, Haul], clock: float) -> None:
+        """The leader's own note of contributions, which no log holds."""
+        self._record_outcomes([chunk for haul in hauls.values() for chunk in haul.rows])
+        for key, haul in hauls.items():
+            round_ = self.open[key]
+            round_.haul.add(haul)
+            round_.arrivals[round_.arrival_bin(clock)] += haul.fresh
+
+    def forget_kept(self) -> None:
+        """For a deposed leader, and for a snapshot that a leader made."""
+        for round_ in self.open.values():
+            rows = np.frombuffer(b"".join(round_.haul.rows), DECIDED)
+            for key in np.unique(rows["key"]).tolist():
+                self.pool.write(self.rounds[key].base + rows["seat"][rows["key"] == key].astype(int), 0, 0)
+            round_.haul, round_.arrivals = Haul(), [0] * len(round_.arrivals)
+
     def admit(self, round_: Round) -> None:
         self.seats_held += round_.spec.fanout
         self.rounds[round_.key] = round_
@@ -70,9 +82,8 @@ class Machine:
         job = records.job_of(record.key)
         return job is not None and job not in self.jobs and record.seq <= self.seq
 
-    def _record_outcomes(self, entry: Entry) -> None:
-        chunks = [chunk for haul in entry.hauls.values() for chunk in haul.rows]
-        rows = np.frombuffer(b"".join([*chunks, entry.refused]), DECIDED)
+    def _record_outcomes(self, chunks: list[bytes]) -> None:
+        rows = np.frombuffer(b"".join(chunks), DECIDED)
         if not len(rows):
             return
         keys = rows["key"]
@@ -94,11 +105,18 @@ class Machine:
     def _seal(self, seal: SealRecord, contributors: bytes) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec = self.jobs[seal.job_id], round_.spec
+        if not round_.haul.rows:
+            people = unpack_rows(contributors, CONTRIBUTOR)
+            rows = np.zeros(len(people), DECIDED)
+            rows["key"] = people["origin"].astype("u8") | np.uint64(job.id << 32)
+            rows["worker"], rows["seat"], rows["outcome"] = people["worker"], people["seat"], seal.round
+            self._record_outcomes([rows.tobytes()])
         kept = None
         if spec.keep_values:
             _, values = records.values_of(round_.haul)
             kept = KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
-        job.retire_at = max(job.retire_at, self.clock, round_.due + spec.late_window)
+        # An origin must outlast the seal of any round that took its late work.
+        job.retire_at = max(job.retire_at, self.clock, round_.due + spec.late_window + spec.deadline + 1)
         heapq.heappush(self.retiring, (job.retire_at, round_.key))
         expires = self.clock + (spec.keep or math.inf)
         remembered = job.retire_at + records.OUTCOME_MEMORY_S

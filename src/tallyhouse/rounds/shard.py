@@ -71,6 +71,7 @@ class Shard:
 
     def restore(self, data: bytes, now: float) -> None:
         self.machine = snapshot.restore(data, self._cells)
+        self.machine.forget_kept()
         self.clock.at_least(self.machine.clock, now)
 
     def disown(self) -> None:
@@ -87,12 +88,17 @@ class Shard:
     def follow(self, now: float) -> None:
         leader, self.leader = self.leader, None
         if leader:
+            self.machine.forget_kept()
             leader.resign()
 
     def propose(self, now: float) -> bytes | None:
         clock = max(self.clock.read(now), self.machine.clock)
         entry = self.leader.propose(clock) if self.leader else None
-        return encode(entry) if entry else None
+        if entry is None:
+            return None
+        self.machine.keep(entry.hauls, clock)
+        entry.hauls = {}
+        return encode(entry)
 
     def wake_at(self) -> float:
         # A hair late, so that rounding between the two clocks cannot wake it before its time.
