@@ -1,0 +1,47 @@
+# Faults on separate machines
+
+The simulator and the one-machine drills fake power loss, partitions and slow disks. These runs used virtual
+machines whose unsynced writes really vanish, with TLS on and the drill auditing from other machines.
+[docs/scaling.md](../docs/scaling.md#the-machines) describes them. The load was 3,000 workers and 40 jobs of
+fan-out 1,000 every 2 s, on three nodes that each led one shard.
+
+## The faults
+
+| Series | Faults, in order |
+| --- | --- |
+| Power and partitions, 150 s | Power loss to a leader with its marks cleared, as by a reboot; to another with its marks kept; to all three, both ways. Then 6 s each of: a minority cut off, a node that cannot send, one that cannot hear, a bridge (a and b cut, c hears both), and a node cut off from workers too. Last, all three apart for 4 s. |
+| Disks, clocks and a blank node, 170 s | One disk at 20 operations a second; one at 1 MiB/s; all at 1,000 operations a second. Clocks stepped by +1 h, -1 day, +3 s and -2 h, and left so. A machine destroyed, and a blank one started in its place a minute later. |
+
+The audit was told nothing of the slow disks or the clocks, so it made no allowance for them.
+
+## Every run
+
+| Series | Commit | Nodes | Violations | What they were |
+| --- | --- | --- | --- | --- |
+| Disks, clocks, blank | a664934 | 4 cores | 0 | 3.6 million contributions. p99 974 ms, worst 1,055 ms, failover 220 ms. |
+| Power, partitions | b2c6b86 | 2 cores | 62 | 49 of promise 4 and 13 of promise 6. Those listed fell in the 6 s after the first power loss, when two busy 2-core nodes took on the third's workers. Workers took over 15 s to come back. |
+| Power, partitions | fd5d125 | 4 cores | 15 | 11 of promise 4 in the bridge. 4 of promise 6 at its heal: a count that lacked one gateway. |
+| Power, partitions | 2c8920b | 4 cores | 44 | 11 of promise 4 in the bridge. 33 of promise 3, because the faults were applied up to 5.4 s behind their plan and outlasted what the audit had been told. |
+| Power, partitions | e5d040d | 4 cores | | Too little time was allowed for joining. |
+| Power, partitions | c1cea71 | 4 cores | 11 | 10 of promise 4; those listed were in the bridge. 1 of promise 6, from a node just after it rejoined: 2,247 when at least 2,585 were live. |
+
+No run lost a receipt, counted anything twice, or showed two versions of a seal.
+
+## What they found
+
+**A bridge breaks promise 4 for under two seconds.** A leader on a stops hearing b's gateways, and after 200 ms
+calls their seats silent. Those workers are alive and c hears them, so the promise says that their seats are owed.
+The rounds that seal meanwhile have a lower quorum than they should, though never one under the floor. This is
+not fixed. A leader cannot tell the case from a dead node, and waiting longer would slow every real failover.
+
+**A count could miss one gateway of a node.** After the bridge healed, TCP resumed one gateway's link later than
+its sibling's. The catalog heard the node, and so took its count for whole. A census now says how many gateways
+its node has, and the later runs did not show it there. One low count after another heal is unexplained.
+
+**Reconnecting over TLS was too slow.** See [scaling-out.md](scaling-out.md#what-broke).
+
+**Kept marks do no harm.** A power loss that spares shared memory is not a real reboot, but the mark is written
+only after a sync, so the disk still proves itself.
+
+**An accident tested old disks.** A launch script put the founding copies of all three folders back under their
+old marks. Every group stopped, and `status` named the three disks and the command that would go on.

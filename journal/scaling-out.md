@@ -1,0 +1,85 @@
+# Scaling out
+
+The question was whether capacity grows with machines, up to ten times the customer's load. The machines are
+described in [docs/scaling.md](../docs/scaling.md#the-machines). All runs had TLS on.
+
+## Every run
+
+A share of 1 is the customer's load: 40,000 workers and 500,000 results a second. In the storm, a node that holds
+replicas goes silent and loses power in the flood, and another is frozen later.
+
+| Load | Commit | Nodes | Violations | p99 ms | Cores | Notes |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm 0.5 | b2c6b86 | 3 | | | | Twice: 15% and 29% of the workers joined. |
+| calm 0.5 | a664934 | 3 | 2 | 1,147 | 5.2 | Promise 4, in the first rounds of the warm-up. |
+| storm 1 | a664934 | 3 | | | | Too little time was allowed for joining. |
+| storm 1 | fd5d125 | 3 | 2,132,749 | 6,628 | 16.3 | Collapsed. At most 17,000 workers were live. |
+| calm 1 | fd5d125 | 3 | | | | Twice: the fleet had not joined after 28 s and more. |
+| storm 0.4 | 859f9b4 | 3 | 21 | 2,392 | 8.5 | The fleet was saturated. |
+| grow 0.2 | 859f9b4 | 3, 6, 3 | 3,686,750 | | | The fleet was saturated from the start, and left outcomes unread. |
+| storm 1 | 28c10dd | 9 | | | | Twice: mistakes in launching. |
+| storm 1 | b466ec1 | 9, 3 shards | 795 | 2,810 | 18.4 | Leaders were saturated. Promises 3 and 4. |
+| storm 1 | 18e8977 | 9, 7 shards | 208 | 1,435 | 21.0 | Every timed round complete. 158 of promise 3 and 50 of promise 4. |
+| storm 0.25 | 2c8920b | 3 | 0 | 1,133 | 6.5 | |
+| storm 0.25 | 2c8920b | 5, 3 sites | 51 | 1,460 | 9.6 | A site of two nodes cut off. 42 of promise 4 and 9 of promise 6. |
+| calm 0.1 | ef9b027 | 3 | 0 | 953 | 4.3 | 3 of 11 fleet machines silent for 10 s. |
+| grow 0.25 | ca1057b | 3, 6, 3 | | | | Not audited: two parts had too little time to join. |
+| grow 0.25 | c1cea71 | 3, 6, 3 | 18 | 1,378 | 7.0 | No round late or incomplete. 17 of promise 4 and 1 of promise 6; those listed came about a minute after the shrink began. The cause was not found. Cores are the first three nodes'. |
+
+Two sizes were not run. `storm-tenfold.toml` needs about 200 larger machines, and requests for a few such were
+refused or only partly met. For the fleet on 1,000 machines, 795 small ones did start, but that took 23 minutes
+and left no time for a drill. The widest fleet was 20 machines.
+
+CPU for each result fell from 53 to 42 microseconds between three nodes at a quarter of the load and nine at the
+whole. That is two sizes, not a curve, and much of the smaller one's cost is fixed.
+
+No run showed a lost receipt, a double count or two versions of a seal. The two largest figures are results that
+had no outcome when the drill stopped waiting. The collapse also counted 1,691 late results past their window.
+In the one job examined, its schedule had been shifted by about 0.6 s, as below, which accounts for the examples.
+
+## What broke
+
+**At 20,000 workers: TLS handshakes collapsed the gateways.** A gateway accepted 1,024 connections and gave them
+3 ms a turn, with 4,000 more in the kernel's queue. Workers gave up after a second, so nearly every handshake was
+for a connection that had gone. Now handshakes that have begun go first, a gateway accepts only what it has time
+for, and it closes any connection that has gone or has queued for 0.6 s.
+
+**At about 11,000 workers a node: the test network.** Each machine's traffic passes through one thread of a
+tunnel. It was 98% busy at about 65,000 packets a second each way, from idle workers' beats and their
+acknowledgements, and it dropped packets. So three of these machines cannot hold 40,000 workers, whatever runs on
+them. The product's share in this is that it needs four beats a second from each worker.
+
+**A saturated fleet looked like a slow cluster.** Tasks reached workers 2 to 3 s late while the fleet's timers
+were only 62 ms behind. The wrong guess was a backlog between gateways and leaders; the fleet's own CPU, 52 s in
+60, gave it away. The drill now counts unread sockets as lag, and runs twice the processes under TLS.
+
+**Past 12 gateways: uneven arcs.** Each shard used the 8 gateways after its place on a circle. With 18 gateways
+and 3 shards that gives a third of the workers twice the tasks, and with 40 it leaves 16 gateways idle. This was
+found by reading, before the first such run. Arcs now end where others start.
+
+**At 167,000 results a second a shard: the leader**, on these processors and with 12 gateways. Seven shards in
+place of three took p99 from 2,810 to 1,435 ms. An overloaded preferred node also took its shard back every 5 s
+and lost it again. That return has no backoff.
+
+**A start time is only as good as its call's transit.** `resume(start_at=...)` travels as a delay, since clocks
+may differ. Three calls that a stalled connection held for 2 s shifted their jobs by 2 s, which the audit counts
+as late in every round. That accounts for the timed part's late seals at 7 shards; the others were in the warm-up. The drill now
+sets schedules before the load starts, which was not enough there.
+
+**A stalled gateway lowers quorums.** The machines lost up to 1.6 cores to their hosts, and dropped packets in
+bursts. After 200 ms without a gateway, a leader calls its seats silent, and after 0.6 s the count drops its
+workers. The audit knows of no fault then, and reports promises 4 and 6. The rounds keep their floor.
+
+## At a hundred times the load
+
+**This section is extrapolation.** Take 4 million workers, 50,000 jobs and 50 million results a second, with
+6,000 workers a gateway and 170,000 results a second a shard: 670 gateways and 300 shards, on about 170 nodes.
+
+| In order | Why | What would mend it |
+| --- | --- | --- |
+| The limit of 89 shards, at about 30 times | Each group has its own port. | One port for all groups. |
+| Leaders' sessions, perhaps before 10 times | Every leader exchanges 25 beats a second with every gateway, and sends as many to every front: 38,000 messages a second in one Python process. | Sessions only within a shard's arc. |
+| The live count, at about 30 times | Each catalog replica takes every id five times a second, 160 MB/s, and sorts 4 million of them as often. | Count on each node, and send only the ids that moved. |
+| Links | Every gateway and front dials every replica: 900 links each, 750,000 in all, and `status` polls all 900. | Dial on demand. |
+| Nodes' lists | A change of nodes sends each worker the whole list again: 4 million times about 5 KB. | Tell each worker of a few. |
+| The drill | Each process plans every worker, and each auditor holds every worker's sessions. | Split both by worker. |
