@@ -11,6 +11,7 @@ from tests.promises.record import Finding
 
 CLOCK_S = 0.25  # how far our estimate of a moment on a shard's clock may be off
 OUTCOME_S = 3.0
+MEMORY_S = 150  # for which an outcome is known, past the window for late work
 CANCELS = ("late_refused", "other_question", "too_old", "job_closed", "seat_taken")
 
 
@@ -28,7 +29,7 @@ def counted_once(record):
                 yield Finding(1, "receipt not kept", f"{seat}: told {round}, is in {rounds}", at)
             elif state == "refused" and rounds:
                 yield Finding(1, "refused but counted", f"{seat}: {reason}, is in {rounds}", at)
-            elif state == "unknown" and at < record.starts.get(seat[1:3], 0) + 120:
+            elif state == "unknown" and at < _expiry(record, *seat[1:3]) + MEMORY_S:
                 yield Finding(1, "outcome forgotten", f"{seat}", at)
     seats, workers = Counter(), Counter()
     for (worker, job, origin, seat), rounds in record.holders.items():
@@ -85,6 +86,10 @@ def same_for_all(record):
             yield Finding(2, "sealed round missing", f"{job} {round} on {reader}", at)
         elif not seal or print != seal.print or list_print not in (None, seal.list_print):
             yield Finding(2, "seals differ", f"{job} {round} on {reader}", at)
+    for (job, round), seal in record.seals.items():
+        before = record.seals.get((job, round - 1), seal)
+        if seal.started + seal.elapsed < before.started + before.elapsed - 1e-3:
+            yield Finding(2, "sealed out of order", f"{job} {round}", record.starts[job, round])
     for at, error in record.rows["error"]:
         yield Finding(7, "a client got an error", error, at)
 

@@ -154,6 +154,15 @@ def _surely_heard(record, began, ended, partial=True):
     return heard
 
 
+def _surely_up(record, began, ended):
+    """Workers that had connected and ran all that time, even if they were moved between nodes."""
+    return sum(
+        visits[0][0] <= began
+        and any(up <= began and ended <= last for _, up, last, _ in record.spans_of(worker))
+        for worker, visits in record.visits.items()
+    )
+
+
 def live_count(record):
     for node, asked, at, count, age in record.rows["live"]:
         faults = [fault for fault in record.faults_in(asked - COUNT_S, at) if node in fault.nodes]
@@ -169,6 +178,10 @@ def live_count(record):
             rule, detail = "count too high", f"{detail}; at most {most}"
         elif count < (least := _surely_heard(record, asked - COUNT_S, at, partial=False)):
             rule, detail = "count too low", f"{detail}; at least {least}"
+        elif not (outage or record.faults_in(asked - COUNT_S - SETTLE_S, at)) and count < (
+            least := _surely_up(record, asked - COUNT_S, at)
+        ):
+            rule, detail = "a moved worker left the count", f"{detail}; at least {least}"
         if rule:
             yield Finding(6, rule, detail, at, record.starved(asked - COUNT_S, at, CLOCK_S))
 

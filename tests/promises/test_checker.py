@@ -92,6 +92,7 @@ seal_with("counts differ from the list", late=1)
 seal_with("failures invented", failed=20)
 seal_with("the living called silent", "patient", silent=20)
 seal_with("offered seats called unoffered", "patient", unoffered=41)
+seal_with("sealed out of order", elapsed=2)
 seal_with("skipped start", skipped=1)
 seal_with("off the schedule", started=0.05)
 
@@ -111,6 +112,14 @@ def _(lines):
 def _(lines):
     _, node, at, *_ = calm_count(lines)
     lines.append(["fault", {"kind": "x", "nodes": [node], "began": at - 3, "ended": at + 1, "cut_off": True}])
+
+
+@plant("a moved worker left the count")
+def _(lines):
+    count = calm_count(lines)
+    count[4] -= 1
+    arrival = first(lines, "connected")
+    lines.insert(lines.index(arrival) + 1, [*arrival[:3], count[3]])
 
 
 @pytest.mark.timeout(300)

@@ -71,7 +71,7 @@ def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
     assert not report.broken(record)
     expected = [(size * 7 // 10, "complete"), (10, "short"), (size + 10, "complete")]
     for at, (live, status) in zip(moments, expected, strict=True):
-        assert max(counts(record, at - 1, at)) == live  # a worker that is being moved drops out for a moment
+        assert set(counts(record, at - 1, at)) == {live}
         seal = [seal for who, seal in record.seals.items() if record.first_read[who] < at][-1]
         assert seal.status == status and seal.fresh <= live
 

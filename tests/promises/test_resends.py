@@ -10,7 +10,7 @@ from tests.promises.by_hand import ByHand
 
 
 @pytest.mark.parametrize(
-    "forget_s", [0, pytest.param(115, marks=[pytest.mark.slow, pytest.mark.timeout(300)])]
+    "forget_s", [0, pytest.param(135, marks=[pytest.mark.slow, pytest.mark.timeout(300)])]
 )
 def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget_s):
     def resend(nodes):
