@@ -54,8 +54,8 @@ def test_a_worker_that_moved_counts_once(replica):
 
 
 def test_a_silent_gateway_ages_the_count_and_then_leaves_it(replica):
-    assert set(replica.run(0.5, {A: BOTH[A]})) == {4}
-    assert 0.5 < replica.read().live.age < 0.6
+    assert set(replica.run(0.65, {A: BOTH[A]})) == {4}
+    assert 0.65 < replica.read().live.age < 0.75
     assert replica.run(0.1, {A: BOTH[A]})[-1] == 3
     assert not replica.read().whole
 

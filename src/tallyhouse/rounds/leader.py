@@ -332,7 +332,7 @@ class Leader:
                 continue
             if key - 1 in self.seats.open and key - 1 not in closed:
                 continue
-            if self._takeover_ends and clock >= seating.round.due:
+            if self._takeover_ends and seating.round.due <= clock < self._led_at + TAKEOVER_S:
                 continue  # its results and its seats' holders are about to be known
             cause = sealing.why_close(self.seats, seating, entry.hauls.get(key), clock)
             if cause is None or size > ENTRY_BYTES:

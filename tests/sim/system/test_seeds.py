@@ -12,6 +12,8 @@ from tests.sim.system.world import simulate
 FOUND_BUGS = [
     1795,  # a result whose worker had left was counted without its name
     1956,  # a census that a partition had held up was taken for a new one
+    9497,  # a new leader held overdue rounds while it waited for a slow gateway
+    16574,
 ]
 PROMISES = {
     "receipt_before_the_sync": {1},
