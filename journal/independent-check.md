@@ -21,7 +21,7 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 1. A receipt's round holds it, and no other; a refusal is in no seal; a seat and a worker count once | `counted_once` |
 | 1. Every result of a living worker gets an outcome | `every_result_is_answered` |
 | 1. A resend gets the same outcome through any node, after a seal, a failover and 2 minutes | `test_resends.py`, with a worker written from the protocol page |
-| 2. No gap or repeat; the same record and contributors everywhere; never "missing" | `same_for_all` |
+| 2. No gap or repeat; seals in order; the same record and contributors everywhere; never "missing" | `same_for_all` |
 | 2. The result is what was sent (`Sum`, `Stats`, `Histogram`, kept values) | `results_are_what_was_sent` |
 | A key gives one round, which asks that key's input | `one_round_a_key` |
 | 3. In a reader's hands by the deadline plus 1 s, on the reader's clock | `on_time` |
@@ -29,21 +29,24 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 4. Floor, quorum and status; seats add up; no early close; a short value raises | `status_adds_up` |
 | 4. Silent, owed, failed and unoffered agree with what the workers saw | `seats_are_true` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
-| 6. The count is within what was true in the last 2 s; `unknown` when cut off, and only then | `live_count` |
+| 6. The count is within what was true in the last 2 s; `unknown` when cut off, and only then; without a fault, no moved worker leaves it | `live_count` |
+| 7. A restarted replica is in the majority at once, and a rebooted one only when confirmed | `test_majority.py` |
 | 7. All of the above through each fault, and every node serves again unaided | `faults.py` |
 | Useless workers are benched and return; death waves; slow fleets leave no growing queue | `test_bench.py`, `test_faults.py` |
 
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
 muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed; all
-rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 41 faults in a real record,
+rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 43 faults in a real record,
 and each must be caught by the expected rule.
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
 a flood of late work, retention, five nodes, TLS, the other aggregates, HTTP, backups, tokens and membership
-changes. A reader pinned to one node is not held to promise 3, and a worker that is changing nodes is not required
-to be in the count. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
+changes. Nor are `grace` and `decided`, that a round closes as soon as it has its quorum, the limits, that
+rebalancing ends even, or the stop when most disks are bad. Silence is held to 2 s, where the docs say 1 s.
+A reader pinned to one node is not held to promise 3, and a worker that is changing nodes during a fault is not
+required to be in the count. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
 
-## What it found
+## What the first check found
 
 All runs were on one 32-core VM that other work kept at a load of 45 to 110, with 120 workers and about 3,300
 results a second.
@@ -72,13 +75,63 @@ were skipped. The first run, at a higher load, had a worst freeze of 2.2 s.
 | 6 | Just after a node thawed, workers that had stopped 3 s before were counted: 102 of 100. It did not recur in 8 freezes at `dae867d`. | `2d9434f` | `chaos --only freeze` |
 | Benching | With a 2 s period, useless workers are benched after round 10 to 12 and still get about 20% of the seats, where their fair share is 30%. With a 0.4 s period they get under 10%. | `1411b86` | `test_bench.py -m slow` |
 
+## The second check, at `105fcc2`
+
+**All three long runs failed, on timing.** None had a lost receipt, double count, differing seal, wrong result or
+wrong status. The 7 slow tests passed, including benching at a 2 s period and the wave of 1,000 workers with every
+sample of the count exact again.
+
+The three runs and the slow tests shared 20 cores, and for the first minute a full-size drill shared the machine.
+The load passed 100, and later stayed near 55. A short control then ran alone, to tell starvation from faults. It
+does not replace the others.
+
+| Run | Faults | Results | Findings that the harness did not excuse | Excused as starved |
+| --- | --- | --- | --- | --- |
+| Mixed, seed 0 | 40 | 845,976 | 97 late seals, 7 living called silent, 15 too old to count | 2,889 |
+| Aimed, seed 0 | 100 | 945,707 | 24 late seals, 374 shifted, 1 called silent, 1,688 too old to count, 20 not in the earliest round, 10 false reasons | 20,034 |
+| Aimed, seed 1 | 100 | 935,780 | 48 late seals, 423 shifted, 4 called silent, 565 too old to count | 20,138 |
+| Control, seed 2 | 40 aimed | 341,176 | 2 late seals | 0 |
+
+| Failover | Median and worst of 100 | Of those not starved | Control, 20 times |
+| --- | --- | --- | --- |
+| Kill | 102 and 1,879 ms | 82 and 126 ms (64 times) | Medians 42 (node) and 37 ms (replica), worst 49 ms |
+| Freeze | 197 and 2,379 ms | 186 and 672 ms (52 times) | Medians 167 and 160 ms, worst 177 ms |
+
+| Promise | What happened | Likely cause |
+| --- | --- | --- |
+| 3 | In the starved minute every shard of the aimed runs fell 0.3 to 0.9 s behind its schedule, and stayed behind. The next 240 s of faults added 20 to 60 ms. The shift came out of the readers' second. | By reading: `ShardClock.heard` takes a new term's first reading outright, however long it was queued. A replica that then wins an election makes that lag the shard's. |
+| 5 | Late work was judged by that lagging clock. Against the starts that workers saw, all 2,298 findings go, and one other appears: a `too_old` in the starved minute. | The same shift. For keyed rounds, the harness assumes one offset for the whole run. |
+| 3 | Control: one call of one reader hung for 1.32 s of a node's 1.5 s freeze, and two seals came 1.33 and 1.08 s past their deadlines. Other readers had them on time, as did this reader for another job of that shard. It ended before the thaw. Another node had restarted 1.2 s earlier. | Not found. The wait is about eight times a call's first patience in `client/connection.py`, which doubles and also grows with a slow handshake. |
+| 3, 4, 6 | In the starved minute seals were up to 18.9 s late, starts were skipped, and counts were low or unknown. | Starvation. The meter starts after the jobs do, which may be why it did not excuse the earliest. |
+| 3, 6 | Later, against the starts that workers saw: 41 late seals, and one unknown count as a stopped node returned. Nine of the seals were in the mixed run, at most 1.12 s past their deadlines, and those examined came while a node was deafened. The aimed runs' worst was 1.53 s. | All were excused as starved. Deafening leaves little of the second, and needs a run alone. |
+
+Of the first check's findings, the muted node, the dip at a cut link, the count after a thaw, benching and the dip
+while rebalancing did not recur after the starved minute. Each of those faults ran only twice in the mixed run. The control
+had no seal held up for all readers by a frozen peer, but that took 200 faults to see once.
+
+### Tests that had been changed
+
+The simulator's narrowed checks were compared with stricter forms on seeds 0 to 207.
+
+| Change | As strict? |
+| --- | --- |
+| A short page is not a missing round | Yes, in effect. The reader pages on to the last round, and an empty page fails. |
+| Under a partial cut the first reader stands in | No. It exempts 4% of timed reads, and 2 seeds fail without it, one by a read 2.3 s past the deadline. It assumes that a client leaves such a node, which only this harness tests. |
+| A frozen worker cannot show a shift | No, and wider than its reason: any worker's freeze or cut excuses the round. It judges 85 of 172 gaps, down from 95, and 1 seed fails without it. It sees only gaps 0.35 s too short, so never a schedule that slips later. |
+| A held frame is a sign of life | No, and wider than its reason: any worker with a recent cut may be counted, even a dead one that had no frame held. It widened 15 of 2,677 counts, and no seed needed it. |
+| Benching, in `tests/gateway/test_core.py` | No. The old test fails today, as a hung worker is benched after three rounds and not four. Probes and return are now tested there only for `handler_error`; `test_bench.py` still covers hung workers. |
+
+Four planted changes to `roster.py` passed all of `test_core.py`: a hung worker is never forgiven; is never probed;
+stays marked as stuck after a good result; or is struck for new tasks with none outstanding. Since `e83bcf4`, one
+missed deadline and three more tasks bench a worker that is merely busy, in 0.2 s in a trial, until its next result.
+
 ## Wrong guesses
 
 - **Hundreds of results "refused but counted".** The nodes were restarting from a tree that was being edited, and
   the offer had gained a field that the running workers lacked. Runs now use an export of one commit.
 - **Healthy workers suspected.** The count sat at 119 of 120 for ten seconds after a node returned. Gateways were
-  moving workers back to it, and each drops out for about 200 ms, with its running seats sealed as silent. That is
-  within the promise. The check now learns each worker's node from its log, and is exact about the others.
+  moving workers back to it, and each drops out for about 200 ms, with its running seats sealed as silent. That was
+  within the promise. Moved workers now stay in the count, and the check requires it.
 - **A watcher that sleeps can see starvation.** It saw 0.3 s at most while two unrelated clusters both stalled for
   over a second. The harness now reads each process's wait for a core from `/proc/PID/schedstat`, and times its own syncs.
   A timing finding that those waits can explain is listed as not judged. No other finding is ever excused.
