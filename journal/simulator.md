@@ -75,3 +75,14 @@ numbers move by a few with any change of timing. `python -m tests.sim.system.pla
 The guess that random faults would expose a trusted old disk was wrong. Old disks, isolation and strikes
 mid-seal together caught it on 0 of 40 seeds. It takes an entry on a bare majority, the death of all of
 those, and the return of just the one with the old disk. That sequence is now a fault of its own.
+
+## After the speed work
+
+Seeds 0 to 19,999 at `e9d0d1c` had ten failures, and none was a wrong answer.
+
+- Six were seals up to 1.18 s past the deadline. A new leader had been taught to wait for slow gateways, and held
+  overdue rounds meanwhile. It no longer does, and 9497 and 16574 are kept as tests.
+- 1791, 11642 and 15496 did not settle. In 1791 and 15496 every replica was healthy, but followers now apply in
+  batches, and the check wants all of them fully applied at one instant. Those two still fail; the check is unchanged.
+  11642 passes since the fix above, perhaps only through its timing.
+- 8879 had no live count when it should have. It still fails, and has not been looked into.
