@@ -67,8 +67,10 @@ def test_a_backup_under_load_restores_to_the_same_seals_and_jobs_go_on(cluster, 
             later = client.job("tick1").seal(client.job("tick1").info().opened + 5, timeout=10)
             assert later.status == "complete" and later.contributors()[0].worker.startswith("new")
             keyed = client.job("keyed")
+            keys = {seal.round: seal.key for seal in old["keyed"]}  # map's submits may overtake each other
             for number in 1, kept["keyed"], kept["keyed"] + 1:
-                assert keyed.submit(number, key=f"k{number}").result(10).round == number
+                key = keys.get(number, f"k{number}")
+                assert keyed.submit(int(key[1:]), key=key).result(10).round == number
             with pytest.raises(th.Conflict):
                 keyed.submit("another input", key="k1")
             assert job_of(client, "deleted", 3).submit(2).result(10).value == 6
