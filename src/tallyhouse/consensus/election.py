@@ -12,6 +12,7 @@ from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
 
+EMPTY_TRIALS = 4  # one request can be lost, and a forced win by an empty log erases the others
 EPOCH_SPREAD = 1000  # so that two sides of a partition, both forced, are unlikely to share terms
 
 
@@ -35,6 +36,7 @@ class Election:
         self._output = output
         self._heard_at: dict[str, float] = {}
         self._leeway = 0.0, now
+        self._unopposed = 0  # forced trials in a row
         self._tuning = tuning
         self._random = random
         self._forced_until = -math.inf
@@ -137,7 +139,9 @@ class Election:
         self._gave_way = False
         if trial:
             self.obstacle = trial.obstacle()
-        if fit and trial and trial.forced and trial.unopposed:
+        unopposed = bool(fit and trial and trial.forced and trial.unopposed)
+        self._unopposed = self._unopposed + 1 if unopposed else 0
+        if self._unopposed >= (1 if self._log.last else EMPTY_TRIALS):
             self.stand(now, forced=True)
             return
         self.trial = None
