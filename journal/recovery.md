@@ -52,3 +52,11 @@ Each bug was planted in turn.
 
 The last four need interleavings that random faults rarely reach. Their scripted tests pin the rule and do not show the loss,
 so those rules rest on the argument and on model checking.
+
+## An empty replica could win a forced recovery
+
+On a loaded machine, the forced-recovery test lost its job in about one run in five. The logs showed the empty
+replica leading first. Most likely its one trial request was dropped before its link to the good replica was up, so
+nobody objected. An empty log now needs four unopposed trials in a row. In 14 loaded runs after that, the good
+replica won 13 times, and one run timed out with no winner. A replica with a short log, not an empty one, can still
+win the same way.
