@@ -43,7 +43,5 @@ All four were found by reading, none was reproduced, and none was fixed in the r
   plain paths so that tests can run them without a node's settings.
 - **`config/files.py` syncs a folder by itself**, so that workers and clients import nothing of `storage`.
 - **`key >> 32` is written out** wherever a round's key gives its job. Several are on paths that run for each round.
-- **`rounds/leader.py` also judges which gateways are silent.** That could move to `gateways.py`, but it shares the
-  takeover's timing, which a review should not disturb.
 - **A `HELD` row carries the time to its deadline**, which no gateway reads. It is part of the protocol.
 - **`drill.records.load_history`** is called only by tests. It is the way to read what `drill --keep` saves.

@@ -12,6 +12,7 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import CLAIM, OWED, RESULT, Report, round_key
 
@@ -20,7 +21,7 @@ TICK_S = 0.005
 
 
 def new_shard():
-    return Shard("test", ShardClock(0.0), Random(0), cells=16)
+    return Shard("test", ShardClock(0.0), Surroundings(lambda node: False), Random(0), cells=16)
 
 
 class Bench:

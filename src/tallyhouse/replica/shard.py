@@ -24,6 +24,7 @@ from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.machine import Answer
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.rounds.state import Job, load_of
+from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,
@@ -87,7 +88,10 @@ class ShardApp(App):
         super().__init__(replica)
         config = replica.config
         self._anchor = Anchor(config.anchor(replica.group))
-        self.service = shard = _ArchivedShard(config.cluster, self._anchor.clock, random.Random())
+        self._surroundings = Surroundings(self._is_up)
+        self.service = shard = _ArchivedShard(
+            config.cluster, self._anchor.clock, self._surroundings, random.Random()
+        )
         self.archive = shard.archive = Archive(
             config.data / "history",
             replica.group,
@@ -98,7 +102,6 @@ class ShardApp(App):
         self._reads = Reads(shard, self.archive, self._barrier)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._gateways: dict[Name, Link] = {}
-        shard.is_up = self._is_up
 
     @property
     def leading(self) -> int | None:
@@ -111,9 +114,9 @@ class ShardApp(App):
             tasks.create_task(self._anchor.run())
             while True:
                 await asyncio.sleep(CLOCK_S)
-                self.replica.host.set_cramped(bool(self._disk_refusal()))
+                self._survey()
                 if leader := self.service.leader:
-                    self._brief(leader)
+                    self._send_clock(leader)
 
     def opened(self, link: Link) -> None:
         if link.greeting.role == "gateway":
@@ -242,10 +245,13 @@ class ShardApp(App):
             return ""
         return f"node {self.replica.config.name} has only {free >> 20} MiB of disk free; make room"
 
-    def _brief(self, leader: Leader) -> None:
-        group, mesh = self.replica.group, self.replica.mesh
-        leader.blocked = self._disk_refusal()
-        leader.offers.place = group - 1, max(group, len(mesh.view.groups) - 1)
+    def _survey(self) -> None:
+        group, blocked = self.replica.group, self._disk_refusal()
+        self.replica.host.set_cramped(bool(blocked))
+        self._surroundings.blocked = blocked
+        self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
+
+    def _send_clock(self, leader: Leader) -> None:
         for link in self._peers():
             link.send(Clock(leader.term, self.service.clock.read(monotonic())))
 
@@ -253,10 +259,10 @@ class ShardApp(App):
         strain = Strain()
         while True:
             await asyncio.sleep(0.5)
-            if leader := self.service.leader:
+            if self.service.leader:
                 strain.measure()
                 seats = sum(round_.spec.fanout for round_ in self.service.machine.open.values())
-                leader.stretch = strain.stretch if seats < SMALL_SEATS else 1.0
+                self._surroundings.stretch = strain.stretch if seats < SMALL_SEATS else 1.0
 
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]

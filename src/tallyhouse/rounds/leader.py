@@ -14,41 +14,25 @@ import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Overloaded
-from tallyhouse.model.job import Need
-from tallyhouse.rounds import sealing
+from tallyhouse.rounds import capacity, sealing
 from tallyhouse.rounds.entry import FORMAT, CheckedSubmit, Command, Entry, Open
 from tallyhouse.rounds.gateways import Name, Session
 from tallyhouse.rounds.machine import Answer, Machine
 from tallyhouse.rounds.offers import REFILL_S, Deal, Offers
 from tallyhouse.rounds.schedule import Schedule, starts
-from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seating, Seats
+from tallyhouse.rounds.seats import Seating, Seats
+from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
 from tallyhouse.rounds.state import load_of
+from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.rounds.verdicts import decide
 from tallyhouse.wire.batches import join_results
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import (
-    CLAIM,
-    IDLE_SILENT_S,
-    LEAD_BEAT_S,
-    LEAD_SILENT_S,
-    RESULT,
-    Report,
-    Sealed,
-    Update,
-    round_key,
-)
+from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Report, Sealed, Update, round_key
 
-TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
-MOST_PATIENCE_S = 1.0  # with a silent gateway
-LONE_PATIENCE_S = 0.6
-FORGET_RATE = 0.02  # seconds of extra patience lost each second
 PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
-SHARD_SEATS_PER_S = 300_000
-GATEWAY_SEATS_PER_S = 150_000
-SEATS_HELD = 40_000_000  # of rounds in memory, at 12 bytes each
 
 Reply = Callable[[Answer | None], None]
 
@@ -70,78 +54,43 @@ class Leader:
         term: int,
         machine: Machine,
         gateways: Iterable[Name],
+        surroundings: Surroundings,
         clock: float,
         rng: random.Random,
     ) -> None:
         self.term = term
-        self.blocked = ""  # why no round may open; set by the owner
-        self.stretch = 1.0  # of the time between entries; likewise
-        self.is_up: Callable[[str], bool] = lambda node: False  # likewise
         self.seats = Seats()
-        self.offers = Offers(self.seats, rng)
-        self._cluster, self._machine = cluster, machine
+        self.sessions = Sessions(term, self.seats, surroundings, clock)
+        self.offers = Offers(self.seats, self.sessions, surroundings, rng)
+        self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
         self._schedule = Schedule(machine.jobs)
-        self._needs: list[Need] = []
         self._slowest_pace = math.inf
         self._review_jobs()
-        self._sessions_started = 0
         self._reports: deque[tuple[Session, Report]] = deque()
         self._commands: deque[tuple[Command, Reply]] = deque()
         self._barriers: list[Reply] = []
         self._pending = _Pending()
-        self._takeover_ends: float | None = clock + TAKEOVER_S
-        self._looked = self._next_entry = self._busy_since = self._led_at = clock
-        self._next_look = 0.0
-        self._patience = LEAD_SILENT_S
+        self._next_entry, self._next_look = clock, 0.0
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
         for round_ in machine.open.values():
             self.seats.inherit(round_, machine.pool["outcome"][round_.seats], clock)
-        for name in gateways:
-            self.attach(name, clock)
-
-    def attach(self, name: Name, clock: float) -> None:
-        self.detach(name)
-        number = self._sessions_started = self._sessions_started + 1
-        session_id = self.term, number
-        start = Update(session_id, start=list(self.seats.open), needs=self._needs)
-        sessions = self.offers.sessions | {name: Session(name, session_id, clock, start)}
-        self.offers.sessions = dict(sorted(sessions.items()))
-
-    def detach(self, name: Name) -> None:
-        if session := self.offers.sessions.pop(name, None):
-            self._give_up(session)
+        self.sessions.attach(gateways, clock)
 
     def report(self, name: Name, report: Report, clock: float) -> bool:
         """Returns whether its gateway had been given up, and so is now due an update."""
-        session = self.offers.sessions[name]
-        if session.silent:
-            if clock - session.heard < MOST_PATIENCE_S:  # it was only slow, as others may be
-                self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * (clock - session.heard)))
-            self.attach(name, clock)
-        if session.silent or report.session != session.id:
+        session = self.sessions[name]
+        if not self.sessions.hear(session, report, clock):
             return session.silent
-        session.heard, session.stamp, session.open = clock, report.stamp, report.open
-        if report.supply is not None:
-            session.supply = {need: (matching, free) for need, matching, free in report.supply}
-        if report.claims:
-            self.seats.claim(session.number, np.frombuffer(report.claims, CLAIM), report.zones)
         if report.results:
             self._reports.append((session, report))
-        if report.results or report.claims or self._takeover_ends:
+        if report.results or report.claims or self.sessions.takeover_ends:
             self._next_look = 0.0
         return False
 
     def check_capacity(self, more: float, shards: int) -> None:
-        """Refuse more seats a second than this shard, or its share of the gateways, can keep on time."""
         waiting = sum(load_of(c.spec) for c, _ in self._commands if isinstance(c, CreateJob))
         load = sum(job.load for job in self._machine.jobs.values()) + waiting
-        gateways = max(len(self.offers.sessions), shards)
-        most = min(SHARD_SEATS_PER_S, GATEWAY_SEATS_PER_S * gateways / shards)
-        if load + more > most:
-            raise Overloaded(
-                f"the shard's jobs ask for {load:,.0f} seats a second, this one for {more:,.0f} more, and "
-                f"its capacity is {most:,.0f}; use a smaller fan-out or a longer period, or add nodes"
-            )
+        capacity.check_load(load, more, len(self.sessions), shards)
 
     def command(self, command: Command | None, reply: Reply) -> None:
         """Replies once it is applied. None only waits for an entry, which proves that we still lead."""
@@ -158,10 +107,10 @@ class Leader:
             reply(NotLeader("the shard's leader changed"))
 
     def updates(self, clock: float) -> list[tuple[Name, Update]]:
-        ready = [(name, s.update) for name, s in self.offers.sessions.items() if s.update is not None]
+        ready = [(s.name, s.update) for s in self.sessions if s.update is not None]
         for name, update in ready:
             update.clock, update.pace = clock, self._pace(clock)
-            self.offers.sessions[name].update = None
+            self.sessions[name].update = None
         return ready
 
     @property
@@ -171,19 +120,15 @@ class Leader:
     @property
     def refusal(self) -> str:
         """Why no round can open now, or ""."""
-        if self._machine.seats_held > SEATS_HELD:
-            return (
-                f"the shard holds {SEATS_HELD:,} seats open to late work; shorten late_window, or add nodes"
-            )
-        return self.blocked
+        return capacity.memory_refusal(self._machine.seats_held) or self._surroundings.blocked
 
     def propose(self, clock: float) -> Entry | None:
         if clock < self.wake_at:
             return None
-        self._judge_gateways(clock)
+        self.sessions.judge(clock)
         entry, pending = Entry(FORMAT, clock), _Pending()
         self._admit(entry, pending)
-        self._next_look = min(clock + LEAD_BEAT_S, self._takeover_ends or math.inf)
+        self._next_look = min(clock + LEAD_BEAT_S, self.sessions.takeover_ends or math.inf)
         self._tend_rounds(entry, pending)
         self._open_rounds(entry)
         self._take_commands(entry, pending)
@@ -198,7 +143,7 @@ class Leader:
 
     def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
         pending, self._pending = self._pending, _Pending()
-        jobs, sessions = self._machine.jobs, self.offers.sessions.values()
+        jobs = self._machine.jobs
         for session, outcomes in pending.outcomes:
             session.next_update.outcomes.append(outcomes)
         for sealed in pending.sealed:
@@ -217,13 +162,13 @@ class Leader:
         for job_id in touched & jobs.keys():
             self._schedule.review(jobs[job_id])
         changed = any(not isinstance(command, CheckedSubmit) for command in entry.commands)
-        needs = self._needs
+        needs = self.sessions.needs
         if changed:
             self._review_jobs()
-        if needs != self._needs:
+        if needs != self.sessions.needs:
             self._supply_due = clock + TAKEOVER_S
         ended = [job_id for job_id in touched if changed and job_id in jobs and jobs[job_id].ended]
-        for session in sessions:
+        for session in self.sessions:
             if session.silent:
                 continue
             if pending.sealed:
@@ -231,8 +176,8 @@ class Leader:
             if opened or ended:
                 session.next_update.opened += keys
                 session.next_update.ended += ended
-            if needs != self._needs:
-                session.next_update.needs = self._needs
+            if needs != self.sessions.needs:
+                session.next_update.needs = self.sessions.needs
         self._next_look = min(
             self._next_look, self._schedule.next_at, clock + REFILL_S if opened else math.inf
         )
@@ -249,56 +194,15 @@ class Leader:
         oldest = next(iter(self.seats.open.values())).round
         _, usual = (self._machine.jobs[oldest.key >> 32].recent or [("", 0.0)])[-1]
         affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
-        return min(self._slowest_pace, self.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
+        return min(
+            self._slowest_pace, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable)
+        )
 
     def _review_jobs(self) -> None:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
         specs += [round_.spec for round_ in self._machine.open.values()]
-        self._needs = list(dict.fromkeys(spec.need for spec in specs))
+        self.sessions.needs = list(dict.fromkeys(spec.need for spec in specs))
         self._slowest_pace = min((min(s.deadline, s.every or math.inf) / 10 for s in specs), default=math.inf)
-
-    def _give_up(self, session: Session) -> None:
-        session.silent = True
-        self.seats.lose(session.number)
-
-    def _judge_gateways(self, clock: float) -> None:
-        stalled = clock - self._looked - 2 * LEAD_BEAT_S  # time in which we were not listening proves nothing
-        self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
-        self._looked = clock
-        sessions = self.offers.sessions.values()
-        for session in sessions:
-            if stalled > 0:
-                session.heard = min(clock, session.heard + stalled)
-        if not self.seats.open:  # gateways speak less often then
-            self._busy_since = clock
-        least = (
-            self._patience
-            if self._busy_since + self._patience < clock
-            else max(self._patience, IDLE_SILENT_S)
-        )
-        for session in sessions:
-            if not session.silent and self._is_overdue(session, clock, least):
-                self._give_up(session)
-        if self._takeover_ends is None:
-            return
-        self._takeover_ends += max(0.0, stalled)
-        awaited = [s for s in sessions if s.stamp is None and not self._is_overdue(s, clock, TAKEOVER_S)]
-        if clock > self._led_at + MOST_PATIENCE_S:
-            awaited = []  # a gateway that keeps restarting must not hold up deadlines
-        if awaited and clock >= self._takeover_ends:
-            self._takeover_ends = clock + REFILL_S
-        elif not awaited and (sessions or clock >= self._takeover_ends):
-            self._takeover_ends = None
-            for seating in self.seats.open.values():
-                state, gateway = self.seats.state(seating), self.seats.gateway(seating)
-                # If nobody knows of the round, the last leader was lost before it asked anyone.
-                known = gateway.any() or (state > OWED).any()
-                state[(state == OWED) & (gateway == 0)] = SILENT if known else UNOFFERED
-
-    def _is_overdue(self, session: Session, clock: float, patience: float) -> bool:
-        """A gateway that falls silent with its whole node is soon given up. One alone may just be busy."""
-        silence = clock - session.heard
-        return silence >= patience and (silence > LONE_PATIENCE_S or not self.is_up(session.name[1]))
 
     def _admit(self, entry: Entry, pending: _Pending) -> None:
         taken, size = [], 0
@@ -325,15 +229,15 @@ class Leader:
         clock, closed, size = entry.clock, set(), 0
         for key, seating in self.seats.open.items():
             job = self._machine.jobs[key >> 32]
-            may_refill = clock >= seating.refill_at and self._takeover_ends is None
+            may_refill = clock >= seating.refill_at and self.sessions.takeover_ends is None
             if may_refill and (dealt := self.offers.refill(job, seating, clock)):
                 entry.mixed.append(key)
                 pending.refills.append((seating, dealt))
                 continue
             if key - 1 in self.seats.open and key - 1 not in closed:
                 continue
-            if self._takeover_ends and seating.round.due <= clock < self._led_at + TAKEOVER_S:
-                continue  # its results and its seats' holders are about to be known
+            if seating.round.due <= clock and self.sessions.expects_claims(clock):
+                continue
             cause = sealing.why_close(self.seats, seating, entry.hauls.get(key), clock)
             if cause is None or size > ENTRY_BYTES:
                 self._next_look = min(self._next_look, clock if cause else sealing.closes_by(seating, clock))
@@ -345,8 +249,7 @@ class Leader:
             pending.sealed.append(sealing.tell_gateways(self.seats, seating, seal, last))
 
     def _open_rounds(self, entry: Entry) -> None:
-        sessions = self.offers.sessions.values()
-        if self._takeover_ends and 2 * sum(s.stamp is not None for s in sessions) <= len(sessions):
+        if self.sessions.too_few_heard():
             return
         clock = entry.clock
         for job in list(self._schedule.due(clock)):

@@ -6,10 +6,12 @@ import random
 import numpy as np
 
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.gateways import Name, Session, deal, preferred
+from tallyhouse.rounds.gateways import Session, deal, preferred
 from tallyhouse.rounds.schedule import hold_s
 from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats
+from tallyhouse.rounds.sessions import Sessions
 from tallyhouse.rounds.state import Job
+from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import Ask
 
@@ -21,24 +23,24 @@ Deal = list[tuple[Session, Column]]
 
 
 class Offers:
-    def __init__(self, seats: Seats, rng: random.Random) -> None:
-        self.sessions: dict[Name, Session] = {}  # in order of name
-        self.place = 0, 1  # this shard's index, and the number of shards
-        self._seats, self._rng = seats, rng
+    def __init__(
+        self, seats: Seats, sessions: Sessions, surroundings: Surroundings, rng: random.Random
+    ) -> None:
+        self._seats, self._sessions, self._surroundings, self._rng = seats, sessions, surroundings, rng
 
     def supply(self, spec: JobSpec) -> tuple[int, int]:
         """Seats that a new round could fill, and live workers that match."""
         need = spec.need
-        counts = [session.offers(need) for session in self.sessions.values()]
+        counts = [session.offers(need) for session in self._sessions]
         return min(spec.fanout, sum(free for _, free in counts)), sum(matching for matching, _ in counts)
 
     def awaits_supply(self, spec: JobSpec) -> bool:
-        return any(not s.silent and spec.need not in s.supply for s in self.sessions.values())
+        return any(not s.silent and spec.need not in s.supply for s in self._sessions)
 
     def first(self, job: Job, seating: Seating) -> None:
         spec = seating.round.spec
         need = spec.need
-        sessions = preferred(list(self.sessions.values()), need, spec.fanout, self.place)
+        sessions = preferred(list(self._sessions), need, spec.fanout, self._surroundings.place)
         room = [session.offers(need)[1] for session in sessions]
         self.ask(job, seating, self._deal(seating, np.arange(spec.fanout), sessions, room), True)
 
@@ -60,7 +62,7 @@ class Offers:
         if lacking > 0:
             wanted = np.concatenate((wanted, true_at(state == SILENT)[:lacking]))
         need, holders = spec.need, self._seats.gateway(seating)[state >= OWED]
-        sessions = [session for session in self.sessions.values() if session.offers(need)[1]]
+        sessions = [session for session in self._sessions if session.offers(need)[1]]
         room = []
         for session in sessions:
             matching, free = session.offers(need)

@@ -14,6 +14,7 @@ from tallyhouse.rounds.entry import Entry
 from tallyhouse.rounds.gateways import Name
 from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.machine import Machine
+from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.mesh import Report
 
 CELLS = 1 << 24
@@ -24,25 +25,31 @@ _entry = Decoder(Entry)
 class Shard:
     """After each step the owner takes `machine.records`, `seals` and the leader's updates."""
 
-    def __init__(self, cluster: str, clock: ShardClock, rng: random.Random, cells: int = CELLS) -> None:
+    def __init__(
+        self,
+        cluster: str,
+        clock: ShardClock,
+        surroundings: Surroundings,
+        rng: random.Random,
+        cells: int = CELLS,
+    ) -> None:
         self.clock = clock
         self.machine = Machine(cells)
         self.leader: Leader | None = None
-        self.is_up: Callable[[str], bool] = lambda node: False  # whether any process of a node is heard
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
-        self._cluster, self._rng, self._cells = cluster, rng, cells
+        self._cluster, self._surroundings, self._rng, self._cells = cluster, surroundings, rng, cells
         self._gateways: dict[Name, None] = {}
 
     def attach(self, name: Name, now: float) -> None:
         self._gateways[name] = None
         if self.leader:
-            self.leader.attach(name, self.clock.read(now))
+            self.leader.sessions.attach([name], self.clock.read(now))
 
     def detach(self, name: Name) -> None:
         del self._gateways[name]
         if self.leader:
-            self.leader.detach(name)
+            self.leader.sessions.detach(name)
 
     def report(self, name: Name, report: Report, now: float) -> bool:
         """Returns whether a step is needed sooner than was last asked for."""
@@ -81,9 +88,14 @@ class Shard:
         self.clock.at_least(self.machine.clock, now)
         self.clock.heard(term, self.clock.read(now), now)
         self.leader = Leader(
-            self._cluster, term, self.machine, self._gateways, self.clock.read(now), self._rng
+            self._cluster,
+            term,
+            self.machine,
+            self._gateways,
+            self._surroundings,
+            self.clock.read(now),
+            self._rng,
         )
-        self.leader.is_up = self.is_up
         self.counters["elections_won"] += 1
 
     def follow(self, now: float) -> None:

@@ -1,0 +1,115 @@
+"""Which gateways a leader believes in: their sessions, its patience with them, and its wait at takeover."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from tallyhouse.model.job import Need
+from tallyhouse.rounds.gateways import Name, Session
+from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seats
+from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.wire.mesh import CLAIM, IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
+
+TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
+TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
+MOST_PATIENCE_S = 1.0  # with a silent gateway
+LONE_PATIENCE_S = 0.6
+FORGET_RATE = 0.02  # seconds of extra patience lost each second
+
+
+class Sessions:
+    """Iterates over the sessions in order of name."""
+
+    def __init__(self, term: int, seats: Seats, surroundings: Surroundings, clock: float) -> None:
+        self.needs: list[Need] = []  # what gateways report their supply for
+        self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
+        self._term, self._seats, self._surroundings = term, seats, surroundings
+        self._named: dict[Name, Session] = {}
+        self._started = 0
+        self._looked = self._busy_since = self._led_at = clock
+        self._patience = LEAD_SILENT_S
+
+    def __iter__(self) -> Iterator[Session]:
+        return iter(self._named.values())
+
+    def __len__(self) -> int:
+        return len(self._named)
+
+    def __getitem__(self, name: Name) -> Session:
+        return self._named[name]
+
+    def attach(self, names: Iterable[Name], clock: float) -> None:
+        for name in names:
+            self.detach(name)
+            self._started += 1
+            session_id = self._term, self._started
+            start = Update(session_id, start=list(self._seats.open), needs=self.needs)
+            self._named[name] = Session(name, session_id, clock, start)
+        self._named = dict(sorted(self._named.items()))
+
+    def detach(self, name: Name) -> None:
+        if session := self._named.pop(name, None):
+            self._give_up(session)
+
+    def hear(self, session: Session, report: Report, clock: float) -> bool:
+        """Returns whether the report is of the current session. A gateway given up starts a new one."""
+        if session.silent:
+            if clock - session.heard < MOST_PATIENCE_S:  # it was only slow, as others may be
+                self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * (clock - session.heard)))
+            self.attach([session.name], clock)
+        if session.silent or report.session != session.id:
+            return False
+        session.heard, session.stamp, session.open = clock, report.stamp, report.open
+        if report.supply is not None:
+            session.supply = {need: (matching, free) for need, matching, free in report.supply}
+        if report.claims:
+            self._seats.claim(session.number, np.frombuffer(report.claims, CLAIM), report.zones)
+        return True
+
+    def too_few_heard(self) -> bool:
+        """Rounds that opened now would go to a few gateways, or to none."""
+        return bool(self.takeover_ends) and 2 * sum(s.stamp is not None for s in self) <= len(self)
+
+    def expects_claims(self, clock: float) -> bool:
+        """Even an overdue round waits this long: its results and its seats' holders are about to be known."""
+        return bool(self.takeover_ends) and clock < self._led_at + TAKEOVER_S
+
+    def judge(self, clock: float) -> None:
+        stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
+        self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
+        self._looked = clock
+        if not self._seats.open:  # gateways speak less often then
+            self._busy_since = clock
+        busy = self._busy_since + self._patience < clock
+        patience = self._patience if busy else max(self._patience, IDLE_SILENT_S)
+        for session in self:
+            session.heard = min(clock, session.heard + stalled)
+            if not session.silent and self._is_overdue(session, clock, patience):
+                self._give_up(session)
+        if self.takeover_ends is not None:
+            self._take_over(self.takeover_ends + stalled, clock)
+
+    def _take_over(self, ends: float, clock: float) -> None:
+        awaited = any(s.stamp is None and not self._is_overdue(s, clock, TAKEOVER_S) for s in self)
+        if clock > self._led_at + MOST_PATIENCE_S:
+            awaited = False  # a gateway that keeps restarting must not hold up deadlines
+        if awaited or (not self._named and clock < ends):
+            self.takeover_ends = ends if clock < ends else clock + TAKEOVER_STEP_S
+            return
+        self.takeover_ends = None
+        for seating in self._seats.open.values():
+            state, gateway = self._seats.state(seating), self._seats.gateway(seating)
+            # If nobody knows of the round, the last leader was lost before it asked anyone.
+            known = gateway.any() or (state > OWED).any()
+            state[(state == OWED) & (gateway == 0)] = SILENT if known else UNOFFERED
+
+    def _is_overdue(self, session: Session, clock: float, patience: float) -> bool:
+        """A gateway that falls silent with its whole node is soon given up. One alone may just be busy."""
+        silence = clock - session.heard
+        return silence >= patience and (
+            silence > LONE_PATIENCE_S or not self._surroundings.is_up(session.name[1])
+        )
+
+    def _give_up(self, session: Session) -> None:
+        session.silent = True
+        self._seats.lose(session.number)

@@ -1,0 +1,12 @@
+"""What a shard's leader must know of its process and cluster. The replica keeps it current."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+
+@dataclass(slots=True)
+class Surroundings:
+    is_up: Callable[[str], bool]  # whether any process of a node is heard
+    blocked: str = ""  # why no round may open
+    stretch: float = 1.0  # of the time between entries
+    place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards
