@@ -65,7 +65,9 @@ the 60th and the 120th second. The scrub adds 0.15%. These files were about 45 M
 - A drop order is kept for 120 s after it is due. A replica that was away for longer deletes the job's rows as its
   scrub meets them. No read depends on that, since reads start from the job.
 - The scrub reads 128 rows a second, so a pass over a full day at full load (21 million rows) takes two days.
-  Reads check what they touch at once.
+  Reads check what they touch at once. A pass once ended only when a step found no row, so on a shard that sealed every
+  second it followed the newest rows for ever. A test on real processes missed a flipped byte for 30 s that way. A pass now
+  covers what was held when it began.
 - A range that every replica has lost stays a gap until an operator gives it up. Reads that it could affect are
   unavailable, and the alarm says so.
 - Past 128 MiB of unwritten records, further ones become a gap, and the log is not cut until it is filled.

@@ -1,7 +1,9 @@
+from dataclasses import replace
+
 import pytest
 
 from tallyhouse.consensus.ballot import FORCE_COMMAND
-from tests.sim.group import Group
+from tests.sim.group import SMALL, Group
 
 
 def only_a_and_b_hold_entries_and_both_die():
@@ -200,3 +202,25 @@ def test_a_nearly_full_leader_hands_over_unless_every_disk_is():
     assert group.leader is group.c
     group.a.member.set_cramped(False)
     group.until(lambda: group.leader is group.a, 1)
+
+
+@pytest.mark.parametrize("busy", [False, True])
+@pytest.mark.parametrize("harm", ["flip_byte", "remove"])
+@pytest.mark.parametrize("which", ["snapshot", "older segment", "last segment"])
+@pytest.mark.parametrize("name", "ab")
+def test_damage_that_nobody_reads_is_mended_before_a_restart_needs_the_file(name, which, harm, busy):
+    group = Group(tuning=replace(SMALL, snapshot_entries=10**6)).start().settle()
+    replica = group.replicas[name]
+    replica.member._machine.snapshot_wanted = True
+    group.run(2)
+    group.period_s = 0.02 * busy
+    group.run(0.1)
+    segments = [file for file in replica.disk.names() if file.startswith("log-")]
+    getattr(replica.disk, harm)({"snapshot": which, "older segment": segments[-2]}.get(which, segments[-1]))
+    group.run(30)
+    assert not replica.status().alarm
+    replica.kill()
+    replica.start()
+    assert replica.status().voting and not replica.status().alarm
+    group.period_s = 0.02
+    group.settle()

@@ -239,6 +239,16 @@ async def test_the_scrub_finds_a_damaged_row_that_nobody_reads(shard, _):
     assert await everything(a) == pairs(added)
 
 
+def test_the_scrub_returns_to_old_rows_while_new_ones_keep_coming(tmp_path):
+    stored, scrubbed = history.History(tmp_path / "shard-1"), []
+    for step in range(10):
+        stored.add(records(5, first=1 + 5 * step))
+        stored.flush()
+        scrubbed += [row.seq for row in stored.scrub()]
+    stored.close()
+    assert scrubbed.count(1) > 1
+
+
 @in_loop
 async def test_a_file_with_a_broken_index_is_rebuilt_without_peers(shard, _):
     added = records(600)

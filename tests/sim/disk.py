@@ -24,6 +24,9 @@ class FakeFolder:
             raise OSError(errno.EIO, "Input/output error")
         return bytes(self._file(name)[offset : None if size is None else offset + size])
 
+    def uncache(self, name):
+        self._file(name)
+
     def write(self, name, offset, parts):
         data = b"".join(parts)
         file = self._file(name) if offset else self.files.setdefault(name, bytearray())

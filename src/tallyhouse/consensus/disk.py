@@ -1,6 +1,6 @@
 """What a member asks of its disk, and what it is given at the start.
 
-Write and Read run in order on one thread. Save and Load run in order on another.
+Write and Read run in order on one thread. Save, Load and Scrub run in order on another.
 """
 
 from collections.abc import Callable
@@ -51,12 +51,19 @@ class Load:
 
 
 @dataclass(frozen=True)
+class Scrub:
+    """Verify the next piece of what a restart would need: the snapshot, and the log that follows it."""
+
+    snapshot_index: int
+
+
+@dataclass(frozen=True)
 class Snapshot:
     position: Position
     data: bytes
 
 
-Job = Write | Read | Save | Load
+Job = Write | Read | Save | Load | Scrub
 Result = list[Entry] | Snapshot | OSError | None
 
 

@@ -3,7 +3,7 @@
 import math
 from random import Random
 
-from tallyhouse.consensus.disk import Save, Snapshot
+from tallyhouse.consensus.disk import Save, Scrub, Snapshot
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.messages import Position
 from tallyhouse.consensus.service import Service
@@ -21,7 +21,7 @@ class Machine:
         self._log = log
         self._tuning = tuning
         self._random = random
-        self._retry_at = -math.inf
+        self._retry_at = self._scrub_at = -math.inf
         self._draw_interval()
 
     @property
@@ -54,6 +54,19 @@ class Machine:
         if not due or not self.may_save(now):
             return None
         return Save(self._log.position(self.applied), self.service.snapshot())
+
+    def next_scrub(self, now: float) -> Scrub | None:
+        if now < self._scrub_at or self.saving or self.snapshot_wanted:
+            return None
+        self._scrub_at = math.inf
+        return Scrub(self.snapshot_index)
+
+    def scrubbed(self, damage: OSError | None, now: float) -> None:
+        """The state in memory is sound, so a new snapshot makes any damaged file needless."""
+        self._scrub_at = now + self._tuning.scrub_s
+        if damage:
+            self.error = f"{damage}, and is being replaced"
+            self.snapshot_wanted = True
 
     def save_failed(self, error: OSError, now: float) -> None:
         self.error = f"cannot store a snapshot: {error.strerror or error}"

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from random import Random
 
 from tallyhouse.consensus.ballot import epoch
-from tallyhouse.consensus.disk import Job, Output, Result, Save, Snapshot, Stored, Write
+from tallyhouse.consensus.disk import Job, Output, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.follower import Follower
 from tallyhouse.consensus.leader import CAUGHT_UP_ENTRIES, Leader
@@ -112,8 +112,13 @@ class Member:
             peer.fit = False
 
     def finished(self, job: Job, result: Result, now: float) -> None:
+        error = result if isinstance(result, OSError) else None
         if isinstance(job, Write):
-            self._writer.finished(result if isinstance(result, OSError) else None, now)
+            self._writer.finished(error, now)
+        elif isinstance(job, Scrub):
+            self._machine.scrubbed(error, now)
+            if error:
+                self._writer.change()  # the state may be in a damaged segment, and no snapshot holds it
         elif isinstance(job, Save):
             self._saved(job, result, now)
         elif self._leader:
@@ -268,6 +273,8 @@ class Member:
         machine = self._machine
         if write := self._writer.next_write(machine.snapshot_index, now):
             self._output.jobs.append(write)
+        if scrub := machine.next_scrub(now):
+            self._output.jobs.append(scrub)
         incoming = self._follower.incoming if self._follower else None
         save: Save | None
         if incoming and incoming.complete and machine.may_save(now):

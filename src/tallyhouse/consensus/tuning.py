@@ -21,6 +21,7 @@ class Tuning:
     disk_stall_s: float = 0.25
     disk_retry_s: float = 0.2
     snapshot_retry_s: float = 2.0
+    scrub_s: float = 1.0  # between pieces
     transfer_s: float = 0.2  # for a successor to take over
     steady_s: float = 5.0  # before leadership returns to the preferred node
     patience_s: float = 1.0  # left to a proven majority before recovery is tried in its place

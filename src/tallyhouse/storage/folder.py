@@ -13,6 +13,9 @@ class Folder(Protocol):
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes: ...
 
+    def uncache(self, name: str) -> None:
+        """Make the next reads come from the disk itself."""
+
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         """Create the file if need be. The contents are synced on return, but not the name."""
 
@@ -40,6 +43,10 @@ class DiskFolder:
         with open(self._prefix + name, "rb") as file:
             file.seek(offset)
             return file.read(size)
+
+    def uncache(self, name: str) -> None:
+        with open(self._prefix + name, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         create = 0 if offset else os.O_CREAT

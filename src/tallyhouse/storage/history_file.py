@@ -67,7 +67,7 @@ class State(msgspec.Struct):
     head: int = 0
     held: Spans = ()
     order_lengths: set[int] = set()
-    scrub_from: int = 0
+    unscrubbed: Spans = ()  # what is left of the scrub's present pass
 
 
 class HistoryFile:

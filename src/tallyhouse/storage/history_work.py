@@ -93,11 +93,15 @@ def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
 
 
 def scrub(file: HistoryFile) -> list[Row]:
-    """Read the next few rows through every tree, so that damage is found while peers can still mend it."""
-    _, rows = copy(file, ((file.state.scrub_from, LAST_SEQ),), SCRUB_ROWS)
+    """Read the next few rows through every tree, so that damage is found while peers can still mend it.
+
+    A pass covers what was held when it began. One that ran on to the newest row would never end.
+    """
+    if not file.state.unscrubbed:
+        file.forget_cache()
+        file.state.unscrubbed = file.state.held
+    done, rows = copy(file, file.state.unscrubbed, SCRUB_ROWS)
     if any(file.find(row.key) != row.seq for row in rows):
         raise Damaged("a row is missing from the key indexes")
-    file.state.scrub_from = rows[-1].seq + 1 if rows else 0
-    if not rows:
-        file.forget_cache()
+    file.state.unscrubbed = spans.without(file.state.unscrubbed, done)
     return rows

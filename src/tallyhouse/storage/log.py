@@ -29,6 +29,14 @@ class Place(NamedTuple):
 
 
 @dataclass
+class Segment:
+    name: str
+    prev_index: int  # of its first record
+    size: int = 0  # of its synced records
+    spoiled: bool = False  # the scrub found damage, so it takes no more records
+
+
+@dataclass
 class Replay:
     """The log as its records build it up."""
 
@@ -60,10 +68,9 @@ class LogFiles:
         self._mark = mark
         self._segment_bytes = segment_bytes
         self._encoder = msgspec.msgpack.Encoder()
-        self._segments: list[tuple[str, int]] = []  # each with the prev_index of its first record
+        self._segments: list[Segment] = []
         self._places: list[Place] = []
         self._number = 0
-        self._size = 0  # of the last segment
         self._torn = False
 
     def open(self) -> Replay:
@@ -85,20 +92,23 @@ class LogFiles:
                 replay.add(write, record.stamp)
                 self._note(write, name if position == 0 else None, record.stamp, record.size)
         if self._segments:  # drop a torn tail, and sync what a killed process may have left unsynced
-            self._folder.truncate(self._segments[-1][0], self._size)
+            self._folder.truncate(self._segments[-1].name, self._segments[-1].size)
         return replay
 
     def forget(self) -> None:
         """Give up every segment as damaged."""
-        self.damaged += [name for name, _ in self._segments]
+        self.damaged += [segment.name for segment in self._segments]
         self._segments, self._places = [], []
 
     def append(self, write: Write) -> None:
         """Sync the write and then set the mark. After a failure, the next write takes its place."""
         body = self._encoder.encode(write)
         header, stamp = self._format.header(self._number + 1, body)
-        is_new = not self._segments or self._size >= self._segment_bytes
-        name, offset = (f"{PREFIX}{stamp.number:016d}", 0) if is_new else (self._segments[-1][0], self._size)
+        last = self._segments[-1] if self._segments else None
+        name, offset = f"{PREFIX}{stamp.number:016d}", 0
+        if last and last.size < self._segment_bytes and not last.spoiled:
+            name, offset = last.name, last.size
+        is_new = not offset
         if self._torn and is_new:
             self._folder.remove(name)
         elif self._torn:
@@ -126,6 +136,12 @@ class LogFiles:
             raise DamageError(f"the log no longer holds entry {first}")
         return entries
 
+    def segments_after(self, index: int) -> list[Segment]:
+        """Those that a restart from a snapshot at `index` would need. Safe to call from any thread."""
+        segments = self._segments[:]
+        starts = [at for at, segment in enumerate(segments) if segment.prev_index <= index]
+        return segments[max(starts, default=0) :]
+
     def _scan(self, name: str, is_last: bool) -> list[Record] | None:
         """A segment's records, or None if it is damaged.
 
@@ -146,19 +162,19 @@ class LogFiles:
 
     def _note(self, write: Write, new_segment: str | None, stamp: Stamp, size: int) -> None:
         if new_segment:
-            self._segments.append((new_segment, write.prev_index))
-            self._size = 0
+            self._segments.append(Segment(new_segment, write.prev_index))
+        segment = self._segments[-1]
         while self._places and self._places[-1].prev_index >= write.prev_index:
             self._places.pop()
-        self._places.append(Place(write.prev_index, self._segments[-1][0], self._size, size))
+        self._places.append(Place(write.prev_index, segment.name, segment.size, size))
         self._number = stamp.number
-        self._size += size
+        segment.size += size
 
     def _cut(self, cut: int) -> None:
         for _ in range(REMOVALS_PER_WRITE):
-            if len(self._segments) < 2 or not cut or self._segments[1][1] > cut:
+            if len(self._segments) < 2 or not cut or self._segments[1].prev_index > cut:
                 return
-            name = self._segments[0][0]
+            name = self._segments[0].name
             self._folder.remove(name)
             del self._segments[0]
             self._places = [place for place in self._places if place.segment != name]

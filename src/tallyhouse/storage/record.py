@@ -39,6 +39,11 @@ class Record(NamedTuple):
         return HEADER_BYTES + len(self.body)
 
 
+def claimed_size(data: bytes, offset: int = 0) -> int:
+    """The size of the record at `offset`, on the word of its unverified header."""
+    return HEADER_BYTES + int(_FIELDS.unpack_from(data, offset)[-1])
+
+
 class Format:
     """Records of one group of one cluster."""
 
@@ -55,8 +60,7 @@ class Format:
         start = offset + HEADER_BYTES
         if start > len(data):
             return None
-        length = _FIELDS.unpack_from(data, offset)[-1]
-        return self.check(data[offset:start], memoryview(data)[start : start + length])
+        return self.check(data[offset:start], memoryview(data)[start : offset + claimed_size(data, offset)])
 
     def check(self, header: bytes, body: Buffer) -> Record | None:
         if len(header) != HEADER_BYTES:

@@ -2,13 +2,14 @@
 
 from msgspec.structs import replace
 
-from tallyhouse.consensus.disk import HardState, Job, Read, Result, Save, Snapshot, Stored, Write
+from tallyhouse.consensus.disk import HardState, Job, Load, Read, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.messages import Position
 from tallyhouse.storage import snapshot as snapshot_file
 from tallyhouse.storage.folder import Folder
 from tallyhouse.storage.log import SEGMENT_BYTES, LogFiles, Replay
 from tallyhouse.storage.mark import Mark
 from tallyhouse.storage.record import Format
+from tallyhouse.storage.scrub import Scrubber
 
 SET_ASIDE = "damaged-"  # such files are kept for inspection until the next snapshot
 
@@ -27,6 +28,7 @@ class Store:
         self._format = Format(cluster, group)
         self._mark = Mark(marks, f"{cluster}-{me}-{group}.mark", self._format)
         self._log = LogFiles(folder, self._format, self._mark, segment_bytes)
+        self._scrubber = Scrubber(folder, self._format, self._log)
 
     def open(self) -> Stored:
         snapshot, damaged = self._open_snapshot()
@@ -54,16 +56,20 @@ class Store:
     def perform(self, job: Job) -> Result:
         """A disk's failure is a result like any other: the member raises the alarm and tries again."""
         try:
-            if isinstance(job, Write):
-                self._log.append(job)
-                return None
-            if isinstance(job, Read):
-                return self._log.read(job.first, job.last)
-            return (
-                self._save(job) if isinstance(job, Save) else snapshot_file.load(self._folder, self._format)
-            )
+            match job:
+                case Write():
+                    self._log.append(job)
+                case Scrub():
+                    self._scrubber.step(job.snapshot_index)
+                case Read():
+                    return self._log.read(job.first, job.last)
+                case Save():
+                    return self._save(job)
+                case Load():
+                    return snapshot_file.load(self._folder, self._format)
         except OSError as error:
             return error
+        return None
 
     def _open_snapshot(self) -> tuple[Snapshot | None, list[str]]:
         try:
