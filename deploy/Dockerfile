@@ -1,5 +1,5 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t tallyhouse:0.1.0 .
-FROM python:3.11-slim-bookworm AS build
+FROM python:3.11-bookworm AS build
 WORKDIR /source
 COPY pyproject.toml requirements.txt README.md ./
 COPY src src

@@ -8,6 +8,7 @@ import json
 import random
 import sys
 import tempfile
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,7 @@ from tallyhouse.model.job import Need
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.mesh import RESULT, Ask, Update, round_key
+from tallyhouse.wire.spans import Spans
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
 from tests.worker.scripted import frames, outcomes, pack, tasks, welcome
@@ -112,21 +114,23 @@ def gateway(data):
     for slot in 1, 2, 3, 4:
         core.door.connect(slot, 0)
     for read in frame(wire.HELLO, pack(hello())), frame(wire.BEAT):
-        core.receive([(slot, read) for slot in (1, 2, 4)])
+        core.receive(Spans.of([(slot, read) for slot in (1, 2, 4)]))
         core.step(0)
     core.step(0.05)
     ask = Ask(round_key(7, 1), np.arange(3, dtype="<u4").tobytes(), need, "j", b"\xc0", 0, 9, 0, 30, None)
     core.update(1, Update((1, 1), start=[], needs=[need], opened=[ask.key], asks=[ask]), 0.05)
     core.step(0.1)
     core.send(0.1)
-    for slot, written in core.mail.writes:
+    for slot, written in chain(*core.mail.writes):
         tickets.update((slot, body[:22]) for kind, _, body in frames(written) if kind == wire.TASKS)
     assert tickets.keys() == {1, 2, 4}
     for step, read in enumerate(filter(None, data.split(CUT)[:50])):
         slot, now = read[0] % 3 + 1, 0.11 + step / 50
         if slot not in core.door.splitters:
             core.door.connect(slot, now)
-        core.receive([(4, frame(wire.BEAT)), (slot, read[1:].replace(b"T" * 22, tickets.get(slot, b"")))])
+        core.receive(
+            Spans.of([(4, frame(wire.BEAT)), (slot, read[1:].replace(b"T" * 22, tickets.get(slot, b"")))])
+        )
         for shard, report in core.step(now):
             pack(report)
             if rows := len(report.results) // RESULT.itemsize:

@@ -1,5 +1,6 @@
 """A gateway's core with real worker cores on one side, and a scripted shard on the other."""
 
+from itertools import chain
 from random import Random
 
 import numpy as np
@@ -8,6 +9,7 @@ from tallyhouse.gateway.core import Gateway
 from tallyhouse.model.job import Need
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.mesh import CLAIM, RESULT, Ask, Update, round_key
+from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
@@ -35,7 +37,7 @@ class Bench:
         core = self.workers[slot] = core or WorkerCore(hello, lambda welcome: None)
         self.heard[slot] = b""
         self.gateway.door.connect(slot, self.now)
-        self.gateway.receive([(slot, core.connect(self.now + 1))])
+        self.gateway.receive(Spans.of([(slot, core.connect(self.now + 1))]))
 
     def update(self, **fields):
         self.gateway.update(SHARD, Update(self.session, clock=self.now, **fields), self.now)
@@ -68,7 +70,7 @@ class Bench:
             self.now += TICK_S
             awake = {slot: core for slot, core in self.workers.items() if slot not in self.frozen}
             due = [(slot, core.flush(self.now)) for slot, core in awake.items() if core.wake_at <= self.now]
-            self.gateway.receive([(slot, data) for slot, data in due if data])
+            self.gateway.receive(Spans.of([(slot, data) for slot, data in due if data]))
             for _, report in self.gateway.step(self.now):
                 self.rows += [np.frombuffer(report.results, RESULT)] if report.results else []
                 self.claims += np.frombuffer(report.claims, CLAIM)[["seat", "state"]].tolist()
@@ -77,7 +79,7 @@ class Bench:
     def _deliver(self):
         self.gateway.send(self.now)
         mail, door = self.gateway.mail, self.gateway.door
-        for slot, data in mail.writes:
+        for slot, data in chain(*mail.writes):
             self.heard[slot] += data
             self.workers[slot].receive(data, self.now)
         self.dropped += door.drops

@@ -11,6 +11,7 @@ from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
 from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Sealed, Update, round_key
+from tallyhouse.wire.spans import Spans
 from tallyhouse.worker.results import NO_WORD, pack_row
 from tests.gateway.bench import SHARD, Bench
 
@@ -101,7 +102,7 @@ def test_a_changed_ticket_never_reaches_a_shard(at):
     bench = Bench()
     ticket = bytearray(bench.ask(1, 3)[1].ticket)
     ticket[at] ^= 1
-    bench.gateway.receive([(1, frame(wire.NUMBERS, pack_row(bytes(ticket), INT, NO_WORD)))])
+    bench.gateway.receive(Spans.of([(1, frame(wire.NUMBERS, pack_row(bytes(ticket), INT, NO_WORD)))]))
     bench.run(0.05)
     assert not bench.rows
     assert ticket[:12] + int(Code.NOT_OFFERED).to_bytes(4, "little") in bench.heard[1]
@@ -110,7 +111,7 @@ def test_a_changed_ticket_never_reaches_a_shard(at):
 def test_a_worker_cannot_answer_for_another():
     bench = Bench()
     ticket = bench.ask(1, 3)[1].ticket
-    bench.gateway.receive([(2, frame(wire.NUMBERS, pack_row(ticket, INT, NO_WORD)))])
+    bench.gateway.receive(Spans.of([(2, frame(wire.NUMBERS, pack_row(ticket, INT, NO_WORD)))]))
     bench.run(0.05)
     assert not bench.rows
 
@@ -137,7 +138,7 @@ BAD_FRAMES = {
 def test_a_bad_frame_harms_only_its_sender(name):
     bench = Bench()
     tasks = bench.ask(1, 3)
-    bench.gateway.receive([(1, BAD_FRAMES[name](tasks.pop(1).ticket))])
+    bench.gateway.receive(Spans.of([(1, BAD_FRAMES[name](tasks.pop(1).ticket))]))
     bench.finish(tasks, "text")
     assert sorted(slot for rows in bench.rows for slot in rows["slot"].tolist()) == [2, 3]
     bench.answer(1)
@@ -155,7 +156,7 @@ def test_random_rows_with_good_tickets_harm_nobody_else(seed):
         frame(wire.VALUES, encode([rows, [b"", b"\xc1"]])),
         frame(wire.DRAIN),
     ]
-    bench.gateway.receive([(1, data) for data in random.choices(frames, k=2)])
+    bench.gateway.receive(Spans.of([(1, data) for data in random.choices(frames, k=2)]))
     bench.finish({2: tasks[2]}, "text")
     bench.answer(1)
     assert tasks[2].outcome == 1

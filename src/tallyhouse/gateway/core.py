@@ -6,32 +6,23 @@ from collections.abc import Callable
 
 import numpy as np
 
-from tallyhouse import limits
-from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
+from tallyhouse.errors import ProtocolError, TallyhouseError
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.door import Door
-from tallyhouse.gateway.intake import ROWS_BYTES, Intake
+from tallyhouse.gateway.intake import Intake
 from tallyhouse.gateway.lane import Lane
 from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
 from tallyhouse.model.job import Need
-from tallyhouse.model.outcome import Code
-from tallyhouse.values import BLOB, FLOAT, INT
-from tallyhouse.wire.batches import take_results
-from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import RESULT, Census, Report, Update
-from tallyhouse.wire.worker import ABSTAINED, ERROR, HELD, RELEASED, UNANSWERED_ROWS
+from tallyhouse.wire.mesh import Census, Report, Update
+from tallyhouse.wire.spans import Spans
 
 SLOTS = 1 << 16
 JUDGE_S = 0.013
 SUPPLY_S = 0.05
 UPKEEP_S = 0.1
-HELD_BYTES = 512 * limits.MIB  # of results that await outcomes
-
-_WITH_BLOB, _WITHOUT = np.zeros((2, 1 << 16), bool)
-_WITH_BLOB[[BLOB, ERROR, ABSTAINED]] = _WITHOUT[[FLOAT, INT, HELD, RELEASED]] = True
 
 
 class Gateway:
@@ -49,15 +40,13 @@ class Gateway:
         slots: int = SLOTS,
     ) -> None:
         self.roster = Roster(slots)
-        self.mail = Mail(self.roster)
-        self._tickets = Tickets(secret, rng)
-        self.door = Door(node, self.roster, self.mail, self._tickets, authorize, rng)
+        tickets = Tickets(secret, rng, slots)
+        self.mail = Mail(self.roster, tickets)
+        self.door = Door(node, self.roster, self.mail, tickets, authorize, rng)
         self.lanes: dict[int, Lane] = {}
-        self._dispatch = Dispatch(self.roster, self.mail, self._tickets)
-        self._intake = Intake()
-        self._hellos: list[tuple[int, int, bytes]] = []
+        self._dispatch = Dispatch(self.roster, self.mail)
+        self._intake = Intake(self.roster, self.door, self.mail, tickets, self.lane)
         self._supply: dict[Need, tuple[int, int]] = {}
-        self._held_bytes = 0
         self._judged = self._kept = self._counted = -math.inf
 
     @property
@@ -79,18 +68,10 @@ class Gateway:
             self.lanes[shard] = Lane(self.roster, self.mail)
         return self.lanes[shard]
 
-    def receive(self, reads: list[tuple[int, bytes]]) -> None:
+    def receive(self, reads: Spans) -> None:
         """Bytes from workers, with each slot at most once."""
-        if not reads:
-            return
-        slots, datas = np.array([slot for slot, _ in reads]), [data for _, data in reads]
-        ready = self.door.between_frames[slots]
-        others = self._intake.bulk(slots, datas, ready)
-        if others and self._held_bytes <= HELD_BYTES:
-            self._held_bytes += sum(map(len, datas))
-            others = self._intake.whole_values(reads, others, ready.tolist())
-        for place in others:
-            self._split(*reads[place])
+        if reads:
+            self._intake.receive(reads)
 
     def update(self, shard: int, update: Update, now: float) -> None:
         lane = self.lane(shard)
@@ -105,11 +86,11 @@ class Gateway:
 
     def step(self, now: float) -> list[tuple[int, Report]]:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
-        self._absorb(now)
+        self._hear(now)
         if now - self._kept >= UPKEEP_S:
             self._kept = now
             self.door.upkeep(now)
-            self._held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
+            self._intake.held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
         self._settle_liveness(now)
         self._greet(now)
         needs = sum(len(lane.needs) for lane in self.lanes.values())
@@ -129,32 +110,9 @@ class Gateway:
         counters = {**self.door.counters, "tasks": self._dispatch.tasks}
         return self.roster.census(self.door.in_transit(now), counters, now)
 
-    def _split(self, slot: int, data: bytes) -> None:
-        door = self.door
-        splitter = door.splitters.get(slot)
-        if splitter is None:
-            return
-        try:
-            frames = splitter.feed(data)
-            if slot not in self.roster.hellos:
-                self._hellos += [(slot, kind, payload) for kind, _, payload in frames[:2]]
-                return
-            if (
-                self._held_bytes > HELD_BYTES
-                and sum(len(payload) for *_, payload in frames) > ROWS_BYTES // 64
-            ):
-                raise Overloaded("the gateway holds too many results that await outcomes")
-            self._held_bytes += len(data)
-            self._intake.heard.append(slot)
-            for kind, count, payload in frames:
-                self._intake.frame(slot, kind, count, payload)
-            door.between_frames[slot] = not splitter.rest
-        except TallyhouseError as error:
-            door.reject(slot, error)
-
     def _greet(self, now: float) -> None:
         """Last in a step, so that nothing of a slot's earlier worker is left when a new one takes it."""
-        hellos, self._hellos = self._hellos, []
+        hellos, self._intake.hellos = self._intake.hellos, []
         for slot, kind, payload in hellos:
             try:
                 if slot in self.roster.hellos:
@@ -168,55 +126,12 @@ class Gateway:
         if self.door.gone:
             self._settle_liveness(now)
 
-    def _absorb(self, now: float) -> None:
-        intake, roster = self._intake, self.roster
-        if not intake:
-            return
-        self._intake = Intake()
-        slots, done, rows, senders = intake.columns()
-        roster.done[slots] = done
-        if intake.heard:
-            slots = np.concatenate((slots, intake.heard))
-        roster.detector.hear(slots, now)
-        roster.ready[slots] = roster.worker[slots] != 0
-        if intake.draining:
-            roster.leaving[intake.draining] = True
-        if len(rows):
-            self._take_rows(rows, senders, intake)
-
-    def _take_rows(self, rows: Column, slots: Column, intake: Intake) -> None:
-        roster = self.roster
-        results = np.empty(len(rows), RESULT)
-        results["key"] = rows["job"].astype("u8") << 32 | rows["origin"]
-        results["word"], results["seat"], results["slot"] = rows["word"], rows["seat"], slots
-        kind = results["kind"] = rows["kind"].copy()
-        workers = results["worker"] = roster.worker[slots]
-        good = _WITHOUT[kind]
-        if blobs := len(intake.blobs):
-            results["word"][-blobs:] = np.arange(blobs)
-            good[-blobs:] = _WITH_BLOB[kind[-blobs:]]
-        if not good.all():
-            for slot in set(slots[~good].tolist()):
-                self.door.reject(slot, ProtocolError("a row's kind does not belong in its frame"))
-        good &= workers != 0
-        offered = self._tickets.macs(rows, workers) == rows["mac"]
-        if not offered.all():
-            forged = true_at(good & ~offered & (kind < HELD))
-            self.mail.post(slots[forged], results["key"][forged], rows["seat"][forged], Code.NOT_OFFERED)
-        shards = rows["shard"] * (good & offered)
-        notes = kind >= HELD
-        np.add.at(roster.unanswered, slots[(shards != 0) & ~notes], 1)
-        any_notes = notes.any()
-        for shard in (true_at(np.bincount(shards)[1:]) + 1).tolist():
-            lane, mine = self.lane(shard), shards == shard
-            if any_notes:
-                for code, note in (HELD, lane.holdings.add), (RELEASED, lane.holdings.release):
-                    if len(picked := true_at(mine & (kind == code))):
-                        note(results["key"][picked], results["seat"][picked], slots[picked])
-                mine &= ~notes
-            lane.add(take_results((results, intake.blobs), true_at(mine)))
-        for slot in set(slots[roster.unanswered[slots] > 2 * UNANSWERED_ROWS].tolist()):
-            self.door.reject(slot, Overloaded("too many of this worker's results await outcomes"))
+    def _hear(self, now: float) -> None:
+        if self._intake.heard:
+            roster, slots = self.roster, np.concatenate(self._intake.heard)
+            self._intake.heard = []
+            roster.detector.hear(slots, now)
+            roster.ready[slots] = roster.worker[slots] != 0
 
     def _settle_liveness(self, now: float) -> None:
         """Tell the shards of seats whose workers went silent, came back or left."""
@@ -232,7 +147,6 @@ class Gateway:
         if self.door.gone:
             changed[self.door.gone] = gone[self.door.gone] = True
             self.door.gone = []
-            self.mail.discard(gone)
         if changed.any():
             for lane in self.lanes.values():
                 lane.holdings.changed(changed, gone)

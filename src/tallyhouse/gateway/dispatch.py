@@ -2,25 +2,20 @@
 
 import math
 from dataclasses import dataclass
-from itertools import pairwise
 
 import numpy as np
-from msgspec import Raw
 from msgspec.msgpack import encode
 
 from tallyhouse.gateway.holdings import Holdings
-from tallyhouse.gateway.mail import Mail
+from tallyhouse.gateway.mail import GIVEN, Mail
 from tallyhouse.gateway.roster import Roster
-from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.job import Need
-from tallyhouse.wire.columns import Column, run_edges, true_at
-from tallyhouse.wire.frames import HEADER
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import Ask
-from tallyhouse.wire.worker import TASKS, TICKET, TICKET_BYTES, Offer
+from tallyhouse.wire.worker import Offer
 
 STACK = 8  # tasks in a frame; more would pile aligned jobs onto a few workers
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
-SHARED_BYTES = 4 << 10  # offers larger than this are written from one buffer, not copied for each worker
 EARLY_S = 0.025  # before its start, a task must be on its way
 GAP_S = 0.014  # between dispatches, at most
 FRAME_S = 0.00008  # and for each frame of the last, so that a quiet gateway dispatches at once
@@ -36,9 +31,9 @@ class _Asked:
 
 
 class Dispatch:
-    def __init__(self, roster: Roster, mail: Mail, tickets: Tickets) -> None:
+    def __init__(self, roster: Roster, mail: Mail) -> None:
         self.tasks = 0
-        self._roster, self._mail, self._tickets = roster, mail, tickets
+        self._roster, self._mail = roster, mail
         self._queue: list[_Asked] = []
         self._next = -math.inf
 
@@ -104,30 +99,12 @@ class Dispatch:
         return places
 
     def _write(self, stack: list[_Asked], picks: list[Column], seats: list[Column], now: float) -> int:
-        slots = np.concatenate(picks)
-        order = np.argsort(slots.astype("u2"), kind="stable")
-        slots, which = slots[order], np.repeat(np.arange(len(stack)), [len(pick) for pick in picks])[order]
-        keys = np.array([item.ask.key for item in stack], "u8")[which]
-        tickets = np.empty(len(slots), TICKET)
-        tickets["job"], tickets["origin"], tickets["seat"] = keys >> 32, keys, np.concatenate(seats)[order]
-        tickets["shard"] = np.array([item.shard for item in stack])[which]
-        tickets["mac"] = self._tickets.macs(tickets, self._roster.worker[slots])
-        self.tasks += len(slots)
-
-        starts = run_edges(slots)
-        workers, sets = slots[starts[:-1]], np.add.reduceat(1 << which, starts[:-1]).tolist()
-        offers = [_encode_offer(item, now) for item in stack]
-        shapes = {
-            bits: _shape([offer for k, offer in enumerate(offers) if bits >> k & 1]) for bits in set(sets)
-        }
-        data, outcomes, writes = tickets.tobytes(), self._mail.collect(workers, now).get, self._mail.writes
-        spans = pairwise((starts * TICKET_BYTES).tolist())
-        for slot, bits, (start, stop) in zip(workers.tolist(), sets, spans, strict=True):
-            header, copied, shared = shapes[bits]
-            writes.append((slot, b"".join((outcomes(slot, b""), header, data[start:stop], copied))))
-            if shared:
-                writes.append((slot, shared))
-        return len(workers)
+        offers = np.repeat(np.arange(len(stack)), [len(pick) for pick in picks])
+        given = np.empty(len(offers), GIVEN)
+        given["key"], given["offer"] = np.array([item.ask.key for item in stack], "u8")[offers], offers
+        given["seat"], given["slot"] = np.concatenate(seats), np.concatenate(picks)
+        self.tasks += len(given)
+        return self._mail.send_tasks(given, [(item.shard, _encode_offer(item, now)) for item in stack], now)
 
 
 def _due(asked: list[_Asked]) -> float:
@@ -138,15 +115,8 @@ def _input_bytes(stack: list[_Asked]) -> int:
     return sum(len(item.ask.input) for item in stack)
 
 
-def _encode_offer(item: _Asked, now: float) -> Raw:
+def _encode_offer(item: _Asked, now: float) -> bytes:
     ask = item.ask
     start_ms = max(0, math.ceil((ask.start + item.zero - now) * 1000))
     times = (max(0, int((t + item.zero - now) * 1000) - start_ms) for t in (ask.due, ask.hold, ask.expires))
-    return Raw(encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times)))
-
-
-def _shape(offers: list[Raw]) -> tuple[bytes, bytes, bytes]:
-    """A frame's header, and what follows its tickets: either to be copied, or to be shared."""
-    tail = encode(offers)
-    header = HEADER.pack(len(offers) * TICKET_BYTES + len(tail), TASKS, len(offers))
-    return (header, b"", tail) if len(tail) > SHARED_BYTES else (header, tail, b"")
+    return encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times))

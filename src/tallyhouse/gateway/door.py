@@ -14,7 +14,8 @@ from tallyhouse.gateway.roster import Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.wire.columns import true_at
 from tallyhouse.wire.frames import Splitter, check_protocol, decode, frame
-from tallyhouse.wire.worker import HELLO, MOVE, REJECT, WELCOME, Hello, Reject, Welcome
+from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
 
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
@@ -23,6 +24,7 @@ UNEVEN = 1.05  # a node with more than this times its share of workers gives som
 UNEVEN_LEAST = 20
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
 EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
+PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut short
 
 _hello = Decoder(Hello)
 
@@ -49,6 +51,8 @@ class Door:
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._identities: dict[int, bytes] = {}
         self._moved: set[int] = set()
+        self._partial: dict[int, int] = {}  # the bytes in each splitter that has any, oldest frame first
+        self._partial_bytes = 0
         self._transit: deque[tuple[float, int]] = deque()  # when each moved worker was last heard, and its id
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
@@ -58,6 +62,21 @@ class Door:
         self.splitters[slot], self._strangers[slot] = Splitter(limits.HELLO_BYTES), now
         if len(self._strangers) > limits.STRANGERS:
             self.reject(next(iter(self._strangers)), Overloaded("too many connections have sent no hello"))
+
+    def split(self, slot: int, data: bytes) -> list[tuple[int, int, bytes]]:
+        """The frames that these bytes make whole. When too much is held, the oldest part of a frame goes."""
+        if (splitter := self.splitters.get(slot)) is None:
+            return []
+        frames = splitter.feed(data)
+        self.between_frames[slot] = not splitter.rest and slot in self._identities
+        self._partial_bytes += len(splitter.rest) - self._partial.get(slot, 0)
+        if frames:
+            self._partial.pop(slot, None)
+        if splitter.rest:
+            self._partial[slot] = len(splitter.rest)
+        while self._partial_bytes > PARTIAL_BYTES:
+            self.reject(next(iter(self._partial)), Overloaded("the gateway holds too many unfinished frames"))
+        return frames
 
     def greet(self, slot: int, kind: int, payload: bytes, now: float) -> None:
         if kind != HELLO:
@@ -77,18 +96,21 @@ class Door:
         self.splitters[slot].limit = limits.WORKER_FRAME_BYTES
         self._identities[slot] = identity
         self._roster.join(slot, worker, hello, now)
+        self._tickets.seed(slot, worker)
+        self.between_frames[slot] = not self.splitters[slot].rest
         self._welcome(slot, now)
         self.counters["reconnected" if hello.identity else "joined"] += 1
 
     def reject(self, slot: int, error: TallyhouseError) -> None:
         if slot in self.splitters:
             reject = Reject(error=type(error).__name__, message=str(error))
-            self._mail.writes.append((slot, frame(REJECT, encode(reject))))
+            self._mail.writes.append(Spans.of([(slot, frame(REJECT, encode(reject)))]))
             self.counters["rejected"] += 1
             self.close(slot)
             self.drops.append(slot)
 
     def close(self, slot: int) -> None:
+        self._partial_bytes -= self._partial.pop(slot, 0)
         if self.splitters.pop(slot, None) is None or self._strangers.pop(slot, None) is not None:
             return
         fate = "moved" if slot in self._moved else "drained" if self._roster.leaving[slot] else "lost"
@@ -97,6 +119,7 @@ class Door:
         self.between_frames[slot] = False
         del self._identities[slot]
         self._roster.leave(slot)
+        self._mail.discard(slot)
         self.gone.append(slot)
 
     def set_nodes(self, nodes: dict[str, str]) -> None:
@@ -149,6 +172,8 @@ class Door:
         late = [slot for slot, since in self._strangers.items() if now - since > HELLO_S]
         for slot in (*late, *true_at(silent).tolist()[:200]):
             self.reject(slot, Unavailable("nothing was heard for too long"))
+        for slot in true_at(roster.unanswered[: roster.top] > 2 * UNANSWERED_ROWS).tolist():
+            self.reject(slot, Overloaded("too many of this worker's results await outcomes"))
 
     def in_transit(self, now: float) -> list[int]:
         """Live workers just sent elsewhere, which their next gateway may not have counted yet."""

@@ -93,7 +93,7 @@ class Lane:
             self.needs = update.needs
         if update.outcomes:
             batch = join_results([self._flight.popleft() for _ in update.outcomes])
-            self.answer(batch, np.frombuffer(b"".join(update.outcomes), "<u4"), now)
+            self.answer(batch, np.frombuffer(b"".join(update.outcomes), "<u4"))
         self.holdings.open.update(update.opened)
         for sealed in update.sealed:
             self.holdings.open.discard(sealed.key)
@@ -103,10 +103,8 @@ class Lane:
             self._woken.update(update.ended, (key >> 32 for key in update.opened))
         return True
 
-    def answer(self, batch: Batch, outcomes: Column, now: float) -> None:
-        rows = batch[0]
-        final = outcomes < Code.WAIT.value
-        if not final.all():
+    def answer(self, batch: Batch, outcomes: Column) -> None:
+        if outcomes.max(initial=0) >= Code.WAIT.value:
             for code, queue in (
                 (Code.WAIT, self._waiting),
                 (Code.AGAIN, self._fresh),
@@ -114,7 +112,7 @@ class Lane:
             ):
                 if len(picked := true_at(outcomes == code.value)):
                     queue.append(take_results(batch, picked))
-        self._mail.answer(rows, outcomes, final, now)
+        self._mail.answer(batch[0], outcomes)
 
     def take_retired(self) -> Batch | None:
         """Results to look up in history. Hand them back to `answer`, as RETIRED if that failed."""
@@ -188,7 +186,7 @@ class Lane:
         sealed, self._sealed = self._sealed, []
         if cancels := [s for s in sealed if s.cancel]:
             keys, seats, slots, _ = self._holders(cancels, [s.cancel for s in cancels])
-            self._mail.post(slots, keys, seats, Code.CANCELLED)
+            self._mail.cancel(slots, keys, seats)
         if blames := [s for s in sealed if s.blame]:
             _, _, slots, which = self._holders(blames, [s.blame for s in blames])
             for index in np.unique(which).tolist():

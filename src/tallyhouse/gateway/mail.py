@@ -1,94 +1,83 @@
 """Frames for workers. Outcomes wait to ride along with tasks, since a write costs more than its bytes."""
 
-from itertools import pairwise
-
 import numpy as np
 
+from tallyhouse.gateway import _mail
 from tallyhouse.gateway.roster import Roster
-from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
-from tallyhouse.wire.columns import Column, run_edges, true_at
-from tallyhouse.wire.frames import HEADER, frame
-from tallyhouse.wire.worker import BEAT, GATEWAY_BEAT_S, OUTCOME, OUTCOMES
+from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.worker import GATEWAY_BEAT_S
 
 LOOK_S = 0.04  # between looks for workers that are due a frame
-PROMPT_ROWS = 2000  # outcomes that are worth writes of their own, in a burst
-PROMPT_ROWS_PER_S = 250
+PROMPT_WRITES = 2000  # for outcomes alone, in a burst
+PROMPT_WRITES_PER_S = 250
 
-_BEAT = frame(BEAT)
+GIVEN = np.dtype([("key", "<u8"), ("seat", "<u4"), ("slot", "<u2"), ("offer", "<u2")])
 
 
 class Mail:
-    def __init__(self, roster: Roster) -> None:
-        self.writes: list[tuple[int, bytes]] = []  # by slot, in order; the owner takes them
-        self._roster = roster
-        self._due = np.zeros(len(roster.worker))  # when each worker must next get a frame
-        self._slots: list[Column] = []
-        self._rows: list[bytes] = []
-        self._count = 0
-        self._allowance, self._allowed, self._looked = float(PROMPT_ROWS), 0.0, 0.0
+    def __init__(self, roster: Roster, tickets: Tickets) -> None:
+        slots = len(roster.worker)
+        self.writes: list[Spans] = []  # in order; the owner takes them
+        self._roster, self._tickets = roster, tickets
+        self._due = np.zeros(slots)  # when each worker must next get a frame
+        self._boxes, self._filled = np.zeros(slots * _mail.BOX_BYTES, "u1"), np.zeros(slots, "u1")
+        self._allowance, self._allowed, self._looked = float(PROMPT_WRITES), 0.0, 0.0
 
     def send(self, slot: int, data: bytes, now: float) -> None:
-        self.writes.append((slot, data))
+        self.writes.append(Spans.of([(slot, data)]))
         self._due[slot] = now + GATEWAY_BEAT_S - LOOK_S
 
-    def answer(self, rows: Column, outcomes: Column, final: Column, now: float) -> None:
-        roster, slots = self._roster, rows["slot"].astype(int)
-        present = roster.worker[slots] == rows["worker"]
-        roster.forgive(slots[present & ((outcomes < FIRST_CODE) | (outcomes > LAST_FAILURE))])
-        picked = true_at(present & final)
-        slots = slots[picked]
-        np.subtract.at(roster.unanswered, slots, 1)
-        self._due[slots[roster.leaving[slots]]] = now
-        self.post(slots, rows["key"][picked], rows["seat"][picked], outcomes[picked])
+    def send_tasks(self, given: Column, offers: list[tuple[int, bytes]], now: float) -> int:
+        """Each GIVEN row names one of the offers, which come with their shards. Returns the frames made."""
+        given = given.take(np.argsort(given["slot"], kind="stable"))
+        tickets = self._tickets
+        frames = Spans(*_mail.tasks(given, offers, tickets.encrypt, tickets.seeds, self._boxes, self._filled))
+        self.writes.append(frames)
+        self._due[given["slot"]] = now + GATEWAY_BEAT_S - LOOK_S
+        return len(frames)
 
-    def post(self, slots: Column, keys: Column, seats: Column, outcomes: Column | int) -> None:
-        rows = np.empty(len(slots), OUTCOME)
-        rows["job"], rows["origin"], rows["seat"], rows["outcome"] = keys >> 32, keys, seats, outcomes
-        self._slots.append(slots)
-        self._rows.append(rows.tobytes())
-        self._count += len(slots)
+    def answer(self, rows: Column, outcomes: Column) -> None:
+        """Outcomes that are not final are passed over."""
+        roster = self._roster
+        table, data, redeemed = _mail.post(
+            rows, outcomes, roster.worker, roster.strikes, roster.unanswered, self._boxes, self._filled
+        )
+        if table:
+            self.writes.append(Spans(table, data))
+        if redeemed:
+            roster.forgive(np.frombuffer(redeemed, np.intp))
 
-    def discard(self, gone: Column) -> None:
-        """Drop what waits for these slots, before other workers take them."""
-        if self._count:
-            self._take(gone)
+    def cancel(self, slots: Column, keys: Column, seats: Column) -> None:
+        rows = np.empty(len(slots), RESULT)
+        rows["key"], rows["seat"], rows["slot"], rows["worker"] = (
+            keys,
+            seats,
+            slots,
+            self._roster.worker[slots],
+        )
+        self.answer(rows, np.full(len(rows), Code.CANCELLED, "<u4"))
 
-    def collect(self, slots: Column, now: float) -> dict[int, bytes]:
-        """The outcome frames for workers that the caller is about to write to."""
-        self._due[slots] = now + GATEWAY_BEAT_S - LOOK_S
-        if not self._count:
-            return {}
-        wanted = np.zeros(self._roster.top, bool)
-        wanted[slots] = True
-        owners, rows = self._take(wanted)
-        if not len(owners):
-            return {}
-        order = np.argsort(owners.astype("u2"), kind="stable")
-        owners, data = owners[order], rows.take(order).tobytes()
-        starts = run_edges(owners)
-        spans, pack = pairwise((starts * OUTCOME.itemsize).tolist()), HEADER.pack
-        return {
-            slot: pack(stop - start, OUTCOMES, 0) + data[start:stop]
-            for slot, (start, stop) in zip(owners[starts[:-1]].tolist(), spans, strict=True)
-        }
+    def discard(self, slot: int) -> None:
+        self._filled[slot] = 0
 
     def flush(self, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""
-        self._allowance = min(PROMPT_ROWS, self._allowance + (now - self._allowed) * PROMPT_ROWS_PER_S)
+        roster, top = self._roster, self._roster.top
+        self._allowance = min(PROMPT_WRITES, self._allowance + (now - self._allowed) * PROMPT_WRITES_PER_S)
         self._allowed = now
-        if 0 < self._count <= self._allowance:
-            self._allowance -= self._count
-            self.writes += self.collect(np.concatenate(self._slots), now).items()
+        if 0 < (waiting := int(np.count_nonzero(self._filled[:top]))) <= self._allowance:
+            self._allowance -= waiting
+            self._collect(true_at(self._filled[:top]), now)
         if now - self._looked >= LOOK_S:
-            self._looked, top = now, self._roster.top
-            slots = true_at((self._due[:top] <= now) & (self._roster.worker[:top] != 0))
-            if len(slots):
-                frames = self.collect(slots, now)
-                self.writes += [(slot, frames.get(slot, _BEAT)) for slot in slots.tolist()]
+            self._looked = now
+            due = (self._due[:top] <= now) | (roster.leaving[:top] & (self._filled[:top] != 0))
+            self._collect(true_at(due & (roster.worker[:top] != 0)), now)
 
-    def _take(self, wanted: Column) -> tuple[Column, Column]:
-        slots, rows = np.concatenate(self._slots), np.frombuffer(b"".join(self._rows), "V16")
-        mask = wanted[slots]
-        taken, kept = true_at(mask), true_at(~mask)
-        self._slots, self._rows, self._count = [slots[kept]], [rows.take(kept).tobytes()], len(kept)
-        return slots[taken], rows.take(taken)
+    def _collect(self, slots: Column, now: float) -> None:
+        if len(slots):
+            self.writes.append(Spans(*_mail.collect(slots, self._boxes, self._filled)))
+            self._due[slots] = now + GATEWAY_BEAT_S - LOOK_S

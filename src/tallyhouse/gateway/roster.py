@@ -39,8 +39,8 @@ class Roster:
         self.capacity = np.zeros(slots, "u2")
         self.given = np.zeros(slots, "u2")  # tasks, modulo 65,536
         self.done = np.zeros(slots, "u2")
-        self.unanswered = np.zeros(slots, "i8")  # results without an outcome
-        self.strikes = np.zeros(slots, "i8")
+        self.unanswered = np.zeros(slots, "i4")  # results without an outcome
+        self.strikes = np.zeros(slots, "i4")
         self.rests_until = np.zeros(slots)
         self._struck = np.zeros(slots)
         self._stuck = np.zeros(slots, bool)
@@ -65,7 +65,7 @@ class Roster:
         self.detector.heard[slot] = now
         self.returned[slot] = now if hello.identity else -math.inf
         self.capacity[slot], self.given[slot], self.done[slot] = hello.slots, hello.busy, 0
-        self.leaving[slot] = self.unanswered[slot] = self.strikes[slot] = self.rests_until[slot] = 0
+        self.leaving[slot] = self.strikes[slot] = self.rests_until[slot] = 0
         self._last_pool += 1
         self._pool[slot] = self._pools.setdefault((tuple(hello.handlers), tuple(hello.tags)), self._last_pool)
         for need, matches in self._matches.items():
@@ -74,7 +74,7 @@ class Roster:
     def leave(self, slot: int) -> None:
         del self.hellos[slot], self.slot_of[int(self.worker[slot])]
         self.causes.pop(slot, None)
-        self.worker[slot] = self.ready[slot] = self.live[slot] = self._stuck[slot] = 0
+        self.worker[slot] = self.ready[slot] = self.live[slot] = self._stuck[slot] = self.unanswered[slot] = 0
 
     def free(self, slots: Column | slice) -> Column:
         busy = (self.given[slots] - self.done[slots]).view("i2")

@@ -101,7 +101,8 @@ class Server:
         core, sockets = self.core, self.sockets
         writes, drops = core.mail.writes, core.door.drops
         core.mail.writes, core.door.drops = [], []
-        sockets.write(writes)
+        for spans in writes:
+            sockets.write(spans)
         for slot in drops:
             sockets.close(slot)
 
@@ -114,7 +115,7 @@ class Server:
                 )
             except TallyhouseError:
                 await asyncio.sleep(0.1)
-            lane.answer(batch, outcomes, monotonic())
+            lane.answer(batch, outcomes)
 
     def _authorize(self, token: str) -> None:
         self._config.authorize(token, self.mesh.view, "worker")

@@ -1,7 +1,6 @@
 """Worker connections on one epoll set, read in bulk. A connection's slot is its file descriptor."""
 
 import contextlib
-import os
 import resource
 import select
 import socket
@@ -12,8 +11,10 @@ from collections.abc import Callable
 from time import monotonic
 
 from tallyhouse import limits
+from tallyhouse.wire import _bulk
+from tallyhouse.wire.spans import SPAN, Spans
 
-FIRST_READ_BYTES = 448  # enough for most frames, and a larger buffer costs a malloc
+FIRST_READ_BYTES = 448  # with TLS: enough for most frames, and a larger buffer costs a malloc
 READ_BYTES = 1 << 16
 ACCEPTS = 128  # in one poll
 # Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
@@ -22,9 +23,9 @@ HANDSHAKE_S = 5.0
 QUEUED_S = 0.6  # well within a worker's least patience
 HANDSHAKES = 1024  # at once
 WRITE_BUDGET_BYTES = 4 * limits.MIB  # of large writes in one poll
-LARGE_BYTES = 4096
 BACKLOG_BYTES = 32 * limits.MIB  # unsent, for one worker
 BACKLOG_WRITES = 4096
+BACKLOGS_BYTES = 1024 * limits.MIB  # for all; past it, the worker that has had one for longest is dropped
 SPARE_FILES = 400
 
 _BLOCKED = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -38,6 +39,21 @@ def _abandoned(connection: socket.socket) -> bool:
         connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     )
     return bool(state != _TCP_ESTABLISHED or queued_ms > QUEUED_S * 1000)
+
+
+def _read_tls(connection: socket.socket) -> bytes | None:
+    """None once it has ended."""
+    try:
+        parts = [connection.recv(FIRST_READ_BYTES)]
+    except _BLOCKED:
+        return b""
+    except OSError:
+        return None
+    if len(parts[0]) == FIRST_READ_BYTES:
+        with contextlib.suppress(OSError):
+            while len(parts) <= 16 and (data := connection.recv(READ_BYTES)):
+                parts.append(data)
+    return b"".join(parts) or None
 
 
 class Sockets:
@@ -62,56 +78,57 @@ class Sockets:
         self._backlogs: dict[int, deque[memoryview]] = {}
         self._write_budget = WRITE_BUDGET_BYTES
         self._polled = 0.0
-        # Going by descriptor spares a busy gateway two cache misses a frame.
-        self._read: Callable[[int, int], bytes] = os.read
-        if tls():
-            self._read = lambda slot, size: self._open[slot].recv(size)
+        self._backlog_bytes = 0
+        self._modes = bytearray(slots)  # plain connections are read and written natively
 
     @property
     def busy(self) -> bool:
         return bool(self._backlogs)
 
-    def poll(self, now: float) -> list[tuple[int, bytes]]:
+    def poll(self, now: float) -> Spans:
         """One read from every connection that has something."""
-        reads, others, read = [], [], self._read
-        for slot, _ in self.epoll.poll(0, len(self._open) + len(self._shaking) + 1):
-            try:
-                data = read(slot, FIRST_READ_BYTES)
-            except _BLOCKED:
-                continue
-            except (OSError, KeyError):
-                data = b""
-            if len(data) == FIRST_READ_BYTES:
-                data += self._read_on(self._open[slot])
-            if data:
-                reads.append((slot, data))
-            elif slot in self._open:
-                self._lose(slot)
-            else:
+        most = len(self._open) + len(self._shaking) + 1
+        table, data, ready = _bulk.read_ready(self.epoll.fileno(), most, self._modes)
+        decrypted, others = [], []
+        for slot in memoryview(ready).cast("i"):
+            if slot not in self._open:
                 others.append(slot)
+            elif self._modes[slot] != _bulk.OTHER or (read := _read_tls(self._open[slot])) is None:
+                self._lose(slot)
+            elif read:
+                decrypted.append((slot, read))
         self._write_budget = WRITE_BUDGET_BYTES
         for slot in list(self._backlogs):
             self._drain(slot)
         self._admit(others, now)
-        return reads
+        return Spans.of(decrypted) if decrypted else Spans(table, data)  # a port has TLS for all or for none
 
-    def write(self, writes: list[tuple[int, bytes]]) -> None:
-        sockets, backlogs = self._open, self._backlogs
-        for slot, data in writes:
-            sent = 0
-            if slot not in backlogs and len(data) <= LARGE_BYTES:
+    def write(self, writes: Spans) -> None:
+        sockets, backlogs, data = self._open, self._backlogs, memoryview(writes.data)
+        shared: dict[int, memoryview] = {}  # copies, so that a backlog keeps no more alive than it counts
+        for slot, start, stop in SPAN.iter_unpack(_bulk.write_small(writes.table, writes.data, self._modes)):
+            if slot not in sockets:
+                continue
+            if (
+                self._modes[slot] == _bulk.OTHER
+                and slot not in backlogs
+                and stop - start <= _bulk.SMALL_BYTES
+            ):
                 try:
-                    sent = sockets[slot].send(data)
+                    start += sockets[slot].send(data[start:stop])
                 except _BLOCKED:
                     pass
-                except (OSError, KeyError):
+                except OSError:
                     continue  # the next poll finds it closed
-            if sent < len(data) and slot in sockets:
-                self._queue(slot, memoryview(data)[sent:])
+            if start < stop:
+                if start not in shared:
+                    shared[start] = memoryview(writes.data[start:stop])
+                self._queue(slot, shared[start])
 
     def close(self, slot: int) -> None:
-        self._backlogs.pop(slot, None)
+        self._backlog_bytes -= sum(map(len, self._backlogs.pop(slot, ())))
         if connection := self._open.pop(slot, None):
+            self._modes[slot] = _bulk.OTHER
             connection.close()
 
     def stop_listening(self) -> None:
@@ -121,39 +138,36 @@ class Sockets:
         self.close(slot)
         self._closed(slot)
 
-    def _read_on(self, connection: socket.socket) -> bytes:
-        parts: list[bytes] = []
-        with contextlib.suppress(OSError):
-            while len(parts) < 16 and (data := connection.recv(READ_BYTES)):
-                parts.append(data)
-                if len(data) < READ_BYTES and not isinstance(connection, ssl.SSLSocket):
-                    break
-        return b"".join(parts)
-
     def _queue(self, slot: int, data: memoryview) -> None:
         backlog = self._backlogs.setdefault(slot, deque())
         backlog.append(data)
+        self._backlog_bytes += len(data)
         if len(backlog) == 1:
             self._drain(slot)
         elif len(backlog) > BACKLOG_WRITES or sum(map(len, backlog)) > BACKLOG_BYTES:
             self._lose(slot)
+        while self._backlog_bytes > BACKLOGS_BYTES:
+            self._lose(next(iter(self._backlogs)))
 
     def _drain(self, slot: int) -> None:
         backlog = self._backlogs[slot]
-        try:
-            while backlog and self._write_budget > 0:
+        while backlog and self._write_budget > 0:
+            try:
                 sent = self._open[slot].send(backlog[0])
-                self._write_budget -= sent
-                if sent < len(backlog[0]):
-                    backlog[0] = backlog[0][sent:]
-                    return
-                backlog.popleft()
-        except _BLOCKED:
-            return
-        except OSError:
-            backlog.clear()
+            except _BLOCKED:
+                return
+            except OSError:
+                sent = len(backlog[0])  # the next poll finds it closed
+            self._write_budget -= sent
+            self._backlog_bytes -= sent
+            if sent < len(backlog[0]):
+                backlog[0] = backlog[0][sent:]
+                return
+            backlog.popleft()
         if not backlog:
             del self._backlogs[slot]
+            if self._modes[slot] != _bulk.OTHER:
+                self._modes[slot] = _bulk.DIRECT
 
     def _admit(self, ready: list[int], now: float) -> None:
         """Handshakes that have begun go first, and the rest of a crowd waits in the kernel's queue."""
@@ -184,10 +198,11 @@ class Sockets:
                     self._shaking[connection.fileno()] = connection, now
             except OSError:
                 return
-            self.epoll.register(connection, select.EPOLLIN)
+            self.epoll.register(connection, select.EPOLLIN if tls else _bulk.EVENTS)
             if tls:
                 self._shake(connection.fileno(), now)
             else:
+                self._modes[connection.fileno()] = _bulk.DIRECT
                 self._welcome(connection, now)
 
     def _shake(self, slot: int, now: float) -> None:

@@ -8,15 +8,19 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from tallyhouse.errors import Unauthorized
 from tallyhouse.model.seal import SERIAL_BITS
-from tallyhouse.wire.columns import Column
 
 
 class Tickets:
-    def __init__(self, secret: bytes, rng: random.Random) -> None:
+    """A ticket's MAC is an AES CBC-MAC over two blocks: its worker, then its seat.
+
+    The first step is the same for all of a worker's tickets, and is kept as its slot's seed.
+    """
+
+    def __init__(self, secret: bytes, rng: random.Random, slots: int) -> None:
+        key = hmac.digest(secret, b"tickets", "sha256")
+        self.encrypt = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update
+        self.seeds = np.zeros(slots, "V16")
         self._secret, self._rng = secret, rng
-        self._cipher = Cipher(
-            algorithms.AES(hmac.digest(secret, b"tickets", "sha256")), modes.ECB()
-        ).encryptor()
         self._next = 0
 
     def new_identity(self) -> bytes:
@@ -31,14 +35,8 @@ class Tickets:
             raise Unauthorized("this worker's identity was not given by this cluster")
         return int.from_bytes(identity[:8])
 
-    def macs(self, rows: Column, workers: Column) -> Column:
-        """AES CBC-MAC over two blocks: each ticket's seat, then its worker."""
-        blocks = np.empty((len(rows), 4), "<u4")
-        for column, name in enumerate(("job", "origin", "seat", "shard")):
-            blocks[:, column] = rows[name]
-        chained = np.frombuffer(bytearray(self._cipher.update(blocks.tobytes())), "<u8")
-        chained[::2] ^= workers
-        return np.frombuffer(self._cipher.update(chained.tobytes()), "<u8")[::2]
+    def seed(self, slot: int, worker: int) -> None:
+        self.seeds[slot] = self.encrypt(worker.to_bytes(16))
 
     def _sign(self, worker: bytes) -> bytes:
         return worker + hmac.digest(self._secret, b"worker" + worker, "sha256")[:16]

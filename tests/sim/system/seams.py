@@ -16,6 +16,7 @@ from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
 from tallyhouse.wire import link
+from tallyhouse.wire.spans import Spans
 from tests.sim.replica import SimReplica
 
 SHELLS = tuple(f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "wire.link"))
@@ -125,7 +126,7 @@ class Sockets:
             slot = next(slot for slot in itertools.count(1) if slot not in self._open)
             self._open[slot] = self._waiting.pop(0)
             self._opened(slot, now)
-        return reads
+        return Spans.of(reads)
 
     def write(self, writes):
         for slot, data in writes:

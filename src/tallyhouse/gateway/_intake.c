@@ -1,0 +1,140 @@
+/* Turns workers' frames into rows for shards. _intake.pyi describes the functions. */
+
+#include "layout.h"
+
+#define FRAME_ROWS 4096
+
+typedef struct { Row row; uint32_t slot; } Sent;
+
+static int has_blob(uint16_t kind) { return kind >= BLOB && kind <= ABSTAINED; }
+
+/* These return what is wrong with a frame, and add nothing of such a frame. A blob row's word becomes its index. */
+static const char *take_rows(Buffer *sent, uint32_t slot, const char *data, size_t size, Py_ssize_t first_blob) {
+    const Row *rows = (const Row *)data;
+    size_t count = size / sizeof(Row);
+    if (size % sizeof(Row) || count > FRAME_ROWS) return "a frame must hold whole rows, and at most 4,096";
+    for (size_t at = 0; at < count; at++)
+        if (rows[at].kind < FLOAT || rows[at].kind > RELEASED || has_blob(rows[at].kind) != (first_blob >= 0))
+            return "a row's kind does not belong in its frame";
+    for (size_t at = 0; at < count; at++) {
+        Sent one = {rows[at], slot};
+        if (first_blob >= 0) one.row.word = first_blob + at;
+        append(sent, &one, sizeof one);
+    }
+    return NULL;
+}
+
+static const char *take_values(Buffer *sent, uint32_t slot, char *data, size_t size, PyObject *decode, PyObject *all) {
+    OWNED view = PyMemoryView_FromMemory(data, size, PyBUF_READ);
+    OWNED pair = view ? PyObject_CallOneArg(decode, view) : NULL;
+    PyObject *rows, *blobs;
+    if (!pair || !PyArg_ParseTuple(pair, "SO!", &rows, &PyList_Type, &blobs)) {
+        PyErr_Clear();
+        return "a VALUES frame must be the msgpack of [rows, [blob, ...]]";
+    }
+    if ((size_t)PyBytes_GET_SIZE(rows) != PyList_GET_SIZE(blobs) * sizeof(Row))
+        return "a VALUES frame needs one blob for each row";
+    Py_ssize_t first = PyList_GET_SIZE(all);
+    if (PyList_SetSlice(all, first, first, blobs)) Py_FatalError("out of memory");
+    return take_rows(sent, slot, PyBytes_AS_STRING(rows), PyBytes_GET_SIZE(rows), first);
+}
+
+static PyObject *parse(PyObject *module, PyObject *args) {
+    BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(done); BORROWED(leaving);
+    Py_ssize_t most_bytes;
+    PyObject *decode;
+    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*", &table, &data, &between_frames, &most_bytes, &decode, &done, &leaving))
+        return NULL;
+    size_t slots = between_frames.len;
+    REQUIRE(COUNT(done, uint16_t) == slots && COUNT(leaving, uint8_t) == slots);
+    BUFFER(heard); BUFFER(sent); BUFFER(rests);
+    OWNED blobs = PyList_New(0);
+    OWNED faults = PyDict_New();
+    if (!blobs || !faults) return NULL;
+    for (size_t index = 0; index < COUNT(table, Span); index++) {
+        Span span = AT(table, Span, index);
+        REQUIRE(is_within(span, slots, data.len));
+        size_t at = span.start;
+        const char *fault = NULL;
+        while (AT(between_frames, uint8_t, span.slot) && !fault && span.stop - at >= sizeof(Header)) {
+            Header header = *(Header *)((char *)data.buf + at);
+            char *payload = (char *)data.buf + at + sizeof header;
+            if (header.size > most_bytes || header.size > span.stop - at - sizeof header) break;
+            at += sizeof header + header.size;
+            AT(done, uint16_t, span.slot) = header.count;
+            if (header.kind == NUMBERS) fault = take_rows(&sent, span.slot, payload, header.size, -1);
+            else if (header.kind == VALUES) fault = take_values(&sent, span.slot, payload, header.size, decode, blobs);
+            else if (header.kind == DRAIN) AT(leaving, uint8_t, span.slot) = 1;
+            else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
+        }
+        if (at > span.start) append(&heard, &(Py_ssize_t){span.slot}, sizeof(Py_ssize_t));
+        if (fault) {
+            OWNED slot = PyLong_FromLong(span.slot);
+            OWNED text = PyUnicode_FromString(fault);
+            if (!slot || !text || PyDict_SetItem(faults, slot, text)) return NULL;
+        } else
+            add_span(&rests, span.slot, at, span.stop);
+    }
+    return Py_BuildValue("y#y#Oy#O", BYTES(heard), BYTES(sent), blobs, BYTES(rests), faults);
+}
+
+/* Rows with the same shard and note go together. The shard of a forged ticket is 0. */
+static uint32_t group_of(const Row *row) { return row->ticket.shard << 16 | (row->kind >= HELD ? row->kind : 0); }
+
+static PyObject *route(PyObject *module, PyObject *args) {
+    BORROWED(given); BORROWED(workers); BORROWED(seeds); BORROWED(unanswered);
+    PyObject *all_blobs, *encrypt;
+    if (!PyArg_ParseTuple(args, "y*O!Oy*y*w*", &given, &PyList_Type, &all_blobs, &encrypt, &workers, &seeds, &unanswered))
+        return NULL;
+    size_t slots = COUNT(workers, uint64_t), count = COUNT(given, Sent);
+    REQUIRE(COUNT(seeds, Block) == slots && COUNT(unanswered, int32_t) == slots);
+    BUFFER(copy); BUFFER(blocks);
+    append(&copy, given.buf, given.len);
+    Sent *sent = (Sent *)copy.data;
+    for (size_t at = 0; at < count; at++) {
+        REQUIRE(sent[at].slot < slots);
+        add_block(&blocks, sent[at].row.ticket, AT(seeds, Block, sent[at].slot));
+    }
+    OWNED sealed = encrypted(encrypt, &blocks);
+    OWNED groups = sealed ? PyList_New(0) : NULL;
+    if (!groups) return NULL;
+    size_t left = 0;
+    for (size_t at = 0; at < count; at++) {
+        if (sent[at].row.ticket.mac != mac_at(sealed, at)) sent[at].row.ticket.shard = 0;
+        if (AT(workers, uint64_t, sent[at].slot)) sent[left++] = sent[at];
+    }
+    while ((count = left)) { /* each pass takes the first row's group */
+        uint32_t group = group_of(&sent[0].row);
+        BUFFER(results);
+        OWNED blobs = PyList_New(0);
+        if (!blobs) return NULL;
+        left = 0;
+        for (size_t at = 0; at < count; at++) {
+            Row row = sent[at].row;
+            uint32_t slot = sent[at].slot;
+            if (group_of(&row) != group) {
+                sent[left++] = sent[at];
+                continue;
+            }
+            if (has_blob(row.kind)) {
+                PyObject *blob = PyList_GetItem(all_blobs, row.word);
+                row.word = PyList_GET_SIZE(blobs);
+                if (!blob || PyList_Append(blobs, blob)) return NULL;
+            }
+            AT(unanswered, int32_t, slot) += row.kind < HELD;
+            Ticket ticket = row.ticket;
+            Result result = {ticket.origin, ticket.job, AT(workers, uint64_t, slot), row.word, ticket.seat, row.kind, slot};
+            append(&results, &result, sizeof result);
+        }
+        OWNED item = Py_BuildValue("IIy#O", group >> 16, group & 0xFFFF, BYTES(results), blobs);
+        if (!item || PyList_Append(groups, item)) return NULL;
+    }
+    return Py_NewRef(groups);
+}
+
+static PyMethodDef functions[] = {{"parse", parse, METH_VARARGS, NULL}, {"route", route, METH_VARARGS, NULL}, {NULL}};
+
+PyMODINIT_FUNC PyInit__intake(void) {
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_intake", NULL, -1, functions};
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,34 @@
+"""Turns workers' frames into rows for shards. The columns are indexed by slot."""
+
+from collections.abc import Callable
+
+from tallyhouse.wire.columns import Column
+
+def parse(
+    table: bytes,
+    data: bytes,
+    between_frames: Column,
+    most_bytes: int,
+    decode: Callable[[bytes], tuple[bytes, list[bytes]]],
+    done: Column,
+    leaving: Column,
+    /,
+) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
+    """Takes the whole frames that start each span, where `between_frames`, and sets `done` and `leaving`.
+
+    Returns the slots heard, the rows and blobs for `route`, the table of what is left, and faults by slot.
+    """
+
+def route(
+    sent: bytes,
+    blobs: list[bytes],
+    encrypt: Callable[[bytes], bytes],
+    workers: Column,
+    seeds: Column,
+    unanswered: Column,
+    /,
+) -> list[tuple[int, int, bytes, list[bytes]]]:
+    """Checks tickets and counts `unanswered`. Returns RESULT rows and their blobs in groups.
+
+    A group starts with its shard, or 0 for forged tickets, and then HELD, RELEASED or 0 for results.
+    """

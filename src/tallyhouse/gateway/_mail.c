@@ -1,0 +1,133 @@
+/* Builds the frames for workers. _mail.pyi describes the functions. */
+
+#include "layout.h"
+
+#define BOX_ROWS 64
+#define SHARED_BYTES 4096 /* a larger offer is written from one place, not copied for each worker */
+#define MOST_OFFERS 15    /* so that their msgpack list has a header of one byte */
+#define FIRST_CODE 0xFFFFFF00u /* these four are model/outcome.py's */
+#define LAST_FAILURE (FIRST_CODE + 9)
+#define CANCELLED (FIRST_CODE + 65)
+#define WAIT (FIRST_CODE + 128)
+
+typedef struct { Outcome rows[BOX_ROWS]; } Box;
+
+static void add_header(Buffer *data, size_t size, uint16_t kind, uint16_t count) {
+    append(data, &(Header){size, kind, count}, sizeof(Header));
+}
+
+static void empty_box(Buffer *data, Box *box, uint8_t *filled) {
+    size_t size = Py_MIN(*filled, BOX_ROWS) * sizeof(Outcome);
+    if (size) add_header(data, size, OUTCOMES, 0), append(data, box, size);
+    *filled = 0;
+}
+
+static PyObject *post(PyObject *module, PyObject *args) {
+    BORROWED(results); BORROWED(outcomes); BORROWED(workers); BORROWED(strikes); BORROWED(unanswered);
+    BORROWED(boxes); BORROWED(filled);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*", &results, &outcomes, &workers, &strikes, &unanswered, &boxes, &filled))
+        return NULL;
+    size_t slots = filled.len;
+    REQUIRE(COUNT(workers, uint64_t) == slots && COUNT(boxes, Box) == slots);
+    REQUIRE(COUNT(strikes, int32_t) == slots && COUNT(unanswered, int32_t) == slots);
+    REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result));
+    BUFFER(table); BUFFER(data); BUFFER(redeemed);
+    for (size_t at = 0; at < COUNT(results, Result); at++) {
+        Result result = AT(results, Result, at);
+        uint32_t outcome = AT(outcomes, uint32_t, at);
+        Py_ssize_t slot = result.slot;
+        REQUIRE(result.slot < slots);
+        if (AT(workers, uint64_t, slot) != result.worker) continue;
+        if (AT(strikes, int32_t, slot) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
+            append(&redeemed, &slot, sizeof slot);
+        if (outcome >= WAIT) continue;
+        AT(unanswered, int32_t, slot) -= outcome != CANCELLED;
+        uint8_t *count = &AT(filled, uint8_t, slot);
+        if (*count >= BOX_ROWS) {
+            size_t start = data.size;
+            empty_box(&data, &AT(boxes, Box, slot), count);
+            add_span(&table, slot, start, data.size);
+        }
+        AT(boxes, Box, slot).rows[(*count)++] = (Outcome){result.job, result.origin, result.seat, outcome};
+    }
+    return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(redeemed));
+}
+
+static PyObject *collect(PyObject *module, PyObject *args) {
+    BORROWED(wanted); BORROWED(boxes); BORROWED(filled);
+    if (!PyArg_ParseTuple(args, "y*w*w*", &wanted, &boxes, &filled)) return NULL;
+    REQUIRE(COUNT(boxes, Box) == COUNT(filled, uint8_t));
+    BUFFER(table); BUFFER(data);
+    for (size_t at = 0; at < COUNT(wanted, size_t); at++) {
+        size_t slot = AT(wanted, size_t, at), start = data.size;
+        REQUIRE(slot < COUNT(filled, uint8_t));
+        empty_box(&data, &AT(boxes, Box, slot), &AT(filled, uint8_t, slot));
+        if (data.size == start) add_header(&data, 0, BEAT, 0);
+        add_span(&table, slot, start, data.size);
+    }
+    return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
+}
+
+typedef struct { uint64_t key; uint32_t seat; uint16_t slot, offer; } Given;
+typedef struct { uint16_t shard; const char *data; Py_ssize_t size; size_t start; } Offer;
+
+static PyObject *tasks(PyObject *module, PyObject *args) {
+    BORROWED(rows); BORROWED(seeds); BORROWED(boxes); BORROWED(filled);
+    PyObject *list, *encrypt;
+    if (!PyArg_ParseTuple(args, "y*O!Oy*w*w*", &rows, &PyList_Type, &list, &encrypt, &seeds, &boxes, &filled))
+        return NULL;
+    size_t slots = filled.len, count = COUNT(rows, Given);
+    REQUIRE(COUNT(seeds, Block) == slots && COUNT(boxes, Box) == slots && PyList_GET_SIZE(list) <= MOST_OFFERS);
+    BUFFER(table); BUFFER(data); BUFFER(blocks); BUFFER(made);
+    Offer offers[MOST_OFFERS];
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list); at++) {
+        Offer *offer = &offers[at];
+        if (!PyArg_Parse(PyList_GET_ITEM(list, at), "(Hy#)", &offer->shard, &offer->data, &offer->size)) return NULL;
+        offer->start = data.size;
+        if (offer->size > SHARED_BYTES) append(&data, offer->data, offer->size);
+    }
+    Given *given = rows.buf;
+    Ticket *tickets = (Ticket *)reserve(&made, count * sizeof(Ticket));
+    for (size_t at = 0; at < count; at++) {
+        REQUIRE(given[at].slot < slots && given[at].offer < PyList_GET_SIZE(list));
+        tickets[at] = (Ticket){given[at].key >> 32, given[at].key, given[at].seat, offers[given[at].offer].shard, 0};
+        add_block(&blocks, tickets[at], AT(seeds, Block, given[at].slot));
+    }
+    OWNED sealed = encrypted(encrypt, &blocks);
+    if (!sealed) return NULL;
+    for (size_t first = 0, last = 0; first < count; first = last) { /* one worker's tasks */
+        size_t slot = given[first].slot, start = data.size, size = 1;
+        for (; last < count && given[last].slot == slot && last - first < MOST_OFFERS; last++) {
+            tickets[last].mac = mac_at(sealed, last);
+            size += sizeof(Ticket) + offers[given[last].offer].size;
+        }
+        empty_box(&data, &AT(boxes, Box, slot), &AT(filled, uint8_t, slot));
+        add_header(&data, size, TASKS, last - first);
+        append(&data, &tickets[first], (last - first) * sizeof(Ticket));
+        append(&data, &(uint8_t){0x90 + last - first}, 1);
+        for (size_t at = first; at < last; at++) {
+            Offer offer = offers[given[at].offer];
+            if (offer.size > SHARED_BYTES) {
+                add_span(&table, slot, start, data.size);
+                add_span(&table, slot, offer.start, offer.start + offer.size);
+                start = data.size;
+            } else
+                append(&data, offer.data, offer.size);
+        }
+        add_span(&table, slot, start, data.size);
+    }
+    return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
+}
+
+static PyMethodDef functions[] = {
+    {"post", post, METH_VARARGS, NULL},
+    {"collect", collect, METH_VARARGS, NULL},
+    {"tasks", tasks, METH_VARARGS, NULL},
+    {NULL},
+};
+
+PyMODINIT_FUNC PyInit__mail(void) {
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_mail", NULL, -1, functions};
+    OWNED module = PyModule_Create(&definition);
+    return module && !PyModule_AddIntConstant(module, "BOX_BYTES", sizeof(Box)) ? Py_NewRef(module) : NULL;
+}

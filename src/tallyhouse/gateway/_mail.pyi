@@ -1,0 +1,36 @@
+"""Builds the frames for workers, as Spans' fields. Each slot has a box of outcomes, `filled` so far."""
+
+from collections.abc import Callable
+
+from tallyhouse.wire.columns import Column
+
+BOX_BYTES: int
+
+def post(
+    results: Column,
+    outcomes: Column,
+    workers: Column,
+    strikes: Column,
+    unanswered: Column,
+    boxes: Column,
+    filled: Column,
+    /,
+) -> tuple[bytes, bytes, bytes]:
+    """Puts final outcomes in the boxes of the workers that are still here, and counts `unanswered` down.
+
+    Returns frames for the boxes that were full, then the slots with strikes whose result did not fail.
+    """
+
+def collect(slots: Column, boxes: Column, filled: Column, /) -> tuple[bytes, bytes]:
+    """For each slot, its outcomes or else a beat."""
+
+def tasks(
+    given: Column,
+    offers: list[tuple[int, bytes]],
+    encrypt: Callable[[bytes], bytes],
+    seeds: Column,
+    boxes: Column,
+    filled: Column,
+    /,
+) -> tuple[bytes, bytes]:
+    """For each run of GIVEN rows with one slot, its outcomes and its tasks. An offer comes with its shard."""

@@ -1,0 +1,74 @@
+/* Reads and writes many plain sockets in one call. _bulk.pyi describes the functions. */
+
+#include "native.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#define EVENTS (EPOLLIN | EPOLLRDHUP | EPOLLET)
+#define READ_BYTES (256 << 10)
+#define POLL_BYTES (16 << 20) /* past this, each further socket gets only a small read */
+#define SMALL_BYTES 4096
+
+enum { OTHER, DIRECT, BACKLOGGED };
+
+static PyObject *read_ready(PyObject *module, PyObject *args) {
+    int epoll, most;
+    BORROWED(modes);
+    if (!PyArg_ParseTuple(args, "iiy*", &epoll, &most, &modes)) return NULL;
+    REQUIRE(most > 0);
+    BUFFER(found); BUFFER(table); BUFFER(data); BUFFER(others);
+    struct epoll_event *events = (void *)reserve(&found, most * sizeof *events);
+    int count = epoll_wait(epoll, events, most, 0);
+    if (count < 0) return PyErr_SetFromErrno(PyExc_OSError);
+    for (struct epoll_event *event = events; event < events + count; event++) {
+        int slot = event->data.fd;
+        ssize_t size = 0, room = data.size < POLL_BYTES ? READ_BYTES : SMALL_BYTES;
+        if (slot < modes.len && AT(modes, uint8_t, slot) != OTHER)
+            size = recv(slot, reserve(&data, room), room, 0);
+        if (size > 0) {
+            add_span(&table, slot, data.size, data.size + size);
+            data.size += size;
+            if (size == room || event->events != EPOLLIN) { /* more bytes, or the end, would raise no new edge */
+                event->events = EVENTS;
+                epoll_ctl(epoll, EPOLL_CTL_MOD, slot, event);
+            }
+        } else if (size == 0 || errno != EAGAIN)
+            append(&others, &slot, sizeof slot);
+    }
+    return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(others));
+}
+
+static PyObject *write_small(PyObject *module, PyObject *args) {
+    BORROWED(table); BORROWED(data); BORROWED(modes);
+    if (!PyArg_ParseTuple(args, "y*y*w*", &table, &data, &modes)) return NULL;
+    BUFFER(unsent);
+    for (size_t at = 0; at < COUNT(table, Span); at++) {
+        Span span = AT(table, Span, at);
+        REQUIRE(is_within(span, modes.len, data.len));
+        uint8_t *mode = &AT(modes, uint8_t, span.slot);
+        size_t size = span.stop - span.start;
+        if (*mode == DIRECT) {
+            ssize_t sent = size > SMALL_BYTES ? 0 : send(span.slot, (char *)data.buf + span.start, size, MSG_NOSIGNAL);
+            if (sent > 0) span.start += sent;
+            if (span.start < span.stop) *mode = BACKLOGGED;
+        }
+        add_span(&unsent, span.slot, span.start, span.stop);
+    }
+    return Py_BuildValue("y#", BYTES(unsent));
+}
+
+static PyMethodDef functions[] = {
+    {"read_ready", read_ready, METH_VARARGS, NULL},
+    {"write_small", write_small, METH_VARARGS, NULL},
+    {NULL},
+};
+
+PyMODINIT_FUNC PyInit__bulk(void) {
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_bulk", NULL, -1, functions};
+    OWNED module = PyModule_Create(&definition);
+    if (!module || PyModule_AddIntMacro(module, EVENTS) || PyModule_AddIntMacro(module, OTHER) ||
+        PyModule_AddIntMacro(module, DIRECT) || PyModule_AddIntMacro(module, SMALL_BYTES))
+        return NULL;
+    return Py_NewRef(module);
+}
