@@ -17,6 +17,7 @@ from rich.text import Text
 
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import connected
+from tallyhouse.cli.nodes import gateways_option
 from tallyhouse.config.init import PROFILES, init_node
 from tallyhouse.config.profile import ProfileSource, load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid
@@ -149,7 +150,7 @@ def node() -> None:
 @click.argument("dir", type=dir_type)
 @click.argument("pair", metavar="NAME=HOST:PORT")
 @click.option("--gateway-only", is_flag=True, help="It takes workers and clients, and holds no replicas.")
-@click.option("--gateways", type=int, help="Gateway processes on it. Default: 2.")
+@gateways_option
 def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     """Add a node to the cluster that `init` wrote into DIR, and write its folder there.
 

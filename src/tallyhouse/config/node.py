@@ -20,8 +20,8 @@ from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
 SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
 SECRET_BYTES = 32
-# Three leave room for 40,000 workers when a node is lost. On a small machine they would only compete.
-GATEWAYS = 3 if len(os.sched_getaffinity(0)) >= 8 else 2
+GATEWAYS = 2  # enough for 40,000 workers on three nodes when one is lost
+TLS_GATEWAYS = 3 if len(os.sched_getaffinity(0)) >= 8 else 2  # on a small machine they would only compete
 MAX_GATEWAYS = 64
 MAX_SHARDS = GROUPS - 1
 
@@ -58,11 +58,7 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
 class NodeConfig:
     def __init__(self, folder: Path, settings: NodeSettings, secret: bytes) -> None:
         self.folder, self.settings, self.secret = folder, settings, secret
-        self.name, self.cluster, self.gateways = (
-            settings.name,
-            settings.cluster,
-            settings.gateways or GATEWAYS,
-        )
+        self.name, self.cluster = settings.name, settings.cluster
         self.data = folder / "data"
         self.marks = folder / (settings.marks or f"/dev/shm/tallyhouse-{self.cluster}-{self.name}")
         self.node_token = tokens.issue(secret, self.cluster, "node", f"node-{self.name}")
@@ -71,6 +67,7 @@ class NodeConfig:
         if uses_tls(settings.tls, [self._listen, *settings.nodes.values()]):
             self._server = tls.renewable_server(folder / settings.tls_cert, folder / settings.tls_key)
             self._client = tls.renewable_client(folder / settings.tls_ca)
+        self.gateways = settings.gateways or (TLS_GATEWAYS if self._server else GATEWAYS)
 
     def listen(self, offset: int) -> tuple[str, int]:
         return endpoint(self._listen, offset)

@@ -68,8 +68,8 @@ static PyObject *collect(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }
 
-typedef struct { uint64_t key; uint32_t seat; uint16_t slot, offer; } Given;
-typedef struct { uint16_t shard; const char *data; Py_ssize_t size; size_t start; } Offer;
+typedef struct { uint32_t seat; uint16_t offer, slot; } Given;
+typedef struct { uint16_t shard; unsigned long long key; const char *data; Py_ssize_t size; size_t start; } Offer;
 
 static PyObject *tasks(PyObject *module, PyObject *args) {
     BORROWED(rows); BORROWED(seeds); BORROWED(boxes); BORROWED(filled);
@@ -82,7 +82,8 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
     Offer offers[MOST_OFFERS];
     for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list); at++) {
         Offer *offer = &offers[at];
-        if (!PyArg_Parse(PyList_GET_ITEM(list, at), "(Hy#)", &offer->shard, &offer->data, &offer->size)) return NULL;
+        if (!PyArg_Parse(PyList_GET_ITEM(list, at), "(HKy#)", &offer->shard, &offer->key, &offer->data, &offer->size))
+            return NULL;
         offer->start = data.size;
         if (offer->size > SHARED_BYTES) append(&data, offer->data, offer->size);
     }
@@ -90,7 +91,8 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
     Ticket *tickets = (Ticket *)reserve(&made, count * sizeof(Ticket));
     for (size_t at = 0; at < count; at++) {
         REQUIRE(given[at].slot < slots && given[at].offer < PyList_GET_SIZE(list));
-        tickets[at] = (Ticket){given[at].key >> 32, given[at].key, given[at].seat, offers[given[at].offer].shard, 0};
+        Offer *offer = &offers[given[at].offer];
+        tickets[at] = (Ticket){offer->key >> 32, offer->key, given[at].seat, offer->shard, 0};
         add_block(&blocks, tickets[at], AT(seeds, Block, given[at].slot));
     }
     OWNED sealed = encrypted(encrypt, &blocks);

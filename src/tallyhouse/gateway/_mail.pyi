@@ -26,11 +26,11 @@ def collect(slots: Column, boxes: Column, filled: Column, /) -> tuple[bytes, byt
 
 def tasks(
     given: Column,
-    offers: list[tuple[int, bytes]],
+    offers: list[tuple[int, int, bytes]],
     encrypt: Callable[[bytes], bytes],
     seeds: Column,
     boxes: Column,
     filled: Column,
     /,
 ) -> tuple[bytes, bytes]:
-    """For each run of GIVEN rows with one slot, its outcomes and its tasks. An offer comes with its shard."""
+    """For each run of GIVEN rows with one slot, its outcomes and its tasks."""

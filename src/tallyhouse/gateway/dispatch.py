@@ -14,7 +14,7 @@ from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import Ask
 from tallyhouse.wire.worker import Offer
 
-STACK = 8  # tasks in a frame; more would pile aligned jobs onto a few workers
+STACK = 10  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
 EARLY_S = 0.025  # before its start, a task must be on its way
 GAP_S = 0.014  # between dispatches, at most
@@ -99,12 +99,12 @@ class Dispatch:
         return places
 
     def _write(self, stack: list[_Asked], picks: list[Column], seats: list[Column], now: float) -> int:
-        offers = np.repeat(np.arange(len(stack)), [len(pick) for pick in picks])
-        given = np.empty(len(offers), GIVEN)
-        given["key"], given["offer"] = np.array([item.ask.key for item in stack], "u8")[offers], offers
+        given = np.empty(sum(map(len, picks)), GIVEN)
         given["seat"], given["slot"] = np.concatenate(seats), np.concatenate(picks)
+        given["offer"] = np.arange(len(stack)).repeat([len(pick) for pick in picks])
         self.tasks += len(given)
-        return self._mail.send_tasks(given, [(item.shard, _encode_offer(item, now)) for item in stack], now)
+        offers = [(item.shard, item.ask.key, _encode_offer(item, now)) for item in stack]
+        return self._mail.send_tasks(given, offers, now)
 
 
 def _due(asked: list[_Asked]) -> float:

@@ -56,7 +56,7 @@ class Holdings:
     def changed(self, changed: Column, gone: Column) -> None:
         """Both are masks by slot: of workers whose liveness changed, and of those that have left."""
         keys, seats, slots = self._rows()
-        hit = true_at(changed[slots])
+        hit = true_at(changed.take(slots))
         if len(hit):
             who = slots[hit]
             self._claim(keys[hit], seats[hit], who, np.where(self._roster.live[who], OWED, SILENT))

@@ -201,12 +201,12 @@ class Lane:
     def _present(self, batch: Batch) -> Batch:
         """A worker that has gone took its name with it, and sends its results again by itself."""
         rows = batch[0]
-        present = self._roster.worker[rows["slot"]] == rows["worker"]
+        present = self._roster.worker.take(rows["slot"]) == rows["worker"]
         return batch if present.all() else take_results(batch, true_at(present))
 
     def _names(self, rows: Column, now: float) -> dict[int, str]:
         slots, roster = rows["slot"], self._roster
-        slots = slots[self._told[slots] < now - RETELL_S]
+        slots = slots[self._told.take(slots) < now - RETELL_S]
         if not len(slots):
             return {}
         self._told[slots] = now

@@ -15,7 +15,7 @@ LOOK_S = 0.04  # between looks for workers that are due a frame
 PROMPT_WRITES = 2000  # for outcomes alone, in a burst
 PROMPT_WRITES_PER_S = 250
 
-GIVEN = np.dtype([("key", "<u8"), ("seat", "<u4"), ("slot", "<u2"), ("offer", "<u2")])
+GIVEN = np.dtype([("seat", "<u4"), ("offer", "<u2"), ("slot", "<u2")])  # as one number, it sorts by slot
 
 
 class Mail:
@@ -31,9 +31,9 @@ class Mail:
         self.writes.append(Spans.of([(slot, data)]))
         self._due[slot] = now + GATEWAY_BEAT_S - LOOK_S
 
-    def send_tasks(self, given: Column, offers: list[tuple[int, bytes]], now: float) -> int:
-        """Each GIVEN row names one of the offers, which come with their shards. Returns the frames made."""
-        given = given.take(np.argsort(given["slot"], kind="stable"))
+    def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes]], now: float) -> int:
+        """Each GIVEN row names one of the offers, each with its shard and key. Returns the frames made."""
+        given.view("<u8").sort()
         tickets = self._tickets
         frames = Spans(*_mail.tasks(given, offers, tickets.encrypt, tickets.seeds, self._boxes, self._filled))
         self.writes.append(frames)

@@ -21,7 +21,7 @@ OUTCOMES = 19  # OUTCOME rows
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
 
 BEAT_S = 0.25  # a worker sends some frame at least this often
-GATEWAY_BEAT_S = 0.75  # and a gateway this often
+GATEWAY_BEAT_S = 0.9  # and a gateway this often
 GATEWAY_SILENT_S = 1.5  # after which a worker tries another node
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
