@@ -12,8 +12,17 @@ switches threads each millisecond. Inline conversion and a process of its own fo
 holds the interpreter. Six bodies of 6 MiB at once, three of them made of `[]`, `{"":0}` and `0`, held an
 honest round for 915 ms and grew the front by 573 MiB. Now brackets, colons and commas are counted before
 parsing, and a refusal's frames are cleared at once. The same test, with two more bodies just inside those
-counts, gave 135 to 274 ms and 95 to 135 MiB. The longest stall left is about 120 ms, for an object of 199,000
-keys. If that matters, move HTTP to its own process: it needs only a `Front` of its own.
+counts, gave 135 to 274 ms and 95 to 135 MiB. An object of 199,000 keys still stalled the loop, in the decoder
+and in `sorted`. Parsing in pieces would leave the sort, so a body over 32 KiB now goes to a child process, which
+starts with the first such body. The table has the longest wait of another client's calls, in five tries at a load of 27.
+
+| Body | On a thread, ms | In the child, ms |
+| --- | --- | --- |
+| 199,991 keys | 76 to 113 | 2 to 7 |
+| 600,000 strings | 30 to 44 | 2 to 10 |
+| 256 KiB of lists nested 8 deep | 26 to 43 | 9 to 11 |
+
+The threshold began at 256 KiB. Such nested lists still held a thread for 13 to 27 ms at 64 KiB.
 
 **The worst gap** to the Python client was in reading vectors, where each float was checked for infinity in Python.
 

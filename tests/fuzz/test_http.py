@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from tallyhouse.values import to_json
-from tallyhouse.web.exchange import BODY_BYTES, BODY_ITEMS, BODY_NESTS
+from tallyhouse.web.bodies import BODY_ITEMS, BODY_NESTS
+from tallyhouse.web.exchange import BODY_BYTES
 from tests.fuzz.mutate import FLOATS, ODD, SCALE, TEXTS, altered, damaged, seeded
 from tests.fuzz.parsers import AGGREGATES, SAMPLES
 from tests.web.api import JOB, NO_BODY, ROUNDS, Api

@@ -11,7 +11,7 @@ import tallyhouse as th
 from tallyhouse.client.background import Background
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.front.api import Front
-from tallyhouse.web import connection, exchange, load, seals
+from tallyhouse.web import bodies, connection, exchange, load, seals
 from tallyhouse.web.server import Web
 from tests.web.api import JOB, ROUNDS, Api, events, until
 
@@ -39,6 +39,7 @@ def api(shared):
     api.site = web.site
     yield api
     loop.stop()
+    web.site.load.parser.close()
 
 
 def rest(peer):
@@ -63,6 +64,16 @@ def test_a_chunked_body_is_refused_once_it_passes_the_limit(api):
     reply = api.open("POST", "/v1/jobs/j/rounds", iter([b" " * exchange.BODY_BYTES, b" "]))
     assert reply.status == 413
     assert api.site.load.held_bytes == 0
+
+
+def test_a_large_body_is_parsed_by_a_child_that_is_replaced_if_it_dies(api, crew, monkeypatch):
+    job, large = crew.job(th.Sum()), {"input": [0] * load.THREAD_BODY_BYTES, "key": "k"}
+    monkeypatch.setattr(bodies, "parse", None)
+    assert api("POST", ROUNDS, large, job=job.name)["round"] == 1
+    api.site.load.parser._child.kill()
+    api("POST", ROUNDS, large, 503, job=job.name)
+    assert "unknown field" in api("POST", ROUNDS, large | {"x": 1}, 400, job=job.name)["message"]
+    assert job.submit(large["input"], key="k").round == 1
 
 
 def test_slow_heads_and_bodies_are_cut_off(api, monkeypatch):

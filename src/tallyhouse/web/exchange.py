@@ -5,21 +5,16 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from typing import Any, TypeVar
 
-import msgspec
 from aiohttp import web
 
-from tallyhouse import limits, values
+from tallyhouse import limits
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
-from tallyhouse.model.job import encode_input
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import HEADERS, Refused
 from tallyhouse.web.site import Site
 from tallyhouse.wire.api import ApiCall
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
-# Parsing is one call that no thread can be switched out of, so its cost is bounded beforehand.
-BODY_NESTS = 200_000  # arrays, objects and members
-BODY_ITEMS = 600_000
 BODY_S = 10.0
 ANSWER_S = limits.WAIT_S + 10.0
 UNREAD_S = 30.0  # for the client to take one chunk of its reply
@@ -92,7 +87,7 @@ class Exchange:
         except BAD_HTTP:
             raise Invalid("the body's chunks are malformed") from None
         self.allow(ANSWER_S, Unavailable(_STUCK))
-        self.body = await self.site.load.convert(len(data), lambda: _parse(data, shape))
+        self.body = await self.site.load.parse(data, shape)
 
     async def reply(self, body: bytes, media: str) -> None:
         self.hold(len(body))
@@ -110,16 +105,3 @@ class Exchange:
             self.between_writes = start + CHUNK_BYTES >= len(data)
             await self.response.write(data[start : start + CHUNK_BYTES])
         self.allow(ANSWER_S, Unavailable(_STUCK))
-
-
-def _parse(data: bytearray, shape: type) -> Any:
-    limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
-    limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
-    try:
-        body: Any = msgspec.json.decode(data.removeprefix(b"\xef\xbb\xbf"), type=shape)
-        given = body.input is not msgspec.UNSET
-        value = values.from_json(body.input) if given else None
-    except (msgspec.DecodeError, ValueError, RecursionError) as error:
-        raise Invalid(f"bad body: {error}") from None
-    body.input = encode_input(value) if given else None
-    return body

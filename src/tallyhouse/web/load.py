@@ -3,15 +3,17 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tallyhouse import limits
 from tallyhouse.errors import Unavailable
+from tallyhouse.web import bodies
 
 HELD_BYTES = 96 * limits.MIB  # bodies and replies of all requests together
 FREE_BYTES = 16 << 10  # of each request, outside that bound, so that large ones cannot crowd out small ones
 INLINE_BYTES = 4 << 10  # converting more than this is left to a thread
 LARGE_BYTES = 256 << 10  # and more than this to another, so that a seal never queues behind an export
+THREAD_BODY_BYTES = 32 << 10  # a larger body is left to another process
 DETAILS = 2  # contributor lists being read at once; their size is not known until they are here
 
 T = TypeVar("T")
@@ -22,6 +24,7 @@ class Load:
         self.held_bytes = 0
         self.details = asyncio.Semaphore(DETAILS)
         self._usual, self._large = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self.parser, self._piping = bodies.Parser(), ThreadPoolExecutor(1)
 
     def resize(self, old: int, new: int) -> None:
         """Change what one request holds, or refuse."""
@@ -29,6 +32,11 @@ class Load:
         if more > 0 and self.held_bytes + more > HELD_BYTES:
             raise Unavailable("this node holds too many large HTTP requests; try again")
         self.held_bytes += more
+
+    async def parse(self, data: bytearray, shape: type) -> Any:
+        if len(data) <= THREAD_BODY_BYTES:
+            return await self.convert(len(data), lambda: bodies.parse(data, shape))
+        return await asyncio.get_running_loop().run_in_executor(self._piping, self.parser.parse, data, shape)
 
     async def convert(self, size: int, work: Callable[[], T]) -> T:
         """Do work whose cost grows with `size` bytes."""

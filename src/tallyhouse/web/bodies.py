@@ -1,0 +1,83 @@
+"""Turns a request's JSON body into its shape: a small one here, and a large one in a process of its own.
+
+Decoding JSON, sorting keys and freeing the result are single calls that keep the interpreter from every
+thread, so on a large body a thread would not spare the loop.
+"""
+
+import contextlib
+import pickle
+import signal
+import subprocess
+import sys
+from typing import Any
+
+import msgspec
+
+from tallyhouse import limits, values
+from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
+from tallyhouse.model.job import encode_input
+
+# Checked before parsing, to bound its time and memory.
+BODY_NESTS = 200_000  # arrays, objects and members
+BODY_ITEMS = 600_000
+
+
+def parse(data: bytearray, shape: type) -> Any:
+    """The body as that shape, with its `input` encoded."""
+    limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
+    limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
+    try:
+        body: Any = msgspec.json.decode(data.removeprefix(b"\xef\xbb\xbf"), type=shape)
+        given = body.input is not msgspec.UNSET
+        value = values.from_json(body.input) if given else None
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise Invalid(f"bad body: {error}") from None
+    body.input = encode_input(value) if given else None
+    return body
+
+
+class Parser:
+    """A child process, started at first use, that ends with this one. For one thread, which it blocks."""
+
+    def __init__(self) -> None:
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def parse(self, data: bytearray, shape: type) -> Any:
+        command = sys.executable, "-P", "-m", __name__
+        child = self._child = self._child or subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert child.stdin and child.stdout
+        try:
+            pickle.dump((data, shape), child.stdin, pickle.HIGHEST_PROTOCOL)
+            child.stdin.flush()
+            answer = pickle.load(child.stdout)
+        except (OSError, EOFError, pickle.UnpicklingError):
+            self.close()
+            raise Unavailable("the process that parses large bodies ended; try again") from None
+        if isinstance(answer, TallyhouseError):
+            raise answer
+        return answer
+
+    def close(self) -> None:
+        child, self._child = self._child, None
+        if child:
+            with contextlib.suppress(BrokenPipeError), child:
+                child.kill()
+
+
+def _serve() -> None:
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    while True:
+        try:
+            answer = parse(*pickle.load(sys.stdin.buffer))
+        except (EOFError, pickle.UnpicklingError):
+            return
+        except TallyhouseError as error:
+            answer = type(error)(*error.args)  # without the frames that hold the body
+        pickle.dump(answer, sys.stdout.buffer)
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    _serve()
