@@ -50,17 +50,11 @@ class JobRun:
         return self._job.first + (number - 1) * self._kind.every_s
 
     async def _submit(self, handle: aio.Job, number: int) -> aio.Round:
-        """A call that overtook the one before it is refused, and made again."""
         input = workload.round_input(self._kind, self._job.number, number)
         while True:
-            in_turn = self._submitted == number - 1
             try:
                 round = await handle.submit(input, key=str(number), after=number - 1)
             except Overloaded:
-                await asyncio.sleep(RETRY_S)
-            except Conflict as error:
-                if in_turn or isinstance(error, JobClosed):
-                    raise
                 await asyncio.sleep(RETRY_S)
             else:
                 self._submitted = max(self._submitted, number)
@@ -73,7 +67,12 @@ class JobRun:
             due = [n for n in numbers if self._start_of(n) <= until and self._start_of(n) < self._job.closes]
             if not due:
                 return
-            await asyncio.gather(*(self._submit(handle, number) for number in due))
+            await asyncio.gather(self._submit(handle, due[0]), *(self._follow(handle, n) for n in due[1:]))
+
+    async def _follow(self, handle: aio.Job, number: int) -> None:
+        """A call that overtook the one before it is refused. The next batch, which starts at once, has it."""
+        with contextlib.suppress(Conflict):
+            await self._submit(handle, number)
 
     async def stock(self, handle: aio.Job) -> None:
         if self._kind.every_s:
