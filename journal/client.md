@@ -14,6 +14,29 @@ frozen or killed, twelve readers see every round once, and no wait passes the pe
 Sending the call to a second node while keeping the first in flight would also avoid the livelock. It was not
 built, as it doubles the load on fronts exactly when they are slow.
 
+**A reader that hung for 1.3 s.** The independent check saw it once, and I suspected the doubled patience. It was the
+leader's history. A reply named the newest record as of its end but held records as of its start, so one added in
+between looked like a gap. The leader asked its peers, the live one was behind, and the frozen one got its full second.
+Only a reader that is a round behind reads history, as every reader is after a failover. With a follower frozen, 1 of 209 reads of an old
+round took 1,089 ms; with both figures taken at one moment, the slowest of 237 took 19 ms.
+
+Three more ways to wait too long were found by reading, and each has a test:
+
+- A handshake that had waited for a frozen or starting node set that link's patience for good. One call now times it again.
+- A long poll kept its doubled patience, and a front's one allowance for an election, for its whole 20 s. So a quiet HTTP
+  stream ended at its second election. Both now start afresh once the call has been held for a while.
+- A front that calls had just left did not beat for up to a second, and stayed under suspicion for that long.
+
+The longest gap between 20 ms rounds, in 16 freezes of the leader's node, for six roaming readers and for HTTP streams through the other nodes:
+
+| | Readers, ms | Streams, ms |
+| --- | --- | --- |
+| Before | 172 to 331, and once 1,270 | 171 to 333, once 1,266, and one stream ended |
+| After | 158 to 306 | 162 to 304 |
+
+The gaps fall in two groups, near 170 and near 280 ms. They differ by about the 120 ms for which a new leader holds an overdue
+round while gateways claim its seats. Readers on the frozen node were no later than streams that never touched it.
+
 **One loop for the sync client.** It runs the async client on a background thread, so its links stay alive between
 calls. `map` could not simply wrap the async generator: that would read the caller's iterator on the loop's thread,
 where a slow one stalls failover and one that calls the client deadlocks. The two share a `Window` of futures instead.

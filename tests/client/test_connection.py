@@ -5,7 +5,7 @@ import contextlib
 import os
 import signal
 import threading
-from time import monotonic
+from time import monotonic, sleep
 
 import pytest
 
@@ -80,6 +80,37 @@ async def test_calls_leave_a_silent_front_well_inside_a_second():
         answers = await asyncio.gather(*(answerer(client) for _ in range(500)))
         assert first.name not in answers
         assert 0.15 < monotonic() - began < 0.7
+
+
+@in_loop
+async def test_a_slow_handshake_does_not_make_a_client_patient_with_that_front():
+    async with fronts() as (profile, made):
+        for front in made.values():
+            front.admit = lambda link: sleep(0.7)
+        async with th.aio.connect(profile) as client:
+            first = made[await settled(client)]
+            first.mode, first.delay = "silent", 60
+            began = monotonic()
+            assert await answerer(client) != first.name
+            assert monotonic() - began < 0.7
+
+
+@in_loop
+async def test_a_long_call_leaves_its_fourth_silent_front_as_quickly_as_its_first():
+    async with fronts() as (profile, made), th.aio.connect(profile) as client:
+        for front in made.values():
+            front.delay = 60
+        call = asyncio.create_task(client.live())
+        for _ in range(4):
+            await asyncio.sleep(connection.HELD_S + 0.3)
+            (holder,) = (front for front in made.values() if front.links[0].answering)
+            holder.mode, began = "silent", monotonic()
+            while holder.links[0].answering:
+                await asyncio.sleep(0.01)
+            assert monotonic() - began < 0.7
+            holder.mode = "well"
+            holder.links[0].beat()
+        call.cancel()
 
 
 @in_loop

@@ -20,6 +20,7 @@ TICK_S = 0.02
 REDIAL_S = 0.1
 DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
 LEARN_S = 1.0
+HELD_S = 1.0  # a front that beat for this long after a call came was not too busy for it
 PROMPT_RETRIES = 3
 PAUSE_S = (0.01, 0.05)
 
@@ -63,6 +64,13 @@ class _Peer:
     def suspect(self) -> bool:
         return self.link.heard < self.left
 
+    async def time_a_call(self) -> None:
+        """The handshake may have waited for a node that was frozen or starting, and so overstate the way."""
+        began = monotonic()
+        with contextlib.suppress(TallyhouseError):
+            await self.link.call(DescribeCluster())
+            self.silent_s = min(self.silent_s, SILENT_S + monotonic() - began)
+
 
 class Connection:
     """Keeps links to a few nodes, in random order. A node that fails a call goes to the back."""
@@ -100,10 +108,11 @@ class Connection:
         failures = silences = 0
         while True:
             peer = self._best() or await self._wait_for_peer(deadline)
+            sent = monotonic()
             try:
                 async with deadline.limit() as limit:
                     # Patience doubles, so that fronts that are all slow cannot keep a call moving for ever.
-                    peer.attempts[limit] = _Attempt(monotonic(), peer.silent_s * 2**silences)
+                    peer.attempts[limit] = _Attempt(sent, peer.silent_s * 2**silences)
                     try:
                         return await peer.link.call(call() if callable(call) else call, reply)
                     finally:
@@ -115,6 +124,8 @@ class Connection:
                 if peer.suspect:
                     deadline.cause = f"node {peer.node} went silent"
                     silences += 1
+            if peer.link.heard - sent > HELD_S:
+                failures = silences = 0
             failures += 1
             if failures > PROMPT_RETRIES:
                 await asyncio.sleep(min(random.uniform(*PAUSE_S), deadline.remaining))
@@ -173,9 +184,10 @@ class Connection:
             self._failures[node] = error
         else:
             self._failures.pop(node, None)
-            self._peers[node] = _Peer(node, link, monotonic() - began)
+            peer = self._peers[node] = _Peer(node, link, monotonic() - began)
             self._changed.set()
             with contextlib.closing(link):
+                await peer.time_a_call()
                 await asyncio.shield(link.ended)
             del self._peers[node]
         self._changed.set()

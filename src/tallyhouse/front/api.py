@@ -25,7 +25,7 @@ from tallyhouse.wire.calls import AbandonGaps, ChangeJob, ForceRecover, Submit
 
 CALLS = 15_000  # in flight; under what a replica takes from one link
 INPUT_BYTES = 64 * limits.MIB  # in flight
-RECOVER_S = 3.0
+RECOVER_S = 10.0
 
 
 def role_for(call: api.ApiCall) -> str:

@@ -34,10 +34,14 @@ class Router:
             try:
                 return await self.mesh.call(group, attempt, reply, give_up - now if give_up else PATIENCE_S)
             except Unavailable:
-                give_up = give_up or monotonic() + PATIENCE_S
-                if monotonic() + RETRY_S >= give_up:
+                failed = monotonic()
+                # A long poll that a leader held past our patience has met another election, not the same one.
+                if give_up is None or (failed > give_up + PATIENCE_S / 3 and _waits(call, failed - since)):
+                    give_up = failed + PATIENCE_S
+                elif failed + RETRY_S >= give_up:
                     raise
-            await asyncio.sleep(RETRY_S)
+                else:
+                    await asyncio.sleep(RETRY_S)
             now = monotonic()
             attempt = _aged(call, now - since)
 
@@ -74,6 +78,10 @@ class Router:
         except TallyhouseError:
             pass
         return None
+
+
+def _waits(call: Any, elapsed: float) -> bool:
+    return isinstance(call, ReadSeals) and call.wait > elapsed
 
 
 def _aged(call: Any, elapsed: float) -> Any:

@@ -65,7 +65,7 @@ class Clients(Handler):
                 if now - swept >= IDLE_BEAT_S:
                     swept, links = now, self._links
                 self._cut_stuck(links, now)
-                for link in self._links if swept == now else self._busy:
+                for link in links:  # even one that just took its calls away, or it would doubt us for long
                     if link not in self._unread and now - link.sent > BUSY_BEAT_S / 2:
                         link.beat()
         finally:
