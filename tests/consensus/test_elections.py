@@ -4,12 +4,13 @@ from unittest.mock import Mock
 
 import pytest
 
+from tallyhouse.consensus.backoff import Backoff
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.leader import Leader
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.membership import Membership
-from tallyhouse.consensus.messages import Append, Appended, Entry, Position
+from tallyhouse.consensus.messages import Append, Appended, Entry, Position, TakeOver
 from tallyhouse.consensus.placement import Placement
 from tests.sim.group import SMALL, Group
 
@@ -94,6 +95,27 @@ def test_leadership_returns_once_the_preferred_node_is_steady():
     assert 5 < group.until(lambda: group.leader is group.a, 10) < 5.5
 
 
+def test_a_preferred_node_that_keeps_losing_the_lead_waits_ever_longer_until_it_holds_on():
+    group = Group(tuning=replace(SMALL, longest_steady_s=20, tenure_s=10)).start().settle()
+    group.period_s, waits_s = 0, []
+    for led_s in [1, 1, 1, 1, 11]:
+        group.run(led_s)
+        group.a.pause(0.6)
+        group.run(0.6)
+        waits_s.append(round(group.until(lambda: group.leader is group.a, 30)))
+    assert waits_s == [5, 10, 20, 20, 5]
+
+
+def test_a_preferred_node_that_fails_to_take_over_is_asked_ever_less_often():
+    group = Group().start().settle()
+    group.period_s, asked = 0, []
+    group.run(0.3)
+    group.a.pause(0.6)
+    group.network.drops = lambda _, __, message: isinstance(message, TakeOver) and not asked.append(message)
+    group.run(40)
+    assert len(asked) == 3
+
+
 def test_hand_over_is_quick_and_final():
     group = Group().start().settle()
     group.run(0.3)
@@ -153,7 +175,9 @@ def test_copies_of_an_earlier_terms_entry_do_not_commit_it():
     log = Log(Position(1, 1, seats))
     log.append(Entry(1))
     machine = Machine(Mock(**{"propose.return_value": None}), log, SMALL, Random(0))
-    leader = Leader(3, seats, Placement("a", 0, list("abc")), log, machine, Output(), SMALL, now=0)
+    leader = Leader(
+        3, seats, Placement("a", 0, list("abc"), Backoff(SMALL)), log, machine, Output(), SMALL, now=0
+    )
     log.synced, machine.applied = 3, 1
     for match, commit in [(2, 1), (3, 3)]:
         leader.replication.appended(leader.replication.peers["b"], Appended(3, 2, match, 0, fit=True), now=0)

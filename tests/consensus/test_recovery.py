@@ -3,6 +3,7 @@ from dataclasses import replace
 import pytest
 
 from tallyhouse.consensus.ballot import FORCE_COMMAND
+from tallyhouse.consensus.messages import Force, Vote, VoteRequest
 from tests.sim.group import SMALL, Group
 
 
@@ -114,6 +115,64 @@ def test_replicas_that_return_after_a_forced_recovery_take_the_new_history(away_
     group.period_s = 0
     group.run(0.5)
     assert len({(replica.service.count, replica.service.checksum) for replica in group.up}) == 1
+
+
+def c_has_the_best_log_that_is_left(disk, seed=0):
+    group = Group(seed=seed).start().settle()
+    group.run(0.3)
+    image = group.b.disk.image()
+    group.run(0.5)
+    group.a.kill()
+    group.b.kill()
+    group.b.disk.roll_back(image if disk == "short" else {})
+    group.start("b").run(3)
+    group.forced = True
+    return group
+
+
+def assert_c_wins(group, told):
+    terms = len(group.terms)
+    for name in told:
+        group.replicas[name].member.force_recover(group.replicas[name].now)
+    group.until(lambda: len(group.terms) > terms, 10)
+    assert group.leader is group.c
+
+
+@pytest.mark.parametrize("disk", ["short", "empty"])
+@pytest.mark.parametrize("told", ["b", "c", "bc"])
+def test_the_best_log_wins_a_forced_recovery_though_messages_are_lost(disk, told):
+    for seed in range(15):
+        group = c_has_the_best_log_that_is_left(disk, seed)
+        group.network.loss = 0.3
+        assert_c_wins(group, told)
+
+
+@pytest.mark.parametrize("disk", ["short", "empty"])
+def test_a_forced_recovery_waits_for_a_link_that_is_slow_to_come_up(disk):
+    group = c_has_the_best_log_that_is_left(disk)
+    group.network.partition("b", "c")
+    group.clock.after(1.4, group.network.heal)
+    assert_c_wins(group, "b")
+
+
+@pytest.mark.parametrize("disk", ["short", "empty"])
+@pytest.mark.parametrize("lost", [Vote, VoteRequest])
+def test_any_word_from_a_better_log_stops_a_forced_candidate(disk, lost):
+    group = c_has_the_best_log_that_is_left(disk)
+    group.network.drops = lambda sender, _, message: (
+        isinstance(message, (lost, Force)) and (sender == "c" or isinstance(message, Force))
+    )
+    group.b.member.force_recover(group.b.now)
+    assert not group.clock.run(20, lambda: group.leader)
+
+
+def test_consent_to_a_forced_recovery_lapses():
+    group = c_has_the_best_log_that_is_left("empty")
+    group.c.member.hand_over()  # so that it objects, and does not stand
+    group.b.member.force_recover(group.b.now)
+    group.run(SMALL.force_s + 1)
+    group.c.kill()
+    assert not group.clock.run(20, lambda: group.leader)
 
 
 def test_force_does_nothing_to_a_healthy_group():

@@ -16,6 +16,7 @@ class Network:
         self.cut.clear()
         self.delay_s = 0.0005
         self.loss = 0.0
+        self.drops = lambda sender, receiver, message: False
         self.stragglers = 0.0  # share of messages repeated up to two seconds later, out of order
 
     def partition(self, side, other_side, one_way=False):
@@ -24,6 +25,8 @@ class Network:
 
     def send(self, sender, receiver, message):
         self.watch(sender, receiver, message)
+        if self.drops(sender, receiver, message):
+            return
         if self.stragglers and self._random.random() < self.stragglers:
             self._clock.after(self._random.uniform(0, 2), self._deliver, sender, receiver, message)
         if (sender, receiver) not in self.cut and not (self.loss and self._random.random() < self.loss):

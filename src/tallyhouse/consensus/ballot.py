@@ -15,7 +15,7 @@ def epoch(term: int) -> int:
 class Ballot:
     def __init__(self, me: str, own: Vote, membership: Membership, forced: bool) -> None:
         self.membership = membership
-        self.forced = forced
+        self._forced = forced
         self.votes = {me: own}
         self.roll: dict[str, int] = {}  # the identities that granted the trial before it
         self._me = me
@@ -30,10 +30,6 @@ class Ballot:
     def granted(self) -> dict[str, int]:
         return {node: vote.identity for node, vote in self.votes.items() if vote.granted}
 
-    @property
-    def unopposed(self) -> bool:
-        return all(vote.granted for vote in self.votes.values())
-
     def winner(self, patient: bool) -> Membership | None:
         """The membership that the candidate may lead, once it has won.
 
@@ -45,8 +41,7 @@ class Ballot:
             return membership
         # An identity newer than the ballot may stand for a disk lost since, after it confirmed something.
         everyone = granted.keys() == membership.seats.keys() and (self._own.trial or granted == self.roll)
-        risk_accepted = self.forced and not self._own.trial  # a forced trial runs its time, to hear everyone
-        if everyone and (risk_accepted or not (self._too_many_lost() or (quorum and patient))):
+        if everyone and (self._forced or not (self._too_many_lost() or (quorum and patient))):
             return Membership(granted, unanimous=True)
         return None
 

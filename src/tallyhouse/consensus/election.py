@@ -4,15 +4,15 @@ import math
 from random import Random
 
 from tallyhouse.consensus.ballot import EPOCH_SHIFT, Ballot, epoch
+from tallyhouse.consensus.consent import Consent
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.membership import VACANT, Membership
-from tallyhouse.consensus.messages import Vote, VoteRequest
+from tallyhouse.consensus.messages import Force, Vote, VoteRequest
 from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
 
-EMPTY_TRIALS = 4  # one request can be lost, and a forced win by an empty log erases the others
 EPOCH_SPREAD = 1000  # so that two sides of a partition, both forced, are unlikely to share terms
 
 
@@ -30,16 +30,15 @@ class Election:
         self.trial: Ballot | None = None
         self.ballot: Ballot | None = None  # it stays open through later trials, for votes from slow disks
         self.obstacle = ""
+        self.consent = Consent(tuning)
         self._placement = placement
         self._log = log
         self._writer = writer
         self._output = output
         self._heard_at: dict[str, float] = {}
         self._leeway = 0.0, now
-        self._unopposed = 0  # forced trials in a row
         self._tuning = tuning
         self._random = random
-        self._forced_until = -math.inf
         self._gave_way = False
         self._leader: str | None = None
         self.postpone(None, now)
@@ -59,7 +58,9 @@ class Election:
             self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
         self.stand_at = now + self._timeout_s + self._leeway_s(now)
         if leader:
-            self.obstacle, self._forced_until = "", -math.inf
+            self.obstacle = ""
+            self.consent.end()
+            self._placement.backoff.note_leader(leader == self._placement.preferred, now)
 
     def hear(self, leader: str, now: float) -> None:
         """A leader, even one deposed meanwhile, has spoken. If it was only slow, the next may be too."""
@@ -83,14 +84,11 @@ class Election:
             self._excused = True
             self.stand_at = max(self.stand_at, now + self._tuning.stall_s)
 
-    def force(self, now: float) -> None:
-        self._forced_until = now + self._tuning.force_s
-        if not (self.trial and self.trial.forced):  # cut short, it would win before a better log objects
-            self.stand_at = min(self.stand_at, now)
-
     def answer(self, node: str, request: VoteRequest, loyal: bool, now: float) -> None:
         state = self._writer.state
         theirs, mine = (request.last_term, request.last_index), (self._log.last_term, self._log.last)
+        if theirs > mine:  # as good as a refusal, and it gets through even if our requests do not
+            self.consent.heard(node)
         if request.trial:
             granted = theirs >= mine and request.term >= state.term and not loyal
             if granted and self._precedes(node, request.identity):
@@ -105,6 +103,7 @@ class Election:
         self._output.sends.append((node, self._vote(request, granted)))
 
     def count(self, node: str, vote: Vote) -> None:
+        self.consent.heard(node)
         if ballot := self.trial if vote.trial else self.ballot:
             ballot.add(node, vote)
 
@@ -118,8 +117,11 @@ class Election:
             return won
         if now >= self.stand_at:
             self._time_out(fit, now)
-        if fit and self.trial and not self._gave_way and self.trial.winner(patient):
-            self.stand(now)
+        if fit and self.trial and not self._gave_way:
+            if self.trial.winner(patient):
+                self.stand(now)
+            elif self.consent.allows(self.trial, now):
+                self.stand(now, forced=True)
         return None
 
     def stand(self, now: float, forced: bool = False) -> None:
@@ -135,22 +137,18 @@ class Election:
         self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, None)
 
     def _time_out(self, fit: bool, now: float) -> None:
-        trial, forced = self.trial, now < self._forced_until
-        self._gave_way = False
-        if trial:
-            self.obstacle = trial.obstacle()
-        unopposed = bool(fit and trial and trial.forced and trial.unopposed)
-        self._unopposed = self._unopposed + 1 if unopposed else 0
-        if self._unopposed >= (1 if self._log.last else EMPTY_TRIALS):
-            self.stand(now, forced=True)
-            return
-        self.trial = None
-        wait_s = self._tuning.force_ballot_s if forced else self._tuning.retry_s
-        self.stand_at = now + wait_s * self._random.uniform(1, 1.5)
-        if self._placement.me not in self.membership.seats and not forced:
+        if self.trial:
+            self.obstacle = self.trial.obstacle()
+        self.trial, self._gave_way = None, False
+        self.stand_at = now + self._tuning.retry_s * self._random.uniform(1, 1.5)
+        others = [node for node in self.membership.seats if node != self._placement.me]
+        if self.consent.relays(now):
+            self._output.sends += [(node, Force(self._writer.state.term)) for node in others]
+        if self._placement.me not in self.membership.seats and not self.consent.holds(now):
             self.obstacle = "waiting for the leader to give this replica a seat"
         elif fit:
-            self.trial = self._open(self.membership, trial=True, forced=forced)
+            self.trial = self._open(self.membership, trial=True, forced=False)
+            self.consent.asked(others)
 
     def _precedes(self, node: str, identity: int) -> bool:
         """Of two that stand at once, one must give way or they split the vote. A seat goes first."""

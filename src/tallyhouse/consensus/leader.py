@@ -46,7 +46,7 @@ class Leader:
         self._successor_told = False
         self._transfer_ends_at = -math.inf
         # Everyone has only just answered a recovery's election, so there is no return to wait out.
-        self._steady_s = 0.0 if won.unanimous else tuning.steady_s
+        self._steady_s = 0.0 if won.unanimous else placement.backoff.wait_s
         self._set_peers()
         log.append(Entry(term, membership=won if won != log.membership else None))
         self._first = log.last
@@ -150,7 +150,10 @@ class Leader:
     def _transfer(self, successor: str, now: float) -> None:
         peer = self.replication.peers[successor]
         if now >= self._transfer_ends_at:
-            self._successor, peer.steady_since, self._steady_s = None, math.inf, self._tuning.steady_s
+            backoff = self._placement.backoff
+            if successor == self._placement.preferred:
+                backoff.lengthen()
+            self._successor, peer.steady_since, self._steady_s = None, math.inf, backoff.wait_s
         elif not self._successor_told and peer.match == self._machine.applied == self._log.last:
             self._successor_told = True
             self._output.sends.append((successor, TakeOver(self._term)))

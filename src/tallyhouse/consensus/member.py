@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from random import Random
 
+from tallyhouse.consensus.backoff import Backoff
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Job, Output, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
@@ -54,7 +55,7 @@ class Member:
     ) -> None:
         self.wake_at = now
         self._tuning = tuning
-        self._placement = Placement(me, group, [])
+        self._placement = Placement(me, group, [], Backoff(tuning))
         self.set_nodes(nodes)
         self._output = Output()
         self._log = Log(stored.snapshot.position if stored.snapshot else Position())
@@ -95,7 +96,7 @@ class Member:
         elif isinstance(message, Vote):
             self._election.count(node, message)
         elif isinstance(message, Force):
-            self._force(now)
+            self._force(now, first_hand=False)
         elif isinstance(message, Appended | ChunkReceived):
             self._from_follower(node, message, now)
         elif message.term == self._term:
@@ -137,9 +138,7 @@ class Member:
 
     def force_recover(self, now: float) -> None:
         """Go on from the best log within reach. It does nothing to a group that has a leader."""
-        self._force(now)
-        others = [node for node in self._election.membership.seats if node != self._placement.me]
-        self._output.sends += [(node, Force(self._term)) for node in others]
+        self._force(now, first_hand=True)
 
     def step(self, now: float) -> Output:
         if now - self._stepped_at > self._tuning.stall_s:
@@ -207,9 +206,9 @@ class Member:
             return self._election.obstacle or "waiting for an election"
         return "" if self._is_voting() else f"catching up from {leader} before it votes"
 
-    def _force(self, now: float) -> None:
+    def _force(self, now: float, first_hand: bool) -> None:
         if not self._has_leader(now):
-            self._election.force(now)
+            self._election.consent.give(now, first_hand)
 
     def _abandon_term(self, now: float) -> None:
         leader, self._leader, self._follower = self._leader, None, None

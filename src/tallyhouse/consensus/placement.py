@@ -2,12 +2,15 @@
 
 from dataclasses import dataclass
 
+from tallyhouse.consensus.backoff import Backoff
+
 
 @dataclass
 class Placement:
     me: str
     group: int
     nodes: list[str]
+    backoff: Backoff
     retiring: bool = False  # this process is about to stop
     cramped: bool = False  # its disk is nearly full, so it leads only if no other has room
 

@@ -23,10 +23,12 @@ class Tuning:
     snapshot_retry_s: float = 2.0
     scrub_s: float = 1.0  # between pieces
     transfer_s: float = 0.2  # for a successor to take over
-    steady_s: float = 5.0  # before leadership returns to the preferred node
+    steady_s: float = 5.0  # before leadership returns to the preferred node,
+    longest_steady_s: float = 320.0  # doubling up to this while that node keeps losing it
+    tenure_s: float = 60.0  # within this long
     patience_s: float = 1.0  # left to a proven majority before recovery is tried in its place
-    force_ballot_s: float = 0.5  # a forced recovery takes those silent this long to be gone
-    force_s: float = 5.0  # how long an operator's consent lasts
+    force_trials: int = 25  # a forced recovery takes a replica to be gone once it has ignored this many
+    force_s: float = 10.0  # how long an operator's consent lasts
     resend_s: float = 0.3  # for a snapshot's chunks
     batch_bytes: int = MIB
     window_bytes: int = 4 * MIB  # sent to one follower and not yet synced there
