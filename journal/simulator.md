@@ -50,8 +50,15 @@ Each of these failed on a correct cluster, and was narrowed to what the promise 
 - A follower may give fewer seals than exist, so a short page is not a missing round. An empty one is.
 - Under a partial cut, a well node may not reach the leader. A client leaves such a node, so the first
   reader anywhere stands in for it.
-- A frozen worker reckons a deadline late, so its reckoning cannot show that a start was shifted.
-- A frame that a cut held back is a sign of life when it arrives, even if its worker has since frozen.
+
+Four others were loosened too far, and are now exact instead:
+
+| The false alarm | The loose cure | Now |
+| --- | --- | --- |
+| A frozen worker reckons a deadline late, so a start looked shifted | No check while any worker was frozen or cut off | The fake network tells when each task left its gateway. No worker's fault excuses anything |
+| For the same reason, a refusal as too old looked early | The same | The same |
+| A frame that a cut held back is a sign of life when it arrives | Any worker whose path had been cut might count, dead or not | Only a worker whose bytes arrived in the last 2 s may count. This also checks, for the first time, that a cut-off worker leaves |
+| A repeated submit was told `JobClosed` | The error was ignored | It fails the run |
 
 ## Planted bugs
 
@@ -83,6 +90,7 @@ Seeds 0 to 19,999 at `e9d0d1c` had ten failures, and none was a wrong answer.
 - Six were seals up to 1.18 s past the deadline. A new leader had been taught to wait for slow gateways, and held
   overdue rounds meanwhile. It no longer does, and 9497 and 16574 are kept as tests.
 - 1791, 11642 and 15496 did not settle. In 1791 and 15496 every replica was healthy, but followers now apply in
-  batches, and the check wants all of them fully applied at one instant. Those two still fail; the check is unchanged.
-  11642 passes since the fix above, perhaps only through its timing.
-- 8879 had no live count when it should have. It still fails, and has not been looked into.
+  batches every 80 ms, and the check wanted all five fully applied at one instant. Each must now have been fully applied
+  within the last 100 ms, and at the end of a run all must have applied the same last entry.
+- In 8879 a node had no live count. It had stopped hearing a dead node, and needed another replica to confirm that. The
+  only other one had regained its majority 0.4 s before, and said nothing while its own count was unknown.

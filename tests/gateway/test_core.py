@@ -162,23 +162,43 @@ def test_random_rows_with_good_tickets_harm_nobody_else(seed):
     assert tasks[2].outcome == 1
 
 
+def blame(bench, task, cause):
+    bench.update(sealed=[Sealed(round_key(1, task.round), b"", task.seat.to_bytes(4, "little"), cause)])
+    bench.run(0.05)
+
+
 def test_a_worker_that_once_missed_a_deadline_is_benched_if_it_finishes_nothing():
     bench = Bench(2)
-    seat = bench.ask(1, 2)[1].seat.to_bytes(4, "little")
-    bench.update(sealed=[Sealed(round_key(1, 1), b"", seat, "no_answer")])
-    bench.run(0.05)
-    assert [sorted(bench.ask(number, 2)) for number in range(2, STRIKES + 2)][-2:] == [[1, 2], [2]]
-    assert bench.gateway.census(bench.now).benched == [("w1", "no_answer")]
+    blame(bench, bench.ask(1, 2)[1], "no_answer")
+    assert [sorted(bench.ask(number, 2)) for number in range(2, 7)] == [[1, 2]] * 3 + [[2]] * 2
+    assert_only_probed_until_it_answers(bench, "no_answer")
 
 
-def test_a_worker_that_keeps_failing_gets_only_probes_until_it_answers():
+def test_a_worker_that_once_missed_a_deadline_is_not_benched_once_it_answers():
+    bench = Bench(2)
+    late = bench.ask(1, 2)[1]
+    blame(bench, late, "no_answer")
+    bench.ask(2, 2)
+    bench.finish({1: late})
+    bench.answer(2)
+    assert [sorted(bench.ask(number, 2)) for number in range(3, 8)] == [[1, 2]] * 5
+    assert not bench.gateway.census(bench.now).benched
+
+
+@pytest.mark.parametrize("cause", ["no_answer", "handler_error"])
+def test_a_worker_that_keeps_failing_is_benched_at_its_last_strike_and_no_sooner(cause):
     bench = Bench(2)
     for number in range(1, STRIKES + 1):
-        tasks = bench.ask(number, 2)
-        seat = tasks[1].seat.to_bytes(4, "little")
-        bench.update(sealed=[Sealed(round_key(1, number), b"", seat, "handler_error")])
-        bench.run(0.05)
-    assert bench.gateway.census(bench.now).benched == [("w1", "handler_error")]
+        assert not bench.gateway.census(bench.now).benched
+        task = bench.ask(number, 2)[1]
+        blame(bench, task, cause)
+        bench.finish({1: task})
+        bench.answer(Code.HANDLER_ERROR)
+    assert_only_probed_until_it_answers(bench, cause)
+
+
+def assert_only_probed_until_it_answers(bench, cause):
+    assert bench.gateway.census(bench.now).benched == [("w1", cause)]
     assert list(bench.ask(10, 2)) == [2]
     bench.run(REST_S[0])
     probe = bench.ask(11, 2)[1]

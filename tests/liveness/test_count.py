@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tallyhouse.liveness.count import LiveCount
+from tallyhouse.front.live import WAIT_S
+from tallyhouse.liveness.count import MAX_AGE_S, LiveCount
+from tallyhouse.liveness.detector import CAP_S
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.mesh import Census
 
@@ -51,6 +53,10 @@ def replica():
 def test_a_worker_that_moved_counts_once(replica):
     assert set(replica.run(2, BOTH)) == {4}
     assert replica.read().whole
+
+
+def test_detection_a_census_s_age_and_two_tries_at_asking_fit_in_the_promised_two_seconds():
+    assert CAP_S + MAX_AGE_S + 2 * WAIT_S < 2
 
 
 def test_a_silent_gateway_ages_the_count_and_then_leaves_it(replica):

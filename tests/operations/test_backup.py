@@ -46,6 +46,7 @@ def test_a_backup_under_load_restores_to_the_same_seals_and_jobs_go_on(cluster, 
         kept = {job.name: job.sealed for _, job in survey(tmp_path / "backup").jobs}
         assert all(kept[name] >= sealed for name, sealed in before.items())
         old = {job.name: list(itertools.islice(job.seals(), kept[job.name] + 1)) for job in jobs[:-1]}
+        jobs[-1].submit(0, key="k0").result(10)  # so that some round is surely newer than the backup
         old["keyed"] = list(jobs[-1].seals(follow=False))
         assert all(seal.status == "complete" for seals in old.values() for seal in seals)
         exports = {name: run("job", "export", name, "--count", count) for name, count in kept.items()}
@@ -67,12 +68,13 @@ def test_a_backup_under_load_restores_to_the_same_seals_and_jobs_go_on(cluster, 
             later = client.job("tick1").seal(client.job("tick1").info().opened + 5, timeout=10)
             assert later.status == "complete" and later.contributors()[0].worker.startswith("new")
             keyed = client.job("keyed")
-            keys = {seal.round: seal.key for seal in old["keyed"]}  # map's submits may overtake each other
             for number in 1, kept["keyed"], kept["keyed"] + 1:
-                key = keys.get(number, f"k{number}")
-                assert keyed.submit(int(key[1:]), key=key).result(10).round == number
+                was = old["keyed"][number - 1]  # map's submits may overtake each other
+                seal = keyed.submit(int(was.key[1:]), key=was.key).result(10)
+                assert (seal.round, seal.key, seal.value) == (number, was.key, 3 * int(was.key[1:]))
+                assert (seal.digest == was.digest) == (number <= kept["keyed"])
             with pytest.raises(th.Conflict):
-                keyed.submit("another input", key="k1")
+                keyed.submit("another input", key=old["keyed"][0].key)
             assert job_of(client, "deleted", 3).submit(2).result(10).value == 6
         for name, export in exports.items():
             again = run("job", "export", name, "--profile", new.profile())

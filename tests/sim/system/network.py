@@ -15,6 +15,8 @@ class End:
         self.closed = False
         self.splits = False  # what it writes may arrive in pieces
         self.held = deque()  # arrivals behind a partition
+        self.written_at = 0.0  # in true time, of the bytes that are being read
+        self.on_arrival = lambda: None  # bytes have reached its machine
         self._network, self._post = network, post
         self._arrival = 0.0
         self._early = []  # arrivals from before it had a protocol
@@ -25,8 +27,8 @@ class End:
         protocol.connection_made(self)
         if self.closed:
             self.process.call_soon(protocol.connection_lost, None)
-        for data in self._early:
-            self._read(data)
+        for arrival in self._early:
+            self._read(*arrival)
 
     def write(self, data):
         if self.closed or not data or (self.process.on_write and not self.process.on_write()):
@@ -62,33 +64,36 @@ class End:
 
     def release(self):
         held, self.held = self.held, deque()
-        for data in held:
-            self._arrive(data)
+        for arrival in held:
+            self._arrive(*arrival)
 
     def _send(self, data):
         network = self._network
         self._arrival = max(self._arrival, network.clock.now + network.delay())
-        network.clock.at(self._arrival, self.peer._arrive, data)
+        network.clock.at(self._arrival, self.peer._arrive, data, network.clock.now)
 
-    def _arrive(self, data):
+    def _arrive(self, data, written_at):
         network = self._network
         if self.held or network.cut[self.peer.process.machine.name, self.process.machine.name]:
             if not self.held:
                 network.stuck.append(self)
-            self.held.append(data)
+            self.held.append((data, written_at))
         elif not self.closed:
-            self._post(self._read, data)
+            if data is not CLOSED:
+                self.on_arrival()
+            self._post(self._read, data, written_at)
         elif data is not CLOSED and self.process.machine.powered:
             self._send(CLOSED)
 
-    def _read(self, data):
+    def _read(self, data, written_at):
         if self.closed:
             return
         if self.protocol is None:
-            self._early.append(data)
+            self._early.append((data, written_at))
         elif data is CLOSED:
             self.close(tells_peer=False)
         else:
+            self.written_at = written_at
             self.protocol.data_received(data)
 
 

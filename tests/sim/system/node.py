@@ -13,6 +13,8 @@ from tallyhouse.wire.link import listen
 from tests.sim.system.process import Process
 from tests.sim.system.seams import Host
 
+BATCH_S = 0.1  # a follower applies what has been committed this often
+
 
 class Machine:
     """Each has its own clocks: a monotonic origin, a rate, and a wall clock that may be a day out."""
@@ -70,14 +72,16 @@ class Node(Machine):
 
     @property
     def whole(self):
-        """Everything runs, each replica has a synced seat, and its history has no gaps."""
+        """Everything runs, each replica has a synced seat and keeps up, and its history has no gaps."""
         if len(self.running) < len(self.parts) or len(self.apps) < len(self.hosts):
             return False
         for group, host in self.hosts.items():
             status, log = host.status(), host.member._log
             if not status.voting or status.alarm or log.synced < log.membership_index or not status.leader:
                 return False
-            if group != CATALOG and not (self.apps[group].archive.whole and status.applied == status.commit):
+            if host.now - host.caught_up_at > BATCH_S or (
+                group != CATALOG and not self.apps[group].archive.whole
+            ):
                 return False
         return True
 

@@ -5,10 +5,11 @@ Promise 7 is that the other six hold under faults, and that all settles once the
 
 import math
 import statistics
+from bisect import bisect
 from collections import Counter
 from fractions import Fraction
 
-SLACK_S = 0.35  # between a deadline as a worker reckons it and as the cluster does
+SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
 
 
 class Broken(AssertionError):
@@ -211,10 +212,7 @@ def live_count(seen):
             if seen.calm(since, at) and node not in seen.troubled(since, at):
                 yield f"node {node} had no count at {at:.3f}"
             continue
-        frozen = {span.who for span in seen.absences if span.start < since and span.end > at}
-        most = {span.who for span in seen.lives if span.start <= at and span.end >= since} - frozen
-        # Any frame is a sign of life, even one that a cut had held back.
-        most |= {span.who for span in seen.doubts if since <= span.end and span.start <= at} - set(seen.nodes)
+        most = [who for who, times in seen.heard.items() if bisect(times, since) < bisect(times, at)]
         least = _surely_live(seen, node, since, at)
         seen.tally["counts"] += 1
         if not len(least) <= count <= len(most) or not 0 <= age <= 2:
@@ -232,11 +230,8 @@ def _surely_live(seen, node, since, at):
 
 
 def _may_be_late(seen, due, deadline_s):
-    """Whether tasks may have been held up on their way, so that workers reckoned the deadline too late."""
-    spans = seen.trouble + seen.absences + seen.doubts
-    return not seen.steady_clocks or any(
-        s.start <= due and s.end >= due - deadline_s - SLACK_S for s in spans
-    )
+    """Whether a node may have held tasks up, so that they stated too late a deadline."""
+    return not seen.steady_clocks or bool(seen.troubled(due - deadline_s, due))
 
 
 def _is_readable(seen, job, number):
@@ -248,7 +243,7 @@ def _seal(seen, job, number):
 
 
 def _deadline(seen, job, number):
-    """In true time, by the earliest that any worker reckoned it. None if no worker was asked."""
+    """In true time, the earliest that any task stated as it left its gateway. None if no worker was asked."""
     return min((deadline for _, deadline in seen.offers.get((job, number), [])), default=None)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import random
 import sys
 import time
@@ -41,6 +42,7 @@ class Host(SimReplica):
     def boot(self, service, send, after_step):
         self.process, self._send, self.after_step = here(), send, after_step
         self._clock, self._make_service, self._poked = _LoopClock(here()), lambda: service, False
+        self.caught_up_at = -math.inf  # when it had last applied all that it knew to be committed
         self.start()
         return self
 
@@ -71,6 +73,8 @@ class Host(SimReplica):
     def _step(self):
         self._poked = False
         super()._step()
+        if not self.member._machine.backlog:
+            self.caught_up_at = self.now
 
     def _send_maybe_twice(self, _, node, message):
         self._send(node, message)

@@ -63,6 +63,7 @@ class Seen:
     counts: list = field(default_factory=list)  # (time asked, time answered, node, count, age)
     trouble: list[Span] = field(default_factory=list)  # of nodes
     lives: list[Span] = field(default_factory=list)  # of workers
+    heard: dict = field(default_factory=_lists)  # by worker: when its bytes reached a gateway's machine
     absences: list[Span] = field(default_factory=list)  # when a worker was frozen
     doubts: list[Span] = field(default_factory=list)  # when some path of a worker or a node was cut
     visits: list[tuple[str, Span]] = field(default_factory=list)  # a worker's connections, with their nodes

@@ -14,6 +14,9 @@ FOUND_BUGS = [
     1956,  # a census that a partition had held up was taken for a new one
     9497,  # a new leader held overdue rounds while it waited for a slow gateway
     16574,
+    1791,  # five replicas that apply in batches had never all caught up at one instant
+    15496,
+    8879,  # a node gave no live count, as its one witness had only just regained a majority
 ]
 PROMISES = {
     "receipt_before_the_sync": {1},

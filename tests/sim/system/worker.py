@@ -54,6 +54,7 @@ class Worker(Machine):
 
     def connection_made(self, end):
         self.end, end.splits, self._tap = end, True, Splitter(1 << 30)
+        end.peer.on_arrival = lambda: self.seen.heard[self.name].append(self.clock.now)
         self._extra = [self._finished[work] for work in sorted(self.awaited) if not self._core_has(work)]
         end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s))
         self._follow()
@@ -108,7 +109,7 @@ class Worker(Machine):
     def _start(self, task):
         work, offer, random = self._work(task.ticket), task.offer, self.random
         self.seen.offers[work.job, work.origin].append(
-            (values.decode(offer.input), self.clock.now + offer.remaining_ms / 1000)
+            (values.decode(offer.input), self.end.written_at + offer.remaining_ms / 1000)
         )
         spec = self.seen.jobs[work.job].spec
         slow = random.random() < self._slowness

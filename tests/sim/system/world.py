@@ -68,6 +68,13 @@ class World:
             job.audit()
         self._await("the last reads", lambda: all(task.done() for job in jobs for task in job.tasks))
         self._await("the last outcomes", lambda: not any(worker.awaited for worker in self.workers))
+        self._await("the last entries", lambda: all(map(self._is_applied_by_all, self.nodes[0].hosts)))
+
+    def _is_applied_by_all(self, group):
+        if not all(node.whole for node in self.nodes):
+            return False
+        statuses = [node.hosts[group].status() for node in self.nodes]
+        return min(status.applied for status in statuses) == max(status.commit for status in statuses)
 
     def end(self):
         for node in self.nodes:
