@@ -31,8 +31,8 @@ No run lost a receipt, counted anything twice, or showed two versions of a seal.
 
 **A bridge breaks promise 4 for under two seconds.** A leader on a stops hearing b's gateways, and after 200 ms
 calls their seats silent. Those workers are alive and c hears them, so the promise says that their seats are owed.
-The rounds that seal meanwhile have a lower quorum than they should, though never one under the floor. This is
-not fixed. A leader cannot tell the case from a dead node, and waiting longer would slow every real failover.
+The rounds that seal meanwhile have a lower quorum than they should, though never one under the floor.
+[partial-partitions.md](partial-partitions.md) has the fix.
 
 **A count could miss one gateway of a node.** After the bridge healed, TCP resumed one gateway's link later than
 its sibling's. The catalog heard the node, and so took its count for whole. A census now says how many gateways

@@ -141,11 +141,9 @@ def _may_be_up(record, began, ended):
     )
 
 
-def _surely_heard(record, began, ended, partial=True):
+def _surely_heard(record, began, ended):
     """Workers that ran all that time, on one connection to a node that was in order."""
-    faults = [
-        f for f in record.faults_in(began - SETTLE_S, ended) if f.workers and (partial or not f.partial)
-    ]
+    faults = [f for f in record.faults_in(began - SETTLE_S, ended) if f.workers and not f.partial]
     faulty, heard = {node for fault in faults for node in fault.nodes}, 0
     for worker, visits in record.visits.items():
         n = bisect_left(visits, (ended + SETTLE_S,))
@@ -176,7 +174,7 @@ def live_count(record):
             rule = "count too old"
         elif count > (most := _may_be_up(record, asked - COUNT_S, at)):
             rule, detail = "count too high", f"{detail}; at most {most}"
-        elif count < (least := _surely_heard(record, asked - COUNT_S, at, partial=False)):
+        elif count < (least := _surely_heard(record, asked - COUNT_S, at)):
             rule, detail = "count too low", f"{detail}; at least {least}"
         elif not (outage or record.faults_in(asked - COUNT_S - SETTLE_S, at)) and count < (
             least := _surely_up(record, asked - COUNT_S, at)

@@ -76,15 +76,18 @@ def mute(trial, node, seconds):
     _cut(trial, "mute", [node], [(node, other) for other in others(trial, node)], seconds)
 
 
-def cut_link(trial, node, seconds):
+def cut_partly(trial, kind, ways, seconds):
     """The third node still hears both."""
+    _cut(trial, kind, list(ways[0]), ways, seconds, partial=True)
+
+
+def cut_link(trial, node, seconds):
     other = random.choice(others(trial, node))
-    _cut(trial, "cut link", [node, other], [(node, other), (other, node)], seconds, partial=True)
+    cut_partly(trial, "cut link", [(node, other), (other, node)], seconds)
 
 
 def cut_one_way(trial, node, seconds):
-    pair = random.sample([node, random.choice(others(trial, node))], 2)
-    _cut(trial, "cut one way", pair, [pair], seconds, partial=True)
+    cut_partly(trial, "cut one way", [random.sample([node, random.choice(others(trial, node))], 2)], seconds)
 
 
 def cut_all(trial, node, seconds):

@@ -53,6 +53,23 @@ def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, 
     assert all(at < record.starts["j", round] + JOB["deadline"] + 1 for round, at in read)
 
 
+@pytest.mark.parametrize("ways", [[1, -1], [1], [-1]], ids=["both", "from_leader", "to_leader"])
+@pytest.mark.parametrize("seconds", [3, slow(12)])
+def test_rounds_keep_every_worker_while_the_leader_is_cut_from_one_node(tmp_path, ways, seconds):
+    job = JOB | {"fanout": 30, "quorum": 1, "floor": 0.1, "input": question("q", work_s=0.3)}
+    with Trial(tmp_path, {"j": job}, [30], shards=1, proxies=True) as trial:
+        time.sleep(2.5)
+        leader = trial.leader(1)
+        pair = [leader, faults.others(trial, leader)[0]]
+        faults.cut_partly(trial, "cut link", [pair[::way] for way in ways], seconds)
+        time.sleep(1)
+        record = trial.finish()
+    assert not report.broken(record)
+    (cut,) = record.faults
+    during = [seal for who, seal in record.seals.items() if cut.began < record.starts[who] < cut.ended]
+    assert 30 in [seal.fresh for seal in during[-7:-2]]
+
+
 @pytest.mark.parametrize("scale", [10, slow(1)])
 def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
     def settle():

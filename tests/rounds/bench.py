@@ -20,8 +20,8 @@ GATEWAY = (0, "a")
 TICK_S = 0.005
 
 
-def new_shard():
-    return Shard("test", ShardClock(0.0), Surroundings(lambda node: False), Random(0), cells=16)
+def new_shard(is_gone=lambda name: True):
+    return Shard("test", ShardClock(0.0), Surroundings(is_gone), Random(0), cells=16)
 
 
 class Bench:
@@ -31,7 +31,8 @@ class Bench:
         defaults = {"aggregate": Sum(), "fanout": 10, "quorum": 0.8, "deadline": 2}
         self.spec = JobSpec(handler="h", **defaults | fields)
         self.now, self.workers = 0.0, workers
-        self.shard, self.follower = new_shard(), new_shard()
+        self.mute = self.gone = False  # the gateway sends no beats; the followers cannot raise it either
+        self.shard, self.follower = new_shard(lambda name: self.gone), new_shard()
         self.entries, self.asks, self._outcomes = [], [], []
         self._serials = itertools.count(1)
         self.shard.attach(GATEWAY, self.now)
@@ -51,7 +52,8 @@ class Bench:
     def run(self, seconds):
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
-            self._report(supply=[(self.spec.need, self.workers, self.workers)])
+            if not self.mute:
+                self._report(supply=[(self.spec.need, self.workers, self.workers)])
             if entry := self.shard.propose(self.now):
                 self.entries.append(entry)
                 self.shard.apply(entry, self.now)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Callable
 from time import monotonic
 from typing import Any
@@ -13,11 +14,24 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
-from tallyhouse.wire.mesh import ECHO_S, IDLE_SILENT_S, LEAD_SILENT_S, Crowd, Lead, NewView, Update
+from tallyhouse.wire.mesh import (
+    ECHO_S,
+    IDLE_SILENT_S,
+    LEAD_SILENT_S,
+    Crowd,
+    Deaf,
+    Hail,
+    Lead,
+    NewView,
+    Relayed,
+    Update,
+)
 
 REDIAL_S = 0.1
 PROBE_S = 1.0  # each end of a link between nodes beats this often
 DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
+DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
+_LOOK_S = {"front": LEAD_SILENT_S / 4, "gateway": DEAF_S / 4}
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +39,7 @@ log = logging.getLogger(__name__)
 class Mesh(Handler):
     """The role picks the groups: a watcher attaches to the catalog, a replica to its own group too."""
 
-    notices = Lead | NewView | Update | Crowd
+    notices = Lead | NewView | Update | Crowd | Hail | Relayed
 
     def __init__(self, config: NodeConfig, role: str, index: int = 0) -> None:
         self.config = config
@@ -34,6 +48,7 @@ class Mesh(Handler):
         self.refusals: dict[str, str] = {}  # by node: why it refused the last link dialled, if it did
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
+        self.on_opened: Callable[[int, Link], None] = lambda group, link: None
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
         self._role, self._index = role, index
         self._silent_s = IDLE_SILENT_S if role == "gateway" else LEAD_SILENT_S
@@ -41,19 +56,23 @@ class Mesh(Handler):
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
         self._elected = asyncio.Event()
+        self._relayed_at = -math.inf
 
     async def run(self) -> None:
         self._redial()
         probed = ticked = awake = monotonic()
         try:
             while True:
-                await asyncio.sleep(LEAD_SILENT_S / 4 if self._role == "front" else PROBE_S / 2)
+                await asyncio.sleep(_LOOK_S.get(self._role, PROBE_S / 2))
                 now = monotonic()
                 if now - ticked > (LEAD_SILENT_S / 2 if self._role == "front" else PROBE_S):
                     awake = now  # after a stall of our own, silence proves nothing
                 ticked = now
                 for link in [link for link in self._calls if now - max(link.heard, awake) > self._silent_s]:
                     self._abandon(link)
+                for _, link in self._leaders.values() if self._role == "gateway" else ():
+                    if link.greeting.group != CATALOG and now - max(link.heard, awake) > DEAF_S:
+                        link.send(Deaf())
                 if now - probed >= PROBE_S:
                     probed = now
                     for link in list(self.links.values()):
@@ -74,6 +93,10 @@ class Mesh(Handler):
         """The link to the group's leader, if it has been heard lately."""
         _, link = self._leaders.get(group, (0, None))
         return link if link and monotonic() - link.heard < self._silent_s else None
+
+    def is_led(self) -> bool:
+        """Whether any group's leader is in touch, if only through a follower."""
+        return monotonic() - self._relayed_at < self._silent_s or any(map(self.leader, self._leaders))
 
     async def call(self, group: int, call: Any, reply: Any = Raw, patience: float = 0.15) -> Any:
         """Ask the group's leader, once. Unavailable if none appears in time, or it is lost meanwhile."""
@@ -96,6 +119,7 @@ class Mesh(Handler):
 
     def opened(self, link: Link) -> None:
         self.links[link.greeting.group, link.greeting.to] = link
+        self.on_opened(link.greeting.group, link)
 
     def closed(self, link: Link) -> None:
         group = link.greeting.group
@@ -103,12 +127,16 @@ class Mesh(Handler):
         self._depose(group, link)
         self.on_closed(group, link)
 
-    def notice(self, link: Link, message: Lead | NewView | Update | Crowd) -> None:
+    def notice(self, link: Link, message: Lead | NewView | Update | Crowd | Hail | Relayed) -> None:
         group = link.greeting.group
         if isinstance(message, Lead) and message.term and monotonic() - link.sent > ECHO_S:
             link.beat()
         if isinstance(message, NewView):
             self.learn(message.view)
+        elif isinstance(message, Hail):
+            link.send(message)
+            if message.heard:
+                self._relayed_at = monotonic()
         elif not isinstance(message, Lead):
             self.on_notice(group, link, message)
         elif not message.leading:

@@ -73,7 +73,7 @@ class Server:
             await asyncio.sleep(0.01 if lanes else IDLE_BEAT_S)
 
     def mind_door(self, now: float) -> None:
-        if any(self.mesh.leader(group) for group in range(len(self.mesh.view.groups))):
+        if self.mesh.is_led():
             self._led = now
         name, door = self._config.name, self.core.door
         node = self.mesh.view.nodes.get(name)

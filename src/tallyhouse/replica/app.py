@@ -51,6 +51,9 @@ class App:
     async def answer(self, link: Link, call: Any) -> Any:
         raise NotImplementedError
 
+    def beat(self) -> None:
+        """Called as its service starts to lead, and then with each heartbeat."""
+
     def flush(self) -> None:
         """Called after each step of consensus."""
 

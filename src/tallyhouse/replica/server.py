@@ -92,9 +92,11 @@ class Server(Handler):
             before, now = now, monotonic()
             if now - before > LEAD_SILENT_S / 2:
                 self._listening_since = now
-            for link in self.links if self._told is not None else ():
-                if self._is_due(link, now):
-                    self._tell(link)
+            if self.app.leading is not None:
+                self.app.beat()
+                for link in self.links:
+                    if self._is_due(link, now):
+                        self._tell(link)
             if now - probed >= PROBE_S:
                 stalled, probed = now - probed > 2 * PROBE_S, now
                 for link in list(self.links):
@@ -131,6 +133,8 @@ class Server(Handler):
             self._told, self._listening_since = term, monotonic()
             for link in self.links:
                 self._tell(link)
+            if term is not None:
+                self.app.beat()
         self.app.flush()
 
     def _is_due(self, link: Link, now: float) -> bool:

@@ -15,10 +15,10 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.peers import ask_in_turn
 from tallyhouse.replica.reads import Reads
+from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import CheckedSubmit, Command
-from tallyhouse.rounds.gateways import Name
 from tallyhouse.rounds.jobs import changed_spec, repeated
 from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.machine import Answer
@@ -41,11 +41,10 @@ from tallyhouse.wire.calls import (
 )
 from tallyhouse.wire.history import HistoryCall, HistoryReply
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import Clock, Report
+from tallyhouse.wire.mesh import Clock
 
 CLOCK_S = 0.1
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
-NODE_HEARD_S = 0.15
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 
@@ -82,13 +81,13 @@ class _ArchivedShard(Shard):
 class ShardApp(App):
     service: _ArchivedShard
     calls = ShardCall | HistoryCall | BackupCall
-    notices = Report | Clock
+    notices = Routes.notices | Clock
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
         config = replica.config
         self._anchor = Anchor(config.anchor(replica.group))
-        self._surroundings = Surroundings(self._is_up)
+        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name))
         self.service = shard = _ArchivedShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )
@@ -101,7 +100,7 @@ class ShardApp(App):
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
         self._reads = Reads(shard, self.archive, self._barrier)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
-        self._gateways: dict[Name, Link] = {}
+        self._routes: Routes = Routes(replica, shard)
 
     @property
     def leading(self) -> int | None:
@@ -119,30 +118,25 @@ class ShardApp(App):
                     self._send_clock(leader)
 
     def opened(self, link: Link) -> None:
-        if link.greeting.role == "gateway":
-            self._gateways[_name(link)] = link
-            self.service.attach(_name(link), monotonic())
-            self.replica.host.poke()
+        self._routes.opened(link)
 
     def closed(self, link: Link) -> None:
-        if link.greeting.role == "gateway":
-            del self._gateways[_name(link)]
-            self.service.detach(_name(link))
-            self.replica.host.poke()
+        self._routes.closed(link)
 
-    def notice(self, link: Link, message: Report | Clock) -> None:
-        now = monotonic()
-        if isinstance(message, Clock):
-            if not self.service.leader and self.replica.host.status().leader == link.greeting.node:
-                self.service.clock.heard(message.term, message.now, now)
-        elif self.service.report(_name(link), message, now):
-            self.replica.host.poke()
+    def notice(self, link: Link, message: Any) -> None:
+        if not isinstance(message, Clock):
+            self._routes.notice(link, message)
+        elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
+            self.service.clock.heard(message.term, message.now, monotonic())
+
+    def beat(self) -> None:
+        self._routes.tend(self._leader())
 
     def flush(self) -> None:
         shard = self.service
         if shard.leader:
             for name, update in shard.leader.updates(shard.clock.read(monotonic())):
-                self._gateways[name].send(update)
+                self._routes.send(name, update)
         shard.store()
         self._reads.sealed(shard.seals)
         shard.seals = []
@@ -226,11 +220,6 @@ class ShardApp(App):
         answer: Answer | None = await self.through_log(start)
         return answer
 
-    def _is_up(self, node: str) -> bool:
-        since = monotonic() - NODE_HEARD_S
-        heard = (link.heard > since for link in self.replica.links if link.greeting.node == node)
-        return node == self.replica.config.name or any(heard)
-
     def _leader(self) -> Leader:
         if self.service.leader is None:
             raise NotLeader(f"node {self.replica.config.name} does not lead shard {self.replica.group}")
@@ -272,7 +261,3 @@ class ShardApp(App):
         leader = self.replica.host.status().leader
         links = sorted(self._peers(), key=lambda link: link.greeting.to != leader)
         return ask_in_turn(links, call)
-
-
-def _name(link: Link) -> Name:
-    return link.greeting.index, link.greeting.node

@@ -17,17 +17,13 @@ SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 class Session:
     name: Name
     id: tuple[int, int]
+    number: int  # stands for it in the seats' column, and passes to a session that replaces it
     heard: float
     update: Update | None  # being filled, to be sent after this step
     stamp: float | None = None  # of its last report
     silent: bool = False
     open: bool = True
     supply: dict[Need, tuple[int, int]] = field(default_factory=dict)
-
-    @property
-    def number(self) -> int:
-        """Stands for it in the seats' column."""
-        return self.id[1]
 
     @property
     def next_update(self) -> Update:

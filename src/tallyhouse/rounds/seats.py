@@ -41,9 +41,9 @@ class Seats:
         return seating
 
     def inherit(self, round_: Round, outcome: Column, refill_at: float) -> None:
-        """Seats that an earlier leader gave out are owed, by gateway 0, until gateways have had their say."""
+        """An earlier leader may have given out any seat, so gateway 0 owes them until the others speak."""
         state = self.state(self.add(round_, refill_at))
-        state[: round_.planned] = OWED
+        state[:] = OWED
         settled = true_at((outcome != 0) & (outcome <= LAST_FAILURE))
         state[settled] = _settled(outcome[settled])
 
@@ -61,10 +61,10 @@ class Seats:
         self.state(seating)[seats] = OWED
         self.gateway(seating)[seats] = gateway
 
-    def lose(self, gateway: int) -> None:
+    def lose(self, gateway: int, becomes: int = SILENT) -> None:
         for seating in self.open.values():
             state = self.state(seating)
-            state[(state == OWED) & (self.gateway(seating) == gateway)] = SILENT
+            state[(state == OWED) & (self.gateway(seating) == gateway)] = becomes
 
     def claim(self, gateway: int, claims: Column, zones: list[str]) -> None:
         """The last gateway to say that a seat is owed speaks for it from then on."""

@@ -12,8 +12,7 @@ from tallyhouse.wire.mesh import CLAIM, IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
-MOST_PATIENCE_S = 1.0  # with a silent gateway
-LONE_PATIENCE_S = 0.6
+MOST_PATIENCE_S = 1.0  # with a silent gateway; the live count has dropped its workers by then
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 
 
@@ -39,12 +38,15 @@ class Sessions:
         return self._named[name]
 
     def attach(self, names: Iterable[Name], clock: float) -> None:
+        """A session that replaces a live one keeps its seats: a new route is no news of any worker."""
         for name in names:
-            self.detach(name)
             self._started += 1
             session_id = self._term, self._started
             start = Update(session_id, start=list(self._seats.open), needs=self.needs)
-            self._named[name] = Session(name, session_id, clock, start)
+            session = Session(name, session_id, self._started, clock, start)
+            if (old := self._named.get(name)) and not old.silent:
+                session.number, session.heard, old.silent = old.number, old.heard, True
+            self._named[name] = session
         self._named = dict(sorted(self._named.items()))
 
     def detach(self, name: Name) -> None:
@@ -59,6 +61,8 @@ class Sessions:
             self.attach([session.name], clock)
         if session.silent or report.session != session.id:
             return False
+        if session.stamp is None and session.number != session.id[1]:
+            self._seats.lose(session.number, UNOFFERED)  # any that it does not claim now were lost on the way
         session.heard, session.stamp, session.open = clock, report.stamp, report.open
         if report.supply is not None:
             session.supply = {need: (matching, free) for need, matching, free in report.supply}
@@ -101,13 +105,15 @@ class Sessions:
             state, gateway = self._seats.state(seating), self._seats.gateway(seating)
             # If nobody knows of the round, the last leader was lost before it asked anyone.
             known = gateway.any() or (state > OWED).any()
-            state[(state == OWED) & (gateway == 0)] = SILENT if known else UNOFFERED
+            unclaimed, dealt = (state == OWED) & (gateway == 0), seating.round.planned if known else 0
+            state[unclaimed] = UNOFFERED
+            state[:dealt][unclaimed[:dealt]] = SILENT
 
     def _is_overdue(self, session: Session, clock: float, patience: float) -> bool:
-        """A gateway that falls silent with its whole node is soon given up. One alone may just be busy."""
+        """A gateway that is gone with its whole node is soon given up. Any other may be busy, or cut off."""
         silence = clock - session.heard
         return silence >= patience and (
-            silence > LONE_PATIENCE_S or not self._surroundings.is_up(session.name[1])
+            silence >= MOST_PATIENCE_S or self._surroundings.is_gone(session.name)
         )
 
     def _give_up(self, session: Session) -> None:

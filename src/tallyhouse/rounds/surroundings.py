@@ -3,10 +3,12 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from tallyhouse.rounds.gateways import Name
+
 
 @dataclass(slots=True)
 class Surroundings:
-    is_up: Callable[[str], bool]  # whether any process of a node is heard
+    is_gone: Callable[[Name], bool]  # whether a silent gateway is beyond the other replicas' reach too
     blocked: str = ""  # why no round may open
     stretch: float = 1.0  # of the time between entries
     place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards

@@ -123,3 +123,34 @@ class Crowd(Notice):
     """From the catalog's leader to gateways: live workers on each node that is taking them."""
 
     nodes: dict[str, int]
+
+
+class Hail(Notice):
+    """From a shard's leader to a gateway, by every path at once. The gateway returns it by the same one."""
+
+    term: int
+    serial: int
+    heard: bool  # its reports arrive, so it need not send its workers elsewhere
+
+
+class Deaf(Notice):
+    """From a gateway to a leader that it has stopped hearing."""
+
+
+class Reach(Notice):
+    """From a shard's replica to the others: the gateways linked to it, whenever that changes."""
+
+    gateways: list[tuple[int, str]]
+
+
+class Witness(Notice):
+    """From a follower: it has passed this hail on, if it could."""
+
+    serial: int
+
+
+class Relayed(Notice):
+    """Between a leader and a follower, for a gateway or about it."""
+
+    gateway: tuple[int, str]
+    message: Update | Report | Hail | Witness

@@ -34,9 +34,9 @@ class Faults:
             node = self.random.choice(nodes)
             self._images[node].append(node.image())
 
-    def _lasting(self, node, undo, tail_s=0.3, seconds=None):
+    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=()):
         """Undo a fault after a while. The node counts as troubled until it is whole again."""
-        span = Span(node and node.name, self.clock.now)
+        span = Span(node and node.name, self.clock.now, cut=cut)
         self.seen.trouble.append(span)
         self.active += 1
 
@@ -59,9 +59,10 @@ class Faults:
     def _some(self, things):
         return self.random.sample(things, self.random.randint(1, len(things)))
 
-    def _block(self, node, pairs):
+    def _block(self, node, pairs, seconds=None):
         self.network.block(pairs)
-        self._lasting(node, lambda: self.network.unblock(pairs), NETWORK_TAIL_S, seconds := self._duration())
+        seconds = seconds or self._duration()
+        self._lasting(node, lambda: self.network.unblock(pairs), NETWORK_TAIL_S, seconds, tuple(pairs))
         return seconds
 
     def fault_kill(self, node):
@@ -93,9 +94,17 @@ class Faults:
 
     def fault_cut_links(self, node):
         """One way or both, to some of the other nodes."""
-        others = self._some([one.name for one in self.world.nodes if one is not node])
+        self._cut(node, self._some([one.name for one in self.world.nodes if one is not node]))
+
+    def fault_bridge(self, node):
+        """One link, while no other fault lasts. It may outlast the connections, and the leader."""
+        if not self.active:
+            other = self.random.choice([one.name for one in self.world.nodes if one is not node])
+            self._cut(node, [other], self.random.choice([None, 1.5, 6.0]))
+
+    def _cut(self, node, others, seconds=None):
         ways = self._some([1, -1])
-        seconds = self._block(node, [(node.name, other)[::way] for other in others for way in ways])
+        seconds = self._block(node, [(node.name, other)[::way] for other in others for way in ways], seconds)
         now = self.clock.now
         self.seen.doubts += [Span(other, now, now + seconds + NETWORK_TAIL_S) for other in others]
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import JobSpec
+from tallyhouse.replica.relay import Relay
 from tallyhouse.rounds import machine, records, snapshot, verdicts
 from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.shard import Shard
@@ -95,6 +96,11 @@ def late_work_joins_another_question(destination, state, origin, clock):
 @bug(JobSpec, "quorum_count", "worker_deaths")
 def deaths_lower_the_floor(quorum_count, spec, base):
     return min(quorum_count(spec, base), max(base, 1))
+
+
+@bug(Relay, "to_leader", "bridge")
+def followers_never_relay(to_leader, relay, name, term, message):
+    pass
 
 
 @bug(Store, "_judge", "last_copies")

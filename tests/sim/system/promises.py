@@ -156,12 +156,46 @@ def honest_status(seen):
         for people in seen.contributors.get((job, number), [])[:1]:
             fresh = sum(work.origin == number for work in people)
             facts["its counts"] = (seal.fresh, seal.late) == (fresh, len(people) - fresh)
+            facts["the seats of the living"] = _keeps_the_living(seen, seal, people, reads[0][0])
         for fact in [fact for fact, holds in facts.items() if not holds]:
             yield f"a seal is wrong about {fact}: {seal}"
     for work, outcomes in seen.outcomes.items():
         told, fault = outcomes[0][1], seen.sent[work].fault
         if fault and told not in (fault, "too_old"):
             yield f"{work} should fail as {fault}, and was told {told}"
+
+
+def _keeps_the_living(seen, seal, people, read_at):
+    """No seat is silent while its worker is surely heard, nor unoffered once it has long had the task."""
+    held = seen.held.get((seal.job_id, seal.round), [])
+    if not held or not seen.steady_clocks:
+        return True
+    due = _deadline(seen, seal.job_id, seal.round)
+    since, sealed_at = due - seal.deadline - 1, due - seal.deadline + seal.elapsed
+    heard = _surely_heard(seen, since, read_at)
+    doubtful = {seat for seat, span in held if span.who not in heard or span.end < read_at}
+    fresh = {work.seat for work in people if work.origin == seal.round}
+    living = {seat for seat, _ in held} - doubtful - fresh
+    early = living & {seat for seat, span in held if span.start < sealed_at - SLACK_S}
+    cut = any(span.cut and span.start <= read_at and span.end >= since for span in seen.trouble)
+    seen.tally["living_seats_in_a_cut" if cut else "living_seats"] += len(living)
+    return seal.owed + seal.failed + seal.unoffered >= len(living) and seal.owed + seal.failed >= len(early)
+
+
+def _surely_heard(seen, since, at):
+    """Workers that stayed well, on a well node that could talk with a well majority."""
+    spans = [span for span in seen.trouble if span.start <= at and span.end >= since]
+    hurt = {node for span in spans if not span.cut for node in ([span.who] if span.who else seen.nodes)}
+    well, cut = set(seen.nodes) - hurt, {frozenset(pair) for span in spans for pair in span.cut}
+    heard = {a for a in well if 2 * sum({a, b} not in cut for b in well) > len(seen.nodes)}
+    return _stayed(seen, heard, since, at)
+
+
+def _stayed(seen, nodes, since, at):
+    stayed = {v.who for host, v in seen.visits if host in nodes and v.start < since and v.end > at}
+    return stayed - {
+        span.who for span in seen.absences + seen.doubts if span.start <= at and span.end >= since
+    }
 
 
 def late_work(seen):
@@ -223,10 +257,7 @@ def _surely_live(seen, node, since, at):
     troubled = seen.troubled(since, at)
     if node in troubled or not seen.calm(since, at):
         return set()
-    stayed = {v.who for host, v in seen.visits if host not in troubled and v.start < since and v.end > at}
-    return stayed - {
-        span.who for span in seen.absences + seen.doubts if span.start <= at and span.end >= since
-    }
+    return _stayed(seen, set(seen.nodes) - troubled, since, at)
 
 
 def _may_be_late(seen, due, deadline_s):

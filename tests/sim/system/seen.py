@@ -25,6 +25,7 @@ class Span:
     who: str | None  # a node or a worker; None for all nodes
     start: float
     end: float = math.inf
+    cut: tuple = ()  # pairs of nodes, if the trouble is only that they could not talk
 
 
 @dataclass
@@ -55,6 +56,7 @@ class Seen:
     jobs: dict[int, Plan] = field(default_factory=dict)
     submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds
     offers: dict = field(default_factory=_lists)  # by round: (input, deadline)
+    held: dict = field(default_factory=_lists)  # by round: a seat and a Span, for each worker's task
     sent: dict[Work, Sent] = field(default_factory=dict)
     outcomes: dict = field(default_factory=_lists)  # by Work: (time, a round's number or a reason)
     seals: dict = field(default_factory=_lists)  # by round: (time, a following reader's node, seal)

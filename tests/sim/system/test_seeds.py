@@ -28,6 +28,7 @@ PROMISES = {
     "old_disk_is_trusted": {1, 2},
     "slow_takeover": {3},
     "deaths_lower_the_floor": {4},
+    "followers_never_relay": {4},
     "late_work_joins_another_question": {5},
     "silent_workers_stay_live": {6},
 }

@@ -27,7 +27,7 @@ class Worker(Machine):
         self.awaited = set()  # work that it has sent, or sent again, and not heard of since
         self.end = self.visit = self._timer = None
         self._timer_at = math.inf
-        self._answers, self._finished, self._extra = {}, {}, []
+        self._answers, self._finished, self._held, self._extra = {}, {}, {}, []
         self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice([0, 0.05, 0.3])
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
         self._expires = random.random() < 0.5
@@ -111,6 +111,8 @@ class Worker(Machine):
         self.seen.offers[work.job, work.origin].append(
             (values.decode(offer.input), self.end.written_at + offer.remaining_ms / 1000)
         )
+        self._held[work] = Span(self.name, self.clock.now)
+        self.seen.held[work.job, work.origin].append((work.seat, self._held[work]))
         spec = self.seen.jobs[work.job].spec
         slow = random.random() < self._slowness
         most_s = 1.5 * spec.deadline + min(spec.late_window, 0.5) if slow else spec.deadline / 2
@@ -168,8 +170,8 @@ class Worker(Machine):
         self._timer, self._timer_at = None, math.inf
         if self.end is None or self.end.closed:
             return
-        if self._expires:
-            self.core.expire(self.process.time())
+        for task in self.core.expire(self.process.time()) if self._expires else ():
+            self._held[self._work(task.ticket)].end = self.clock.now
         if data := self.core.flush(self.process.time()):
             for task in self.core.first_sent:
                 self._note_sent(task)

@@ -1,0 +1,206 @@
+"""How a shard's leader reaches each gateway: over their own link, or through a follower when that is cut.
+
+A quiet gateway is hailed by every path. If it answers by another than its route, the route changes. If it
+answers by none, the followers have witnessed that the fault is not in the leader's own links.
+"""
+
+import itertools
+import logging
+from dataclasses import dataclass, field
+from time import monotonic
+
+from tallyhouse.replica.app import Replica
+from tallyhouse.replica.relay import Relay
+from tallyhouse.rounds.gateways import Name
+from tallyhouse.rounds.leader import Leader
+from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire.link import Link
+from tallyhouse.wire.mesh import (
+    IDLE_BEAT_S,
+    LEAD_BEAT_S,
+    Deaf,
+    Hail,
+    Reach,
+    Relayed,
+    Report,
+    Update,
+    Witness,
+)
+
+QUIET_S = 2 * LEAD_BEAT_S  # before a gateway is hailed
+IDLE_QUIET_S = IDLE_BEAT_S + QUIET_S
+ANSWER_S = 0.06  # for its answer, after a follower's word that the hail was passed on
+REHAIL_S = 0.4
+NODE_HEARD_S = 0.15
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Hailing:
+    serial: int
+    at: float
+    strict: bool  # the route may work one way only, so only an answer clears it
+    answers: list[Link] = field(default_factory=list)
+    witnesses: list[float] = field(default_factory=list)  # when each spoke
+    outrun: bool = False  # at the last look, only other paths had answered
+
+
+@dataclass(slots=True)
+class _Route:
+    via: Link | None = None  # the gateway's own link, or a follower's
+    heard: float = 0.0
+    hailing: _Hailing | None = None
+
+
+class Routes:
+    """The shard is told of each gateway that some replica is linked to, and again when its route changes."""
+
+    notices = Report | Hail | Deaf | Reach | Relayed
+
+    def __init__(self, replica: Replica, shard: Shard) -> None:
+        self._replica, self._shard = replica, shard
+        self._direct: dict[Name, Link] = {}
+        self._reach: dict[Link, list[Name]] = {}  # by the link from each other replica
+        self._routes: dict[Name, _Route] = {}
+        self._relay = Relay(replica, self._direct)
+        self._serials = itertools.count()
+
+    def opened(self, link: Link) -> None:
+        if link.greeting.role == "gateway":
+            self._direct[_name(link)] = link
+            self._switch(_name(link), link)
+            self._relay.announce()
+
+    def closed(self, link: Link) -> None:
+        if link.greeting.role == "gateway":
+            del self._direct[_name(link)]
+            self._relay.announce()
+            self._mend()
+        elif self._reach.pop(link, None) is not None:
+            self._mend()
+
+    def notice(self, link: Link, message: Report | Hail | Deaf | Reach | Relayed) -> None:
+        leader = self._shard.leader
+        if isinstance(message, Report | Hail):
+            term = message.term if isinstance(message, Hail) else message.session[0]
+            if leader and leader.term == term:
+                self._hear(_name(link), link, message)
+            else:
+                self._relay.to_leader(_name(link), term, message)
+        elif isinstance(message, Reach):
+            self._reach[link] = message.gateways
+            self._mend()
+        elif isinstance(message, Relayed):
+            self._hear(message.gateway, link, message.message)
+        elif leader and not self._is_hailed(_name(link), monotonic()):
+            self._hail(_name(link), leader.term, strict=True)
+
+    def send(self, name: Name, update: Update) -> None:
+        if via := self._routes[name].via:
+            self._send(name, via, update)
+
+    def tend(self, leader: Leader) -> None:
+        """Call every beat while leading."""
+        awaited = self._shard.machine.open or leader.sessions.takeover_ends
+        now, quiet_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
+        for name, route in self._routes.items():
+            hailing, heard = route.hailing, self._heard(name)
+            relayed = route.via is not self._direct.get(name)
+            if hailing and self._follow_answers(name, hailing, heard):
+                continue
+            if hailing and now - hailing.at < REHAIL_S and (heard < hailing.at or now - heard < quiet_s):
+                continue
+            if relayed or now - heard > quiet_s:
+                self._hail(name, leader.term, strict=relayed)
+
+    def is_gone(self, name: Name) -> bool:
+        """Whether its whole node is silent here, and a majority of the replicas cannot raise it either."""
+        now, node, hailing = monotonic(), name[1], self._routes[name].hailing
+        if not hailing or hailing.answers or hailing.at < self._heard(name):
+            return False
+        heard = (
+            link.heard > now - NODE_HEARD_S for link in self._replica.links if link.greeting.node == node
+        )
+        witnesses = sum(now - at >= ANSWER_S for at in hailing.witnesses)
+        return self._make_majority(witnesses) and node != self._replica.config.name and not any(heard)
+
+    def _hear(self, name: Name, via: Link, message: Update | Report | Hail | Witness) -> None:
+        now, route = monotonic(), self._routes.get(name)
+        if route is None:
+            return
+        if via is route.via and not isinstance(message, Witness):
+            route.heard = now
+        if isinstance(message, Report):
+            if self._shard.report(name, message, now):
+                self._replica.host.poke()
+        elif isinstance(message, Hail | Witness) and route.hailing and route.hailing.serial == message.serial:
+            if isinstance(message, Hail):
+                route.hailing.answers.append(via)
+            else:
+                route.hailing.witnesses.append(now)
+
+    def _heard(self, name: Name) -> float:
+        """On its own link any bytes count, or a long report would pass for silence."""
+        route = self._routes[name]
+        return route.via.heard if route.via and route.via is self._direct.get(name) else route.heard
+
+    def _is_hailed(self, name: Name, now: float) -> bool:
+        hailing = self._routes[name].hailing
+        return bool(hailing and hailing.strict and now - hailing.at < REHAIL_S)
+
+    def _hail(self, name: Name, term: int, strict: bool) -> None:
+        now, route = monotonic(), self._routes[name]
+        hail = Hail(term, next(self._serials), heard=strict and now - route.heard < REHAIL_S)
+        route.hailing = _Hailing(hail.serial, now, strict)
+        for via in filter(None, (self._direct.get(name), *self._reach)):
+            self._send(name, via, hail)
+
+    def _follow_answers(self, name: Name, hailing: _Hailing, heard: float) -> bool:
+        """Returns whether the route is changing. A busy gateway answers by all paths at once."""
+        via, direct = self._routes[name].via, self._direct.get(name)
+        paths = [path for path in self._paths(name) if path in hailing.answers]
+        cleared = via in paths or (heard > hailing.at and not hailing.strict)
+        if not paths or paths[0] is via or (cleared and paths[0] is not direct):
+            return False
+        if hailing.outrun:
+            log.info("gateway %d of node %s is now reached through node %s", *name, paths[0].greeting.node)
+            self._switch(name, paths[0])
+            self._routes[name].heard = monotonic()
+        hailing.outrun = True
+        return True
+
+    def _mend(self) -> None:
+        """Replace the routes whose links have ended. It takes a majority to say that a gateway has none."""
+        for name in dict.fromkeys(itertools.chain(self._routes, *self._reach.values())):
+            route, paths = self._routes.get(name), self._paths(name)
+            if paths and (route is None or route.via not in paths):
+                self._switch(name, paths[0])
+            elif route and not paths:
+                route.via = None
+                if self._make_majority(len(self._reach)):
+                    del self._routes[name]
+                    self._shard.detach(name)
+                    self._replica.host.poke()
+
+    def _switch(self, name: Name, via: Link) -> None:
+        """What was on its way by the old route is lost, so the session starts afresh."""
+        route = self._routes.setdefault(name, _Route())
+        route.via, route.hailing = via, None
+        self._shard.attach(name, monotonic())
+        self._replica.host.poke()
+
+    def _paths(self, name: Name) -> list[Link]:
+        """Its own link comes first."""
+        relays = [link for link, names in self._reach.items() if name in names]
+        return [self._direct[name], *relays] if name in self._direct else relays
+
+    def _make_majority(self, others: int) -> bool:
+        return 2 * (others + 1) > len(self._replica.mesh.view.groups[self._replica.group])
+
+    def _send(self, name: Name, via: Link, message: Update | Hail) -> None:
+        via.send(message if via.greeting.role == "gateway" else Relayed(name, message))
+
+
+def _name(link: Link) -> Name:
+    return link.greeting.index, link.greeting.node
