@@ -14,7 +14,7 @@ from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import Ask
 from tallyhouse.wire.worker import Offer
 
-STACK = 10  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
+STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
 EARLY_S = 0.025  # before its start, a task must be on its way
 GAP_S = 0.014  # between dispatches, at most
