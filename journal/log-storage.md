@@ -38,3 +38,9 @@ between torn and damaged. `O_DIRECT` needs aligned buffers and does not work on 
 One write is one record, and only one is in flight. So a bad record with a sound one after it is damage, never a tear.
 Each record names the entry that it follows, so truncating and installing a snapshot need no record types of their own.
 Snapshots are synced 2 MiB at a time. With 100 MB snapshots being written, the worst commit in 3,198 took 10.4 ms.
+
+## Scrubbing
+
+Damage found only at a restart costs the replica its vote, at the moment when the group may need it. So a running replica reads
+back its snapshot and the log after it. It does not need a peer to mend them: its state in memory is sound, and a new segment and
+a new snapshot make the damaged file needless. Segments that the snapshot covers are skipped, since a restart does without them.

@@ -53,10 +53,23 @@ Each bug was planted in turn.
 The last four need interleavings that random faults rarely reach. Their scripted tests pin the rule and do not show the loss,
 so those rules rest on the argument and on model checking.
 
-## An empty replica could win a forced recovery
+## A worse log could win a forced recovery
 
 On a loaded machine, the forced-recovery test lost its job in about one run in five. The logs showed the empty
-replica leading first. Most likely its one trial request was dropped before its link to the good replica was up, so
-nobody objected. An empty log now needs four unopposed trials in a row. In 14 loaded runs after that, the good
-replica won 13 times, and one run timed out with no winner. A replica with a short log, not an empty one, can still
-win the same way.
+replica leading first. A forced candidate asked once, and took half a second of silence for consent.
+
+| Rule | Outcome |
+| --- | --- |
+| An empty log needs four unopposed trials | The good replica won 13 of 14 loaded runs, and one had no winner. A short log could still win |
+| Trials go on every 60 to 90 ms, and a replica is gone only when it has ignored 25 in a row | Chosen. 20 of 20 runs passed on two cores beside four busy loops |
+
+Under the first rule, 8 of the 12 simulated cases in `tests/consensus/test_recovery.py` failed: 30% of messages lost, a link
+that comes up after 1.4 s, and a better log whose votes are lost and whose requests are not. All pass under the second. We did not
+find out why that one run had no winner. The consent was passed on in a single message and lasted 5 s; it is now repeated with
+each trial and lasts 10.
+
+## Returning the lead to an overloaded node
+
+A node that is short of CPU keeps up as a follower, takes its shard back after 5 s, and loses it again. Only its record as a
+leader shows that, so the wait doubles each time that it leads for under a minute. Each replica keeps the record for itself, which
+needs no message and no stored state.
