@@ -42,11 +42,13 @@ class Bench:
     def update(self, **fields):
         self.gateway.update(SHARD, Update(self.session, clock=self.now, **fields), self.now)
 
-    def ask(self, number, seats):
+    def ask(self, number, seats, lull_s=2):
         """Open a round. Returns the task of each worker that was given one, by slot."""
         key, data = round_key(1, number), np.arange(seats, dtype="<u4").tobytes()
         times = [self.now + later for later in (0, 2, 0, 30)]
-        self.update(opened=[key], asks=[Ask(key, data, NEED, "job", b"\x01", *times, self.now)])
+        self.update(
+            opened=[key], asks=[Ask(key, data, NEED, "job", b"\x01", *times, self.now, self.now + lull_s)]
+        )
         self.run(0.05)
         held = ((slot, task) for slot, core in self.workers.items() for task in core.tasks.values())
         return {slot: task for slot, task in held if task.round == number}

@@ -206,3 +206,17 @@ def assert_only_probed_until_it_answers(bench, cause):
     bench.finish({1: probe})
     bench.answer(11)
     assert (list(bench.ask(13, 2)), bench.gateway.census(bench.now).benched) == ([1, 2], [])
+
+
+def test_a_hurry_reaches_only_the_workers_in_its_seats():
+    bench = Bench()
+    tasks = bench.ask(1, 3, lull_s=0.5)
+    assert all(450 < task.offer.lull_ms <= 500 for task in tasks.values())
+    bench.update(hurry=[(round_key(1, 1), tasks[2].seat.to_bytes(4, "little"))])
+    bench.run(0.01)
+    assert [slot for slot, core in bench.workers.items() if core.hurried == bench.now] == [2]
+
+
+def test_a_task_that_may_have_missed_its_hurry_gets_no_lull():
+    offer = Bench().ask(1, 3, lull_s=0.02)[1].offer
+    assert offer.lull_ms == offer.remaining_ms

@@ -34,6 +34,7 @@ class Bench:
         self.mute = self.gone = False  # the gateway sends no beats; the followers cannot raise it either
         self.shard, self.follower = new_shard(lambda name: self.gone), new_shard()
         self.entries, self.asks, self._outcomes = [], [], []
+        self.hurries = []
         self._serials = itertools.count(1)
         self.shard.attach(GATEWAY, self.now)
         self.elect(1)
@@ -105,3 +106,4 @@ class Bench:
             self._session = update.session
             self._outcomes += update.outcomes
             self.asks += update.asks
+            self.hurries += update.hurry

@@ -42,6 +42,8 @@ def reconnect(core, now):
         ({"hold_ms": 500}, 0.1, wire.BEAT_S),
         ({"hold_ms": 200}, 0.1, 0.2),
         ({"hold_ms": 50}, 0.1, 0.1),
+        ({"lull_ms": 150}, 0.1, 0.1),
+        ({"lull_ms": 50}, 0.1, wire.BEAT_S),
         ({"remaining_ms": 50}, 0.1, wire.BEAT_S),
     ],
 )
@@ -63,6 +65,36 @@ def test_an_idle_crowded_or_draining_worker_holds_nothing(count, slots, drain):
         assert frames(core.flush(0))[0][0] == wire.DRAIN
     core.finish(started[0], ONE, 0.1)
     assert core.wake_at == 0.1
+
+
+def test_a_hurry_sends_what_is_held_and_ends_the_lull_of_the_tasks_in_hand():
+    core = connected()
+    (held, running, _), _ = core.receive(tasks(1, 2, 3, lull_ms=10), 0)
+    core.finish(held, ONE, 0.05)
+    core.receive(frame(wire.HURRY), 0.06)
+    assert core.wake_at == 0.06
+    assert rows(core.flush(0.06)) == [(1, INT, 1)]
+    (newer,), _ = core.receive(tasks(4, lull_ms=10), 0.07)
+    core.finish(newer, ONE, 0.1)
+    assert core.wake_at == 0.06 + wire.BEAT_S
+    core.finish(running, ONE, 0.11)
+    assert core.wake_at == 0.11
+
+
+def test_a_new_connection_ends_the_lull_since_a_hurry_may_have_been_missed():
+    core = connected()
+    (task, _), _ = core.receive(tasks(1, 2, lull_ms=10), 0)
+    reconnect(core, 0.1)
+    core.flush(0.1)
+    core.finish(task, ONE, 0.2)
+    assert core.wake_at == 0.2
+
+
+def test_a_busy_worker_holds_results_between_two_frames_of_tasks():
+    core = connected()
+    for task in core.receive(tasks(*range(1, 9), hold_ms=1000), 0)[0]:
+        core.finish(task, ONE, 0.1)
+    assert core.wake_at == wire.BEAT_S
 
 
 def test_a_second_seat_is_released_and_the_same_seat_is_kept():

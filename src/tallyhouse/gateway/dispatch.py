@@ -11,7 +11,7 @@ from tallyhouse.gateway.mail import GIVEN, Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.job import Need
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import Ask
+from tallyhouse.wire.mesh import HURRY_S, Ask
 from tallyhouse.wire.worker import Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
@@ -118,5 +118,7 @@ def _input_bytes(stack: list[_Asked]) -> int:
 def _encode_offer(item: _Asked, now: float) -> bytes:
     ask = item.ask
     start_ms = max(0, math.ceil((ask.start + item.zero - now) * 1000))
-    times = (max(0, int((t + item.zero - now) * 1000) - start_ms) for t in (ask.due, ask.hold, ask.expires))
+    in_time = ask.lull + item.zero - now > HURRY_S  # or else the round's hurry may have passed already
+    moments = ask.due, ask.hold, ask.expires, min(ask.lull, ask.due) if in_time else ask.due
+    times = (max(0, int((t + item.zero - now) * 1000) - start_ms) for t in moments)
     return encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times))

@@ -99,6 +99,8 @@ class Lane:
             self.holdings.open.discard(sealed.key)
             if sealed.cancel or sealed.blame:
                 self._sealed.append(sealed)
+        if update.hurry:
+            self._mail.hurry(self._holders(update.hurry)[2])
         if self._waiting:
             self._woken.update(update.ended, (key >> 32 for key in update.opened))
         return True
@@ -184,17 +186,18 @@ class Lane:
     def _follow_seals(self, now: float) -> None:
         """Cancel tasks that no round would take, and note who let a round down."""
         sealed, self._sealed = self._sealed, []
-        if cancels := [s for s in sealed if s.cancel]:
-            keys, seats, slots, _ = self._holders(cancels, [s.cancel for s in cancels])
+        if cancels := [(s.key, s.cancel) for s in sealed if s.cancel]:
+            keys, seats, slots, _ = self._holders(cancels)
             self._mail.cancel(slots, keys, seats)
         if blames := [s for s in sealed if s.blame]:
-            _, _, slots, which = self._holders(blames, [s.blame for s in blames])
+            _, _, slots, which = self._holders([(s.key, s.blame) for s in blames])
             for index in np.unique(which).tolist():
                 self._roster.strike(slots[which == index], blames[index].cause, now)
 
-    def _holders(self, sealed: list[Sealed], lists: list[bytes]) -> tuple[Column, Column, Column, Column]:
-        which = np.repeat(np.arange(len(sealed)), [len(seats) // 4 for seats in lists])
-        keys, seats = np.array([s.key for s in sealed], "u8")[which], np.frombuffer(b"".join(lists), "<u4")
+    def _holders(self, rounds: list[tuple[int, bytes]]) -> tuple[Column, Column, Column, Column]:
+        round_keys, lists = zip(*rounds, strict=True)
+        which = np.repeat(np.arange(len(rounds)), [len(seats) // 4 for seats in lists])
+        keys, seats = np.array(round_keys, "u8")[which], np.frombuffer(b"".join(lists), "<u4")
         rows, found = self.holdings.find(keys, seats)
         return keys[found], seats[found], self.holdings.slots_at(rows), which[found]
 

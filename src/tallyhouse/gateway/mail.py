@@ -7,15 +7,17 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.frames import frame
 from tallyhouse.wire.mesh import RESULT
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import GATEWAY_BEAT_S
+from tallyhouse.wire.worker import GATEWAY_BEAT_S, HURRY
 
 LOOK_S = 0.04  # between looks for workers that are due a frame
 PROMPT_WRITES = 2000  # for outcomes alone, in a burst
 PROMPT_WRITES_PER_S = 250
 
 GIVEN = np.dtype([("seat", "<u4"), ("offer", "<u2"), ("slot", "<u2")])  # as one number, it sorts by slot
+_HURRY = frame(HURRY)
 
 
 class Mail:
@@ -60,6 +62,9 @@ class Mail:
             self._roster.worker[slots],
         )
         self.answer(rows, np.full(len(rows), Code.CANCELLED, "<u4"))
+
+    def hurry(self, slots: Column) -> None:
+        self.writes.append(Spans.of((slot, _HURRY) for slot in np.unique(slots).tolist()))
 
     def discard(self, slot: int) -> None:
         self._filled[slot] = 0

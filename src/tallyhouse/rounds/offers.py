@@ -7,6 +7,7 @@ import numpy as np
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.gateways import Session, deal, preferred
+from tallyhouse.rounds.hurry import Hurry
 from tallyhouse.rounds.schedule import hold_s
 from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats
 from tallyhouse.rounds.sessions import Sessions
@@ -27,6 +28,7 @@ class Offers:
         self, seats: Seats, sessions: Sessions, surroundings: Surroundings, rng: random.Random
     ) -> None:
         self._seats, self._sessions, self._surroundings, self._rng = seats, sessions, surroundings, rng
+        self._hurry = Hurry(seats, sessions)
 
     def supply(self, spec: JobSpec) -> tuple[int, int]:
         """Seats that a new round could fill, and live workers that match."""
@@ -48,7 +50,8 @@ class Offers:
         """Marks seats as owed. Ask for them only once the log says that the round is mixed."""
         round_, state = seating.round, self._seats.state(seating)
         spec = round_.spec
-        seating.refill_at = clock + REFILL_MAX_S / 3
+        slow_at = self._hurry.look(job, seating, clock)
+        seating.refill_at = min(slow_at, clock + REFILL_MAX_S / 3)
         # With fewer than this, the floor would make the round wait for its slowest workers.
         enough = min(spec.fanout, math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))
         vacant, lacking = not state.all(), 0
@@ -71,17 +74,18 @@ class Offers:
             room = [1] * len(sessions)  # workers that moved hide a spare one somewhere
         dealt = self._deal(seating, wanted, sessions, room)
         seating.refills += bool(dealt)
-        seating.refill_at = clock + min(REFILL_MAX_S, REFILL_S * 2 ** min(seating.refills, 8))
+        seating.refill_at = min(slow_at, clock + min(REFILL_MAX_S, REFILL_S * 2 ** min(seating.refills, 8)))
         return dealt
 
     def ask(self, job: Job, seating: Seating, dealt: Deal, first: bool) -> None:
         round_ = seating.round
         spec = round_.spec
         times = round_.started, round_.due, round_.started + hold_s(job), round_.due + spec.late_window
+        lull = self._hurry.lull(job, seating) if first else round_.due
         for session, seats in dealt:
             stamp = session.stamp if first else None
             data = seats.astype("<u4").tobytes()
-            ask = Ask(round_.key, data, spec.need, job.name, round_.asked.input, *times, stamp)
+            ask = Ask(round_.key, data, spec.need, job.name, round_.asked.input, *times, stamp, lull)
             session.next_update.asks.append(ask)
 
     def _deal(self, seating: Seating, seats: Column, sessions: list[Session], room: list[int]) -> Deal:

@@ -1,5 +1,7 @@
 """One-way messages between replicas and the gateways and fronts that attach to them."""
 
+import math
+
 import numpy as np
 from msgspec import Struct
 
@@ -20,6 +22,7 @@ LEAD_SILENT_S = 0.2  # after which the other is given up
 IDLE_BEAT_S = 0.2  # the same two, where no round waits on it
 IDLE_SILENT_S = 0.6
 ECHO_S = 0.1  # a leader is answered at least this often, to show that the link works both ways
+HURRY_S = 0.05  # for a leader's hurry to reach the workers
 CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
@@ -68,6 +71,7 @@ class Ask(Struct, array_like=True):
     # Offer only to workers that cannot hold a seat in this round from an earlier connection: those new to
     # the cluster, or connected before the Report with this stamp. None lifts the rule.
     stamp: float | None
+    lull: float = math.inf  # from then results may be held again, unless the round is hurried
 
 
 class Sealed(Struct, array_like=True):
@@ -90,6 +94,7 @@ class Update(Notice):
     ended: list[int] = []  # jobs; likewise
     clock: float = 0.0  # the shard's, as this is sent
     pace: float = 0.0  # seconds between the leader's entries; results may gather for about as long
+    hurry: list[tuple[int, bytes]] = []  # rounds that are slower than usual, and their unanswered seats
 
 
 class Report(Notice):

@@ -4,7 +4,6 @@ In each frame from a worker, the header's count is the number of tasks that it h
 this connection, modulo 65,536. The gateway takes the worker's free slots from that.
 """
 
-import numpy as np
 from msgspec import Struct
 
 # From a worker.
@@ -17,8 +16,9 @@ DRAIN = 5  # empty: offer me nothing more. Tasks already on their way are RELEAS
 WELCOME = 16  # Welcome; sent again when the nodes change
 REJECT = 17  # Reject, then the connection closes
 TASKS = 18  # `count` tickets, then a msgpack list of as many Offers
-OUTCOMES = 19  # OUTCOME rows
+OUTCOMES = 19  # 16 bytes each: the first twelve of a ticket, then a model.outcome number
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
+HURRY = 21  # empty: a round is slower than usual, so the tasks that you have now get no lull
 
 BEAT_S = 0.25  # a worker sends some frame at least this often
 GATEWAY_BEAT_S = 0.9  # and a gateway this often
@@ -34,11 +34,7 @@ RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
 
 # A row is the task's ticket, unchanged, with a kind and a value after it.
 TICKET_BYTES = 22
-TICKET = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("shard", "<u2"), ("mac", "<u8")])
-ROW = np.dtype([*TICKET.descr, ("kind", "<u2"), ("word", "<u8")])
-ROW_BYTES = ROW.itemsize
-# An outcome starts with the same twelve bytes as its ticket. The last field is a model.outcome number.
-OUTCOME = np.dtype([("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("outcome", "<u4")])
+ROW_BYTES = 32
 
 
 class Hello(Struct, kw_only=True):
@@ -66,7 +62,7 @@ class Reject(Struct, kw_only=True):
 
 
 class Offer(Struct, array_like=True, gc=False):
-    """What all tasks of a round share. The last three times count from the task's start."""
+    """What all tasks of a round share. The times after `start_ms` count from the task's start."""
 
     job: str
     handler: str
@@ -76,3 +72,4 @@ class Offer(Struct, array_like=True, gc=False):
     remaining_ms: int  # to the round's deadline
     hold_ms: int  # until then a result cannot decide the answer time, and may wait for the next frame
     expires_ms: int  # after this a result would be refused
+    lull_ms: int  # from then the round has usually sealed, and a result may wait again

@@ -9,6 +9,7 @@ The host's loop, for each connection that `Dialer` chooses:
     if core.hangup, or the socket fails:   close it; dialer.failed(core.disconnect(), now)
 """
 
+import functools
 import struct
 from collections import deque
 from collections.abc import Callable
@@ -28,6 +29,8 @@ from tallyhouse.worker.task import Task
 STALL_S = 0.2  # woken this late, the worker doubts itself before it doubts the gateway
 LATE_GAP_S = 0.02  # between two loads of late results
 LATE_LOAD_BYTES = 32 << 10
+FEW_TASKS = 4  # an idle worker with fewer than this, unanswered ones included, has no frames to save
+SHARED_OFFERS_BYTES = 16 << 10
 
 _CANCELLED = int(Code.CANCELLED)
 _PLAIN_BEAT = frame(wire.BEAT)[:6]
@@ -36,6 +39,12 @@ _welcome = msgspec.msgpack.Decoder(wire.Welcome)
 _reject = msgspec.msgpack.Decoder(wire.Reject)
 _names = msgspec.msgpack.Decoder(list[str])
 _outcomes = struct.Struct("<8s4sI").iter_unpack  # job and origin, seat, outcome
+
+
+@functools.lru_cache(maxsize=128)
+def _shared_offers(encoded: bytes) -> list[wire.Offer]:
+    """The workers of one process get the same offers within moments, and decode them once."""
+    return decode(_offers, encoded)
 
 
 def is_plain_beat(data: bytes) -> bool:
@@ -47,8 +56,9 @@ class WorkerCore:
     """Keeps each task from its offer to its outcome, across any number of connections."""
 
     __slots__ = (
-        "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_on_welcome", "_splitter",
-        "_told", "draining", "first_sent", "hangup", "hello", "running", "tasks", "wake_at", "welcome",
+        "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_on_welcome",
+        "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried", "running", "tasks",
+        "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -57,6 +67,7 @@ class WorkerCore:
         self.running = 0
         self.draining = False
         self.first_sent: list[Task] = []  # the results that the last flush sent for the first time
+        self.hurried = -inf  # tasks that had started by then get no lull
         self._on_welcome = on_welcome
         self._crowded = hello.slots * 3 // 4
         self._reset()
@@ -112,17 +123,31 @@ class WorkerCore:
         self._done += 1
         if self.welcome is None:
             return
-        offer = task.offer
-        if (now - task.starts) * 1000 < offer.remaining_ms:
-            self._fresh.append(task)
-            due = task.starts + offer.hold_ms / 1000
-        else:
-            self._late.append(task)
-            due = inf
-        if not self.running or self.draining or self.running + self._done - self._told >= self._crowded:
-            due = now
-        if due < self.wake_at:
-            self.wake_at = due if due > now else now
+        in_time = (now - task.starts) * 1000 < task.offer.remaining_ms
+        (self._fresh if in_time else self._late).append(task)
+        if (
+            self.draining
+            or self.running + self._done - self._told >= self._crowded
+            or (not self.running and len(self.tasks) < FEW_TASKS)
+        ):
+            self._hurry(now)
+        elif (due := self.held_until(task, now)) < self.wake_at:
+            self.wake_at = due
+
+    def held_until(self, task: Task, finished: float) -> float:
+        """How long a result may wait for another frame, unless the worker is `eager`."""
+        offer, took_ms = task.offer, (finished - task.starts) * 1000
+        if took_ms < offer.hold_ms:
+            return task.starts + offer.hold_ms / 1000
+        if took_ms < offer.remaining_ms and (took_ms < offer.lull_ms or task.starts <= self.hurried):
+            return finished
+        return inf
+
+    @property
+    def eager(self) -> bool:
+        """Whether `finish` might hold nothing, between now and the next `receive` or `drain`."""
+        busy = self.running + self._done - self._told
+        return self.draining or busy >= self._crowded or len(self.tasks) < FEW_TASKS
 
     def flush(self, now: float) -> bytes:
         """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome."""
@@ -167,7 +192,8 @@ class WorkerCore:
         return old
 
     def _take(self, count: int, payload: bytes, now: float, started: list[Task]) -> None:
-        offers = decode(_offers, payload[count * wire.TICKET_BYTES :])
+        encoded = payload[count * wire.TICKET_BYTES :]
+        offers = _shared_offers(encoded) if len(encoded) <= SHARED_OFFERS_BYTES else decode(_offers, encoded)
         if len(offers) != count or self.welcome is None:
             raise errors.ProtocolError("tasks came before the Welcome, or do not match their tickets")
         tasks = self.tasks
@@ -222,6 +248,10 @@ class WorkerCore:
     def _obey(self, kind: int, payload: bytes, now: float) -> None:
         if kind == wire.WELCOME:
             self._greet(decode(_welcome, payload), now)
+        elif kind == wire.HURRY:
+            self.hurried = now
+            if self._fresh:
+                self._hurry(now)
         elif kind == wire.MOVE:
             raise Moved(decode(_names, payload))
         elif kind == wire.REJECT:
@@ -240,6 +270,8 @@ class WorkerCore:
 
     def _resume(self, now: float) -> None:
         """Tell a new gateway of every seat held and every result unanswered."""
+        if self.tasks:
+            self.hurried = now  # a HURRY may have gone to the last connection
         for task in self.tasks.values():
             left_ms = max(0, int((task.deadline - now) * 1000))
             if not task.row:

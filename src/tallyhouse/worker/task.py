@@ -12,40 +12,34 @@ from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire.worker import Offer
 
 _field = struct.Struct("<I").unpack_from
+_UNDECODED = object()
 
 
 class Abstain(Exception):
     """Raise it in a handler to decline a task. The seat fails with this reason and adds no score."""
 
 
-class Task:
+class Task(Struct, gc=False, eq=False):
     """One seat of one round. Handlers use the properties; the attributes are the library's.
 
     Nothing is decoded until it is asked for, because a busy process makes 50,000 of these a second.
     """
 
-    __slots__ = ("_input", "blob", "note", "offer", "outcome", "row", "sent", "starts", "ticket")
-
-    _input: Any
-    blob: bytes | None  # set with `row`
-    note: Any  # free for the core's host
-
-    def __init__(self, ticket: bytes, offer: Offer, starts: float) -> None:
-        self.ticket = ticket
-        self.offer = offer
-        self.starts = starts  # the host must not run it sooner
-        self.row = b""  # the result as it is sent; empty while the task runs
-        self.sent = False
-        self.outcome = 0  # a model.outcome number, once there is one
+    ticket: bytes
+    offer: Offer  # shared with other tasks
+    starts: float  # the host must not run it sooner
+    row: bytes = b""  # the result as it is sent; empty while the task runs
+    blob: bytes | None = None  # set with `row`
+    sent: bool = False
+    outcome: int = 0  # a model.outcome number, once there is one
+    note: Any = None  # free for the core's host
+    _input: Any = _UNDECODED
 
     @property
     def input(self) -> Any:
         """The round's input."""
-        try:
-            return self._input
-        except AttributeError:
-            pass
-        self._input = values.decode(self.offer.input)
+        if self._input is _UNDECODED:
+            self._input = values.decode(self.offer.input)
         return self._input
 
     @property

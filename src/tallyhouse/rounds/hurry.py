@@ -1,0 +1,48 @@
+"""Lets workers hold results once a round has usually sealed, and calls that off for a round that has not."""
+
+import math
+import statistics
+
+from tallyhouse.rounds.seats import OWED, SILENT, Seating, Seats
+from tallyhouse.rounds.sessions import Sessions
+from tallyhouse.rounds.state import Job
+from tallyhouse.wire.columns import true_at
+from tallyhouse.wire.mesh import HURRY_S
+
+
+class Hurry:
+    def __init__(self, seats: Seats, sessions: Sessions) -> None:
+        self._seats, self._sessions = seats, sessions
+        self._at: dict[int, float] = {}  # by round: when it counts as slow
+
+    def lull(self, job: Job, seating: Seating) -> float:
+        """From when a round's results may wait for their workers' next frames."""
+        return min(self._slow_at(job, seating) + HURRY_S, seating.round.due)
+
+    def look(self, job: Job, seating: Seating, clock: float) -> float:
+        """Hurry a slow round's unanswered seats, once. Returns when to look again."""
+        if clock < (at := self._slow_at(job, seating)):
+            return at
+        key, state = seating.round.key, self._seats.state(seating)
+        self._at[key] = math.inf
+        seats = true_at((state == OWED) | (state == SILENT)).astype("<u4")
+        holders = self._seats.gateway(seating)[seats]
+        for session in self._sessions:
+            if len(theirs := seats[holders == session.number]):
+                session.next_update.hurry.append((key, theirs.tobytes()))
+        return math.inf
+
+    def _slow_at(self, job: Job, seating: Seating) -> float:
+        round_ = seating.round
+        if round_.key not in self._at:
+            if len(self._at) > 2 * len(self._seats.open):
+                self._at = {key: at for key, at in self._at.items() if key in self._seats.open}
+            at = round_.started + _usual_s(job)
+            self._at[round_.key] = at if at + HURRY_S < round_.due else math.inf
+        return self._at[round_.key]
+
+
+def _usual_s(job: Job) -> float:
+    """A time that about one round in forty outlasts, going by the job's last rounds."""
+    times = [took for _, took in job.recent]
+    return 2 * max(times) - statistics.median(times) if len(times) >= 3 else math.inf
