@@ -74,7 +74,8 @@ def test_a_replaced_job_has_a_like_successor():
 
 def test_work_times_have_the_stated_median_and_tail():
     draws = fates(plan_of("calm").scenario.workers[0], np.random.default_rng(1))
-    work_s, fails, _ = np.array([next(draws) for _ in range(200_000)]).T
+    drawn = np.array([next(draws) for _ in range(200_000)])
+    work_s, fails = abs(drawn), drawn < 0
     assert np.quantile(work_s, [0.5, 0.99]) == pytest.approx([0.3, 1.5], rel=0.02)
     assert fails.mean() == pytest.approx(0.001, rel=0.25)
 

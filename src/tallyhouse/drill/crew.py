@@ -21,6 +21,8 @@ Role = Literal["fleet", "driver", "proxy"]
 Stage = Literal["starting", "ready", "idle", "done"]
 STAGES: tuple[Stage, ...] = ("starting", "ready", "idle", "done")
 NOTE_S = 0.25
+# A fleet process waits for memory above all, and with small pages each wait includes a page walk.
+HUGE_PAGES = {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 ORDERS_FILE = "orders.msgpack"
 
 
@@ -119,7 +121,9 @@ class Crew:
     async def start(self, folder: Path, count: int, tasks: asyncio.TaskGroup) -> None:
         """A child that fails fails the group."""
         pipe = asyncio.subprocess.PIPE
-        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+        environment = (
+            os.environ | {"OPENBLAS_NUM_THREADS": "1"} | (HUGE_PAGES if self.role == "fleet" else {})
+        )
         for index in range(count):
             command = sys.executable, "-P", "-m", "tallyhouse.drill.child", self.role, str(folder), str(index)
             child = await asyncio.create_subprocess_exec(

@@ -23,7 +23,6 @@ TASK = np.dtype(
     [("job", "<u4"), ("origin", "<u4"), ("seat", "<u4"), ("worker", "<u4"),
      *((name, "<f4") for name in TASK_TIMES), ("outcome", "<u4"), ("flags", "<u4")]
 )  # fmt: skip
-pack_task = struct.Struct("<I8sIffffII").pack
 FAILED = 1  # its handler failed
 RESENT = 2  # a further row, for a result that was sent again after its outcome
 WRONG_INPUT = 4

@@ -1,73 +1,77 @@
 """The synthetic handler: how long a task takes, and what comes of it."""
 
 import math
+import struct
 from collections.abc import Callable, Iterator
+from itertools import chain, count
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 
 from tallyhouse import values
-from tallyhouse.drill import records, workload
+from tallyhouse.drill import workload
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.scenario import JobKind, Pool
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.results import Result, of_text, of_value
+from tallyhouse.worker.task import Task
 
 FAILURE = of_text(ERROR, "RuntimeError: the drill failed this task on purpose")
 Z_99 = 2.3263478740408408
 KNOWN = 512  # rounds remembered; a round's tasks all come within moments
-DRAWS = 1024  # made at a time
+DRAWS = 4096  # made at a time
+
+Answer = Callable[[int], Result]  # from a seat
+
+_pack_float = struct.Struct("<d").pack
 
 
-def fates(pool: Pool, random: np.random.Generator) -> Iterator[tuple[float, int, bool]]:
-    """For each task: its seconds of work, its flags, and whether its result is sent twice."""
+def fates(pool: Pool, random: np.random.Generator) -> Iterator[float]:
+    """For each task, its seconds of work: negative if it then fails."""
     median = pool.work_ms.median
     sigma = math.log(pool.work_ms.p99 / median) / Z_99 if median else 0
-    while True:
+
+    def draw(_: int) -> Iterator[float]:
         work_s = median / 1000 * random.lognormal(0, sigma, DRAWS)
-        fails, resends = random.random(DRAWS) < pool.error_rate, random.random(DRAWS) < pool.resend_rate
-        yield from zip(work_s.tolist(), (fails * records.FAILED).tolist(), resends.tolist(), strict=True)
+        return iter(np.where(random.random(DRAWS) < pool.error_rate, -work_s, work_s).data)
+
+    return chain.from_iterable(map(draw, count()))
 
 
-def answerer(kind: JobKind) -> Callable[[int], Result]:
-    """From a seat's draw to its encoded result."""
+def fail(seat: int) -> Result:
+    return FAILURE
+
+
+def answerer(kind: JobKind) -> Callable[[int], Answer]:
+    """From a round's salt to its answers."""
+    draw, number = workload.draw, workload.number
     if kind.aggregate in ("sum", "stats", "histogram"):
-        return lambda bits: values.split(workload.number(bits))
-    if count := workload.variants(kind):
-        encoded = [of_value(workload.value(kind, bits)) for bits in range(count)]
-        return lambda bits: encoded[bits % count]
-    return lambda bits: of_value(workload.value(kind, bits))
+        return lambda salt: lambda seat: (values.FLOAT, _pack_float(number(draw(salt, seat))), None)
+    if variants := workload.variants(kind):
+        encoded = [of_value(workload.value(kind, bits)) for bits in range(variants)]
+        return lambda salt: lambda seat: encoded[draw(salt, seat) % variants]
+    return lambda salt: lambda seat: of_value(workload.value(kind, draw(salt, seat)))
 
 
-class Question(Struct, gc=False):
+class Question(NamedTuple):
     """What the tasks of one round have in common."""
 
-    name: str
     job: int
     input: bytes  # that the round should have
-    salt: int
-    encode: Callable[[int], Result]
-
-    def answer(self, seat: int) -> Result:
-        return self.encode(workload.draw(self.salt, seat))
+    answer: Answer
 
 
 class Questions:
     def __init__(self, plan: Plan) -> None:
+        self.known: dict[bytes, Question] = {}  # by job and origin
         self._jobs = plan.jobs
         self._answerers = {kind: answerer(kind) for kind in plan.scenario.jobs}
-        self._known: dict[bytes, Question] = {}
 
-    def lookup(self, job_and_origin: bytes, name: str) -> Question:
-        return self._known.get(job_and_origin) or self._work_out(job_and_origin, name)
-
-    def _work_out(self, job_and_origin: bytes, name: str) -> Question:
-        if len(self._known) >= KNOWN:
-            self._known.clear()
-        job, origin = self._jobs[workload.job_number(name)], int.from_bytes(job_and_origin[4:], "little")
+    def work_out(self, task: Task) -> Question:
+        if len(self.known) >= KNOWN:
+            self.known.clear()
+        job, origin = self._jobs[workload.job_number(task.job)], task.round
         input = values.encode(workload.round_input(job.kind, job.number, origin))
-        question = Question(
-            name, job.number, input, workload.salt(job.number, origin), self._answerers[job.kind]
-        )
-        self._known[job_and_origin] = question
+        answer = self._answerers[job.kind](workload.salt(job.number, origin))
+        question = self.known[task.ticket[:8]] = Question(job.number, input, answer)
         return question

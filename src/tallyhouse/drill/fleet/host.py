@@ -12,7 +12,7 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.drill import records
 from tallyhouse.drill.crew import NOTE_S, Note, Post, Stage, Start, save
 from tallyhouse.drill.fleet.site import Site
-from tallyhouse.drill.fleet.worker import Worker, finish
+from tallyhouse.drill.fleet.worker import REACH, Worker
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.scenario import WorkerSpell
 
@@ -26,7 +26,7 @@ class Host:
         self._post, orders = post, post.orders
         self._plan = plan = Plan(orders.scenario)
         seed = orders.scenario.seed, orders.part, post.index
-        self._site = Site(plan, load_profile(orders.worker_profile), seed, finish, Worker.wake)
+        self._site = Site(plan, load_profile(orders.worker_profile), seed, Worker.wake, REACH)
         self._loop = self._site.loop
         self._mine = (plan.lots % orders.parts == orders.part) & (
             plan.lots // orders.parts % orders.fleets == post.index
@@ -102,7 +102,7 @@ class Host:
 
     def _wind_down(self, _: None, now: float) -> None:
         for worker in self._workers.values():
-            worker.working = False
+            worker.stop_work(now)
         patient = now < self._zero + self._plan.last_deadline + OUTCOMES_S
         if patient and any(worker.waiting for worker in self._workers.values()):
             self._loop.at(now + 0.1, self._wind_down)
@@ -111,14 +111,14 @@ class Host:
 
     def _save(self) -> None:
         site, folder, index = self._site, self._post.folder, self._post.index
+        tasks = np.frombuffer(site.tasks, records.TASK)
         for number in np.flatnonzero(self._mine).tolist():
             if number not in self._workers:
                 site.spell(number, records.GONE, -inf, inf)
                 continue
-            self._workers[number].write_off()
+            tasks["flags"][self._workers[number].write_off()] |= records.STRANDED
             for stall in self._loop.stalls:
                 site.spell(number, records.DOUBT, *stall)
-        tasks = np.frombuffer(site.tasks, records.TASK)
         for name in records.TASK_TIMES:
             tasks[name] -= self._zero - site.epoch
         records.save_tasks(folder / f"tasks-{index}.npy", tasks)

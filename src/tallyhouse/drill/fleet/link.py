@@ -2,7 +2,6 @@
 
 import select
 from math import inf
-from time import monotonic
 
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
@@ -11,14 +10,12 @@ from tallyhouse.wire.worker import Hello
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import CONNECT_S, Dialer, NoWelcome
 
-EARLY_S = 0.00051  # the most by which a timer is rounded down
-
 
 class Link:
     """The connection's side of a worker. While it is `cut` or `frozen`, its socket is left alone."""
 
     __slots__ = (
-        "_attempt", "_events", "_give_up_at", "_orphans", "armed", "core", "cut", "dead", "dialer", "frozen",
+        "_attempt", "_events", "_give_up_at", "_orphans", "core", "cut", "dead", "dialer", "frozen",
         "heard", "joined", "line", "loop", "number", "site",
     )  # fmt: skip
 
@@ -34,31 +31,14 @@ class Link:
         self._orphans: list[Line] = []  # given up during a cut, which let no FIN through
         self._attempt = 0  # voids the timers and chores of earlier attempts
         self._give_up_at = inf
-        self.armed = inf
         self._queue_dial(self._attempt, now)
 
     def received(self, data: bytes, now: float) -> None:
         raise NotImplementedError
 
-    def flush(self, now: float) -> None:
-        raise NotImplementedError
-
     def arm(self) -> None:
         """Call after anything that may have brought the core's wake-up forward."""
-        wake_at = self.core.wake_at
-        if wake_at < self.armed:
-            self.armed = wake_at
-            self.site.waking.at(wake_at, self)
-
-    def wake(self, now: float) -> None:
-        """A timer that an earlier one overtook still fires, and is ignored."""
-        if self.armed <= now + EARLY_S:
-            self.armed = inf
-            if not (self.frozen or self.dead):
-                wake_at = self.core.wake_at
-                if wake_at <= now + EARLY_S:
-                    self.flush(now if now > wake_at else wake_at)
-                self.arm()
+        raise NotImplementedError
 
     def write(self, data: bytes, now: float) -> None:
         line = self.line
@@ -88,14 +68,14 @@ class Link:
             self.loop.epoll.modify(line.fd, events)
         elif events:
             self.loop.epoll.register(line.fd, events)
-            self.loop.watchers[line.fd] = self._on_events
+            self.loop.watchers[line.fd] = self
         elif self._events:
             self.loop.epoll.unregister(line.fd)
             del self.loop.watchers[line.fd]
         self._events = events
 
-    def _on_events(self, events: int) -> None:
-        line, now = self.line, monotonic()
+    def on_events(self, events: int, now: float) -> None:
+        line = self.line
         assert line
         if not line.ready:
             self.watch(busy=True)

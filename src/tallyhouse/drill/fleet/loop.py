@@ -1,4 +1,4 @@
-"""A fleet process's event loop: epoll, a wheel of millisecond timers, and a queue for costly chores."""
+"""A fleet process's event loop: epoll, wheels of timers, and a queue for costly chores."""
 
 import select
 from collections import Counter, defaultdict, deque
@@ -6,26 +6,31 @@ from collections.abc import Callable
 from time import monotonic, sleep
 from typing import Any, Generic, TypeVar
 
+from tallyhouse.drill._desk import prefetch
+
+TURN_S = 0.003  # waking for each frame would cost more than reading it
 CHORES_S = 0.002  # of each turn, so that a crowd of dials and handshakes delays nobody else much
 STALL_S = 0.1  # a longer turn may have made this process's workers look silent
 EVENTS = 256  # in one turn
+BATCH = 16  # workers whose objects are fetched together
 
 T = TypeVar("T")
 Action = Callable[[Any, float], None]
+Reach = tuple[type, ...]  # the kinds of object through which an action follows references
 
 
 class Wheel(Generic[T]):
     """Timers that all run one function, and so cost no object of their own."""
 
-    __slots__ = ("_action", "_slots", "_tick")
+    __slots__ = ("_action", "_reach", "_slots", "_tick")
 
-    def __init__(self, action: Callable[[T, float], None]) -> None:
-        self._action = action
+    def __init__(self, action: Callable[[T, float], None], reach: Reach = ()) -> None:
+        self._action, self._reach = action, reach
         self._slots: defaultdict[int, list[T]] = defaultdict(list)
         self._tick = int(monotonic() * 1000)  # the next to fire
 
     def at(self, moment: float, item: T) -> None:
-        """It fires at the nearest millisecond, which neither hastens nor delays work on average."""
+        """It is due at the nearest millisecond."""
         tick = int(moment * 1000 + 0.5)
         self._slots[tick if tick > self._tick else self._tick].append(item)
 
@@ -34,21 +39,24 @@ class Wheel(Generic[T]):
         for tick in range(self._tick, int(now * 1000) + 1):
             self._tick = tick + 1
             if due := self._slots.pop(tick, None):
-                for item in due:
-                    action(item, now)
-                now = monotonic()
+                for at in range(0, len(due), BATCH):
+                    prefetch(batch := due[at : at + BATCH], self._reach, now)
+                    for item in batch:
+                        action(item, now)
+                    now = monotonic()
                 lag_ms[int(now * 1000) + 1 - tick] += len(due)
 
 
 class Loop:
     """Times are on the monotonic clock. Actions are handed one argument and the time."""
 
-    def __init__(self, *wheels: Wheel[Any]) -> None:
+    def __init__(self, reach: Reach, *wheels: Wheel[Any]) -> None:
         self.epoll = select.epoll()
-        self.watchers: dict[int, Callable[[int], None]] = {}  # by descriptor; handed the events
+        self.watchers: dict[int, Any] = {}  # by descriptor; each has `on_events(events, now)`
         self.chores: deque[tuple[Action, Any]] = deque()  # at most a few for each worker
         self.lag_ms: Counter[int] = Counter()
         self.stalls: list[tuple[float, float]] = []
+        self._reach = reach
         self._timers: Wheel[tuple[Action, Any]] = Wheel(lambda timer, now: timer[0](timer[1], monotonic()))
         self._wheels = [self._timers, *wheels]
         self._turned = self._next_turn = self._drained = monotonic()
@@ -57,18 +65,16 @@ class Loop:
         self._timers.at(moment, (action, argument))
 
     def turn(self) -> None:
-        """One turn a millisecond: waking for each frame would cost more than reading it."""
         if not self.chores and (rest_s := self._next_turn - monotonic()) > 0:
             sleep(rest_s)
-        self._next_turn = (int(monotonic() * 1000) + 1) / 1000
+        self._next_turn = int(monotonic() * 1000) / 1000 + TURN_S
         ready = self.epoll.poll(0, EVENTS)
         if len(ready) < EVENTS:
             self._drained = monotonic()
         else:  # frames that wait in sockets are lag too, though no timer is late
             self.lag_ms[int((monotonic() - self._drained) * 1000)] += EVENTS
-        for fd, events in ready:
-            if watcher := self.watchers.get(fd):
-                watcher(events)
+            self._next_turn = self._drained
+        self._serve(ready)
         for wheel in self._wheels:
             wheel.fire(self.lag_ms)
         now = monotonic()
@@ -80,6 +86,14 @@ class Loop:
         if now - self._turned > STALL_S:
             self._note_stall(now)
         self._turned = now
+
+    def _serve(self, ready: list[tuple[int, int]]) -> None:
+        for at in range(0, len(ready), BATCH):
+            batch = ready[at : at + BATCH]
+            watchers, now = [self.watchers[fd] for fd, _ in batch], monotonic()
+            prefetch(watchers, self._reach, now)
+            for watcher, (_, events) in zip(watchers, batch, strict=True):
+                watcher.on_events(events, now)
 
     def _note_stall(self, now: float) -> None:
         recent = self.stalls and self._turned - self.stalls[-1][1] < 1

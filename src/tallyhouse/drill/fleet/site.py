@@ -10,21 +10,19 @@ import numpy as np
 from tallyhouse.config.profile import Profile
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.answers import Questions, fates
-from tallyhouse.drill.fleet.loop import Action, Loop, Wheel
+from tallyhouse.drill.fleet.loop import Action, Loop, Reach, Wheel
 from tallyhouse.drill.plan import Plan
-from tallyhouse.worker.task import Task
 
 _pack_identity = struct.Struct("<IQ").pack
 
 
 class Site:
     def __init__(
-        self, plan: Plan, profile: Profile, seed: tuple[int, ...], finish: Action, wake: Action
+        self, plan: Plan, profile: Profile, seed: tuple[int, ...], wake: Action, reach: Reach
     ) -> None:
         self.plan, self.profile, self.tls = plan, profile, profile.tls()
-        self.finishing: Wheel[Task] = Wheel(finish)
-        self.waking: Wheel[Any] = Wheel(wake)
-        self.loop = Loop(self.finishing, self.waking)
+        self.waking: Wheel[Any] = Wheel(wake, reach)
+        self.loop = Loop((*reach, dict), self.waking)  # only outcomes lead to the tasks that were sent
         generator = np.random.default_rng(seed)
         self.random = Random(int(generator.integers(1 << 62)))
         self.fates = [fates(pool, generator) for pool in plan.scenario.workers]

@@ -1,60 +1,38 @@
-"""One synthetic worker: its tasks, and what the plan does to it."""
+"""One synthetic worker: its tasks, and what the plan does to it.
 
-import struct
-from math import inf, nan
+Most results are held for a later frame, so they get no timer. Before the core is next asked anything, it is
+told of each task that has finished meanwhile, with the time at which it did. It cannot tell the difference.
+"""
 
-from msgspec import Struct
+from math import inf, log1p, nan
+
+import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.drill import records, workload
 from tallyhouse.drill import scenario as keys
-from tallyhouse.drill.fleet.answers import FAILURE, Question
+from tallyhouse.drill._desk import Desk
+from tallyhouse.drill.fleet.answers import fail
+from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.link import Link
 from tallyhouse.drill.fleet.site import Site
 from tallyhouse.drill.plan import ENDINGS
-from tallyhouse.wire.frames import HEADER, PROTOCOL
-from tallyhouse.wire.worker import Hello
+from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
+from tallyhouse.wire.worker import Hello, Offer
 from tallyhouse.worker import results
-from tallyhouse.worker.core import is_plain_beat
+from tallyhouse.worker.core import WorkerCore, is_plain_beat
 from tallyhouse.worker.task import Task
 
 DRAIN_S = 25.0  # after which a draining worker is killed
 RESEND_S = 2.0  # the longest wait before a result is sent again; most come much sooner
-
-_seat = struct.Struct("<8xI").unpack_from
-
-
-class Work(Struct, gc=False):
-    """The drill's notes on a task."""
-
-    worker: "Worker"
-    question: Question
-    flags: int
-    twice: bool
-    frozen_s: float  # the worker's total when this task's timer was set
-    finished: float = nan
-    sent: float = nan
-
-
-def finish(task: Task, now: float) -> None:
-    work: Work = task.note
-    worker = work.worker
-    if work.frozen_s != worker.frozen_s:
-        worker.site.finishing.at(now + worker.frozen_s - work.frozen_s, task)
-        work.frozen_s = worker.frozen_s
-    elif worker.working:
-        work.finished = now
-        result = FAILURE if work.flags & records.FAILED else work.question.answer(_seat(task.ticket)[0])
-        core = worker.core
-        core.finish(task, result, now)
-        if core.wake_at < worker.armed:
-            worker.arm()
+EARLY_S = 0.00051  # the most by which a timer is rounded down
+REACH = (list, Desk, Task, WorkerCore, Offer, Line, Splitter)
 
 
 class Worker(Link):
     __slots__ = (
-        "_cut_until", "_factor", "_fates", "_frozen_until", "_held_up", "_muted_until", "_resends",
-        "frozen_s", "working",
+        "_armed", "_cut_until", "_desk", "_factor", "_frozen_until", "_held_up", "_muted_until",
+        "_resend_rate", "_resends", "_until_resend", "_working",
     )  # fmt: skip
 
     def __init__(self, site: Site, number: int, now: float) -> None:
@@ -65,10 +43,13 @@ class Worker(Link):
             handlers=[(workload.HANDLER, None)], tags=list(pool.tags), zone=f"zone-{zone}",
         )  # fmt: skip
         super().__init__(site, number, hello, now)
-        self._fates = site.fates[index]
+        known, work_out = site.questions.known, site.questions.work_out
+        self._desk = Desk(number, site.tasks, site.epoch, known, work_out, site.fates[index], fail)
+        self._armed = inf
         self._factor = pool.slow.factor if slow else 1.0
-        self.working = True
-        self.frozen_s = 0.0
+        self._working = True
+        self._resend_rate = pool.resend_rate
+        self._until_resend = self._resend_gap() - 1
         self._frozen_until = self._cut_until = self._muted_until = 0.0
         self._resends: list[Task] = []
         self._held_up: list[Task] = []  # results written during a cut
@@ -76,48 +57,73 @@ class Worker(Link):
 
     def received(self, data: bytes, now: float) -> None:
         """A dead worker reads on, only so that the tasks wasted on it are counted."""
-        started, ended = self.core.receive(data, now)
-        lookup, finish_at = self.site.questions.lookup, self.site.finishing.at
-        for task in started:
-            work_s, flags, twice = next(self._fates)
-            offer = task.offer
-            question = lookup(task.ticket[:8], offer.job)
-            if offer.input != question.input:
-                flags |= records.WRONG_INPUT
-            # Cache misses are most of this process's time, so tasks share what they can.
-            offer.input, offer.job, offer.handler = question.input, question.name, workload.HANDLER
-            task.note = Work(self, question, flags, twice, self.frozen_s)
-            finish_at(task.starts + work_s * self._factor, task)
-        for task in ended:
-            self._record(task, now)
-        if self.core.draining and not self.core.tasks and not self.dead:
+        core, desk = self.core, self._desk
+        if self._working:
+            desk.catch_up(now, core.finish)
+        started, ended = core.receive(data, now)
+        desk.answered(ended, now)
+        desk.start(started, self._factor, core.held_until)
+        if core.hurried == now:
+            desk.put_off(0, core.held_until)
+        if core.draining and not core.tasks and not self.dead:
             self.loop.at(now, self._leave)
 
-    def _record(self, task: Task, answered: float, flags: int = 0) -> None:
-        work, site, epoch = task.note, self.site, self.site.epoch
-        site.tasks += records.pack_task(
-            work.question.job, task.ticket[4:12], self.number, task.starts - epoch, work.finished - epoch,
-            work.sent - epoch, answered - epoch, task.outcome, work.flags | flags,
-        )  # fmt: skip
+    def arm(self) -> None:
+        core = self.core
+        wake_at = self._desk.next_due(core.wake_at, core.eager) if self._working else core.wake_at
+        if wake_at < self._armed:
+            self._armed = wake_at
+            self.site.waking.at(wake_at, self)
 
-    def flush(self, now: float) -> None:
+    def wake(self, now: float) -> None:
+        """A timer that an earlier one overtook still fires, and is ignored."""
+        soon, core = now + EARLY_S, self.core
+        if self._armed > soon:
+            return
+        self._armed = inf
+        if self.frozen or self.dead:
+            return
+        if self._working:
+            self._desk.catch_up(soon, core.finish)
+        if core.wake_at <= soon:
+            self._flush(now if now > core.wake_at else core.wake_at)
+        self.arm()
+
+    def stop_work(self, now: float) -> None:
+        self._catch_up(now)
+        self._working = False
+
+    def _catch_up(self, now: float) -> None:
+        if self._working:
+            self._desk.catch_up(now, self.core.finish)
+
+    def _flush(self, now: float) -> None:
         core = self.core
         data = core.flush(now)
         if core.hangup:
             self.hang_up(now)
             return
-        for task in core.first_sent:
-            task.note.sent = now
-            if task.note.twice:
-                self.loop.at(now + RESEND_S * self.site.random.random() ** 2, self._want_resend, task)
-        if self.cut:
-            self._held_up += core.first_sent
-        if self._resends and data and self.working:
+        if sent := core.first_sent:
+            self._desk.sent(sent, now)
+            self._until_resend -= len(sent)
+            while self._until_resend < 0:
+                at = now + RESEND_S * self.site.random.random() ** 2
+                self.loop.at(at, self._want_resend, sent[self._until_resend])
+                self._until_resend += self._resend_gap()
+            if self.cut:
+                self._held_up += sent
+        if self._resends and data and self._working:
             data += self._resend(HEADER.unpack_from(data)[2], now)
         if data and not (now < self._muted_until and len(data) == HEADER.size and is_plain_beat(data)):
             self.write(data, now)
         if core.draining and not core.tasks:
             self.loop.at(now, self._leave)
+
+    def _resend_gap(self) -> int:
+        """Results from one that is sent twice to the next, as if each were drawn by itself."""
+        if not 0 < self._resend_rate < 1:
+            return 1 if self._resend_rate else 1 << 62
+        return 1 + int(log1p(-self.site.random.random()) / log1p(-self._resend_rate))
 
     def _want_resend(self, task: Task, now: float) -> None:
         self._resends.append(task)
@@ -127,9 +133,8 @@ class Worker(Link):
         tasks, self._resends = self._resends, []
         for task in tasks:
             if task.outcome and task.ticket[:8] not in self.core.tasks:
+                self._record_again(task, now)
                 task.outcome = 0
-                task.note.flags |= records.RESENT
-                task.note.sent = now
                 self.core.tasks[task.ticket[:8]] = task
         return b"".join(
             results.numbers_frames([task.row], done)
@@ -137,6 +142,14 @@ class Worker(Link):
             else results.values_frames([task], done)
             for task in tasks
         )
+
+    def _record_again(self, task: Task, now: float) -> None:
+        rows, size = self.site.tasks, records.TASK.itemsize
+        row = np.frombuffer(rows[task.note * size : (task.note + 1) * size], records.TASK)
+        row["sent"], row["answered"], row["outcome"] = now - self.site.epoch, nan, 0
+        row["flags"] |= records.RESENT
+        task.note = len(rows) // size
+        rows += row.tobytes()
 
     def undergo(self, spell: keys.WorkerSpell, now: float) -> None:
         if self.dead:
@@ -150,7 +163,8 @@ class Worker(Link):
                 self._factor *= spell.factor
                 self.loop.at(until, self._speed_up, spell.factor)
             case keys.PauseWorkers() if until > self._frozen_until:
-                self.frozen_s += until - max(now, self._frozen_until)
+                self._catch_up(now)
+                self._desk.put_off(until - max(now, self._frozen_until), self.core.held_until)
                 self._frozen_until, self.frozen = until, True
                 self._vanish(now, until)
             case keys.PartitionWorkers() if until > self._cut_until:
@@ -170,14 +184,14 @@ class Worker(Link):
         self.frozen &= until < self._frozen_until
         self.cut &= until < self._cut_until
         if not self.cut:
-            for task in self._held_up:
-                task.note.sent = now
+            self._desk.sent(self._held_up, now)
             self._held_up = []
         self.reconnect(now)
 
     def die(self, ending: int, now: float) -> None:
         if ENDINGS[ending] == "drain":
             self.site.spell(self.number, records.DOUBT, now, inf)
+            self._catch_up(now)
             self.core.drain(now)
             self.arm()
             self.loop.at(now + DRAIN_S, self._leave)
@@ -192,7 +206,8 @@ class Worker(Link):
             self.hang_up(now)
 
     def _stop(self, now: float) -> None:
-        self.dead, self.working = True, False
+        self.stop_work(now)
+        self.dead = True
         self.site.spell(self.number, records.GONE, now, inf)
         self.forget_unsent()
 
@@ -200,8 +215,7 @@ class Worker(Link):
     def waiting(self) -> bool:
         return not self.dead and any(task.row for task in self.core.tasks.values())
 
-    def write_off(self) -> None:
-        """Record the tasks that never got an outcome."""
+    def write_off(self) -> list[int]:
+        """The rows of the tasks that a living worker still has."""
         self.end_session()
-        for task in self.core.tasks.values():
-            self._record(task, nan, 0 if self.dead else records.STRANDED)
+        return [] if self.dead else [task.note for task in self.core.tasks.values()]

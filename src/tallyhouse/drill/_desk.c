@@ -1,0 +1,216 @@
+/* A synthetic worker's running tasks, and their rows in the record. _desk.pyi describes the methods. */
+
+#include "../wire/native.h"
+#include <math.h>
+
+#define FAILED 1 /* these two, and Row, are records.py's */
+#define WRONG_INPUT 4
+
+typedef struct {
+    uint32_t job, origin, seat, worker;
+    float arrived, finished, sent, answered;
+    uint32_t outcome, flags;
+} Row;
+
+typedef struct {
+    double finishes, due;
+    PyObject *task, *answer;
+    uint32_t row, seat;
+} Entry;
+
+typedef struct {
+    PyObject_HEAD
+    Entry *entries; /* the first to finish is last */
+    Py_ssize_t count, room;
+    PyObject *rows, *questions, *ask, *fates, *fail;
+    double epoch;
+    uint32_t worker;
+} Desk;
+
+static PyObject *TICKET, *OFFER, *INPUT, *STARTS, *NOTE, *OUTCOME;
+
+static Row *row_at(Desk *desk, size_t index) {
+    if (index < PyByteArray_GET_SIZE(desk->rows) / sizeof(Row)) return (Row *)PyByteArray_AS_STRING(desk->rows) + index;
+    return (Row *)PyErr_Format(PyExc_IndexError, "a task's note is not a row of the record");
+}
+
+static PyObject *question_of(Desk *desk, PyObject *task, const char *ticket) {
+    OWNED key = PyBytes_FromStringAndSize(ticket, 8);
+    PyObject *known = key ? PyDict_GetItemWithError(desk->questions, key) : NULL;
+    if (known || PyErr_Occurred()) return Py_XNewRef(known);
+    return PyObject_CallOneArg(desk->ask, task);
+}
+
+/* 1 if the input is right. It is then replaced, so that the tasks of a large input share one copy. */
+static int check_input(PyObject *task, PyObject *wanted) {
+    OWNED offer = PyObject_GetAttr(task, OFFER);
+    OWNED input = offer ? PyObject_GetAttr(offer, INPUT) : NULL;
+    if (!input) return -1;
+    if (input == wanted) return 1;
+    int right = PyObject_RichCompareBool(input, wanted, Py_EQ);
+    return right == 1 && PyObject_SetAttr(offer, INPUT, wanted) ? -1 : right;
+}
+
+static void insert(Desk *desk, Entry entry) {
+    if (desk->count == desk->room && !PyMem_Resize(desk->entries, Entry, (desk->room += desk->room / 2 + 12)))
+        Py_FatalError("out of memory");
+    Py_ssize_t at = desk->count++;
+    for (; at && desk->entries[at - 1].finishes < entry.finishes; at--) desk->entries[at] = desk->entries[at - 1];
+    desk->entries[at] = entry;
+}
+
+static double call_for_time(PyObject *function, PyObject *task, double moment) {
+    OWNED argument = PyFloat_FromDouble(moment);
+    OWNED result = argument ? PyObject_Vectorcall(function, (PyObject *[]){task, argument}, 2, NULL) : NULL;
+    return result ? PyFloat_AsDouble(result) : -1;
+}
+
+static PyObject *start_one(Desk *desk, PyObject *task, double factor, PyObject *held_until) {
+    OWNED ticket = PyObject_GetAttr(task, TICKET);
+    REQUIRE(ticket && PyBytes_Check(ticket) && PyBytes_GET_SIZE(ticket) >= 12);
+    OWNED question = question_of(desk, task, PyBytes_AS_STRING(ticket));
+    if (!question) return NULL;
+    REQUIRE(PyTuple_Check(question) && PyTuple_GET_SIZE(question) == 3);
+    OWNED starts = PyObject_GetAttr(task, STARTS);
+    REQUIRE(starts && PyFloat_Check(starts));
+    OWNED fate = PyIter_Next(desk->fates);
+    REQUIRE(fate && PyFloat_Check(fate));
+    int right = check_input(task, PyTuple_GET_ITEM(question, 1)), fails = signbit(PyFloat_AS_DOUBLE(fate));
+    if (right < 0) return NULL;
+
+    Py_ssize_t size = PyByteArray_GET_SIZE(desk->rows);
+    Row row = {PyLong_AsLong(PyTuple_GET_ITEM(question, 0)), 0, 0, desk->worker,
+               PyFloat_AS_DOUBLE(starts) - desk->epoch, NAN, NAN, NAN, 0, (fails ? FAILED : 0) | (right ? 0 : WRONG_INPUT)};
+    memcpy(&row.origin, PyBytes_AS_STRING(ticket) + 4, 4);
+    memcpy(&row.seat, PyBytes_AS_STRING(ticket) + 8, 4);
+    OWNED note = PyLong_FromSsize_t(size / sizeof(Row));
+    if (!note || PyObject_SetAttr(task, NOTE, note) || PyByteArray_Resize(desk->rows, size + sizeof(Row))) return NULL;
+    memcpy(PyByteArray_AS_STRING(desk->rows) + size, &row, sizeof(Row));
+
+    double finishes = PyFloat_AS_DOUBLE(starts) + fabs(PyFloat_AS_DOUBLE(fate)) * factor;
+    double due = call_for_time(held_until, task, finishes);
+    if (PyErr_Occurred()) return NULL;
+    PyObject *answer = fails ? desk->fail : PyTuple_GET_ITEM(question, 2);
+    insert(desk, (Entry){finishes, due, Py_NewRef(task), Py_NewRef(answer), size / sizeof(Row), row.seat});
+    return Py_None;
+}
+
+static PyObject *start(Desk *desk, PyObject *args) {
+    PyObject *tasks, *held_until;
+    double factor;
+    if (!PyArg_ParseTuple(args, "O!dO", &PyList_Type, &tasks, &factor, &held_until)) return NULL;
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(tasks); at++)
+        if (!start_one(desk, PyList_GET_ITEM(tasks, at), factor, held_until)) return NULL;
+    Py_RETURN_NONE;
+}
+
+static PyObject *put_off(Desk *desk, PyObject *args) {
+    PyObject *held_until;
+    double delay;
+    if (!PyArg_ParseTuple(args, "dO", &delay, &held_until)) return NULL;
+    for (Py_ssize_t at = 0; at < desk->count; at++) {
+        Entry *entry = &desk->entries[at];
+        entry->due = call_for_time(held_until, entry->task, entry->finishes += delay);
+        if (PyErr_Occurred()) return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *catch_up(Desk *desk, PyObject *const *args, Py_ssize_t count) {
+    REQUIRE(count == 2 && PyFloat_Check(args[0]));
+    while (desk->count && desk->entries[desk->count - 1].finishes <= PyFloat_AS_DOUBLE(args[0])) {
+        Entry entry = desk->entries[--desk->count];
+        OWNED task = entry.task;
+        OWNED answer = entry.answer;
+        OWNED outcome = PyObject_GetAttr(task, OUTCOME);
+        if (!outcome) return NULL;
+        if (PyObject_IsTrue(outcome)) continue;
+        Row *row = row_at(desk, entry.row);
+        if (!row) return NULL;
+        row->finished = entry.finishes - desk->epoch;
+        OWNED seat = PyLong_FromLong(entry.seat);
+        OWNED result = seat ? PyObject_CallOneArg(answer, seat) : NULL;
+        OWNED finishes = result ? PyFloat_FromDouble(entry.finishes) : NULL;
+        OWNED done = finishes ? PyObject_Vectorcall(args[1], (PyObject *[]){task, result, finishes}, 3, NULL) : NULL;
+        if (!done) return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *next_due(Desk *desk, PyObject *const *args, Py_ssize_t count) {
+    REQUIRE(count == 2 && PyFloat_Check(args[0]));
+    double due = PyFloat_AS_DOUBLE(args[0]);
+    for (Py_ssize_t at = desk->count - 1; at >= 0 && desk->entries[at].finishes < due; at--)
+        due = fmin(due, args[1] == Py_True ? desk->entries[at].finishes : desk->entries[at].due);
+    return PyFloat_FromDouble(due);
+}
+
+static PyObject *stamp(Desk *desk, PyObject *const *args, Py_ssize_t count, int answered) {
+    REQUIRE(count == 2 && PyList_Check(args[0]) && PyFloat_Check(args[1]));
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(args[0]); at++) {
+        PyObject *task = PyList_GET_ITEM(args[0], at);
+        OWNED note = PyObject_GetAttr(task, NOTE);
+        OWNED outcome = note && answered ? PyObject_GetAttr(task, OUTCOME) : NULL;
+        Row *row = PyErr_Occurred() ? NULL : row_at(desk, PyLong_AsSize_t(note));
+        if (!row) return NULL;
+        *(answered ? &row->answered : &row->sent) = PyFloat_AS_DOUBLE(args[1]) - desk->epoch;
+        if (answered) row->outcome = PyLong_AsUnsignedLongMask(outcome);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *sent(Desk *desk, PyObject *const *args, Py_ssize_t count) { return stamp(desk, args, count, 0); }
+static PyObject *answered(Desk *desk, PyObject *const *args, Py_ssize_t count) { return stamp(desk, args, count, 1); }
+
+static PyObject *new_desk(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Desk given;
+    if (!PyArg_ParseTuple(args, "IYdO!OOO", &given.worker, &given.rows, &given.epoch, &PyDict_Type, &given.questions,
+                          &given.ask, &given.fates, &given.fail))
+        return NULL;
+    REQUIRE(PyIter_Check(given.fates));
+    Desk *desk = (Desk *)type->tp_alloc(type, 0);
+    if (desk)
+        *desk = (Desk){desk->ob_base, NULL, 0, 0, Py_NewRef(given.rows), Py_NewRef(given.questions), Py_NewRef(given.ask),
+                       Py_NewRef(given.fates), Py_NewRef(given.fail), given.epoch, given.worker};
+    return (PyObject *)desk;
+}
+
+static void free_desk(Desk *desk) {
+    for (Py_ssize_t at = 0; at < desk->count; at++) {
+        Py_DECREF(desk->entries[at].task);
+        Py_DECREF(desk->entries[at].answer);
+    }
+    PyMem_Free(desk->entries);
+    PyObject *held[] = {desk->rows, desk->questions, desk->ask, desk->fates, desk->fail};
+    for (size_t at = 0; at < Py_ARRAY_LENGTH(held); at++) Py_DECREF(held[at]);
+    Py_TYPE(desk)->tp_free(desk);
+}
+
+static PyMethodDef methods[] = {
+    {"start", (PyCFunction)start, METH_VARARGS, NULL},
+    {"put_off", (PyCFunction)put_off, METH_VARARGS, NULL},
+    {"catch_up", (PyCFunction)catch_up, METH_FASTCALL, NULL},
+    {"next_due", (PyCFunction)next_due, METH_FASTCALL, NULL},
+    {"sent", (PyCFunction)sent, METH_FASTCALL, NULL},
+    {"answered", (PyCFunction)answered, METH_FASTCALL, NULL},
+    {NULL},
+};
+
+static PyTypeObject DeskType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tallyhouse.drill._desk.Desk", .tp_basicsize = sizeof(Desk),
+    .tp_flags = Py_TPFLAGS_DEFAULT, .tp_new = new_desk, .tp_dealloc = (destructor)free_desk, .tp_methods = methods,
+};
+
+#include "prefetch.h"
+
+static PyMethodDef functions[] = {{"prefetch", prefetch, METH_VARARGS, NULL}, {NULL}};
+
+PyMODINIT_FUNC PyInit__desk(void) {
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_desk", NULL, -1, functions};
+    PyObject **names[] = {&TICKET, &OFFER, &INPUT, &STARTS, &NOTE, &OUTCOME};
+    const char *texts[] = {"ticket", "offer", "input", "starts", "note", "outcome"};
+    for (size_t at = 0; at < Py_ARRAY_LENGTH(names); at++)
+        if (!(*names[at] = PyUnicode_InternFromString(texts[at]))) return NULL;
+    OWNED module = PyModule_Create(&definition);
+    return !module || PyModule_AddType(module, &DeskType) ? NULL : Py_NewRef(module);
+}
