@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from msgspec.msgpack import encode
 
-from tallyhouse.errors import ProtocolError, Unauthorized
+from tallyhouse.errors import Overloaded, ProtocolError, Unauthorized
+from tallyhouse.gateway import door
 from tallyhouse.gateway.roster import REST_S, STRIKES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
@@ -12,7 +13,7 @@ from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
 from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Sealed, Update, round_key
 from tallyhouse.wire.spans import Spans
-from tallyhouse.worker.results import NO_WORD, pack_row
+from tallyhouse.worker.results import NO_WORD, of_value, pack_row
 from tests.gateway.bench import SHARD, Bench
 
 
@@ -220,3 +221,41 @@ def test_a_hurry_reaches_only_the_workers_in_its_seats():
 def test_a_task_that_may_have_missed_its_hurry_gets_no_lull():
     offer = Bench().ask(1, 3, lull_s=0.02)[1].offer
     assert offer.lull_ms == offer.remaining_ms
+
+
+def test_frames_cut_at_any_byte_give_the_same_rows():
+    def rows_after(cut):
+        bench = Bench(1)
+        first, second = bench.ask(1, 1)[1].ticket, bench.ask(2, 1)[1].ticket
+        bench.frozen.add(1)
+        data = frame(wire.NUMBERS, pack_row(first, INT, NO_WORD)) + frame(wire.BEAT)
+        data += frame(wire.VALUES, encode([pack_row(second, BLOB, NO_WORD), [b"\xa1x"]]))
+        for piece in data[:cut], data[cut:]:
+            bench.gateway.receive(Spans.of([(1, piece)]))
+        bench.run(0.05)
+        return np.concatenate(bench.rows)[["key", "kind"]].tolist()
+
+    whole = [(round_key(1, 1), INT), (round_key(1, 2), BLOB)]
+    assert [cut for cut in range(96) if rows_after(cut) != whole] == []
+
+
+def test_the_oldest_unfinished_frame_goes_when_too_much_is_held(monkeypatch):
+    monkeypatch.setattr(door, "PARTIAL_BYTES", 25_000)
+    bench = Bench(4)
+    bench.frozen.update((1, 2, 3))
+    for slot in 2, 1, 3:
+        bench.gateway.receive(Spans.of([(slot, HEADER.pack(20_000, wire.VALUES, 0) + bytes(10_000))]))
+    bench.run(0.05)
+    assert bench.dropped == [2]
+    assert isinstance(bench.workers[2].hangup, Overloaded)
+
+
+def test_a_worker_with_hundreds_of_results_gets_every_outcome():
+    bench = Bench(1, slots=300)
+    tasks = [bench.ask(number, 1)[1] for number in range(1, 201)]
+    for task in tasks:
+        bench.workers[1].finish(task, of_value(1), bench.now)
+    bench.run(0.3)
+    bench.answer(200)
+    assert {task.outcome for task in tasks} == {200}
+    assert not bench.gateway.roster.unanswered.any()

@@ -21,7 +21,7 @@ SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
 SECRET_BYTES = 32
 GATEWAYS = 2  # enough for 40,000 workers on three nodes when one is lost
-TLS_GATEWAYS = 3 if len(os.sched_getaffinity(0)) >= 8 else 2  # on a small machine they would only compete
+TLS_GATEWAYS = 4 if len(os.sched_getaffinity(0)) >= 8 else 2  # on a small machine they would only compete
 MAX_GATEWAYS = 64
 MAX_SHARDS = GROUPS - 1
 
