@@ -366,3 +366,15 @@ async def test_only_gaps_that_no_peer_can_fill_are_abandoned(shard, _):
     await shard.run_until(lambda: a.whole and b.whole)
     shard.stop("b")
     assert (await everything(a), a.alarm) == (pairs(added[:400] + added[800:]), "")
+
+
+@in_loop
+async def test_a_record_added_during_a_read_is_no_reason_to_ask_peers(shard, monkeypatch):
+    a, merge = shard.start("a", records(1)), history_file.HistoryFile.merge
+
+    def merge_as_another_comes(file, row):
+        a.add(records(1, first=row.seq + 1))
+        merge(file, row)
+
+    monkeypatch.setattr(history_file.HistoryFile, "merge", merge_as_another_comes)
+    assert await a.get([key(1, 1)]) == [records(1)[0].body]

@@ -21,7 +21,7 @@ TICK_S = 0.005
 
 
 def new_shard(is_gone=lambda name: True):
-    return Shard("test", ShardClock(0.0), Surroundings(is_gone), Random(0), cells=16)
+    return Shard("test", ShardClock(0.0), Surroundings(is_gone), Random(0))
 
 
 class Bench:

@@ -77,6 +77,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         return RESULT_BYTES - fixed_bytes - kept * (self.max_value_bytes + ENTRY_BYTES)
 
     @cached_property
+    def passed(self) -> set[bytes]:
+        """Blobs that `check` is known to accept, so that the leader need not ask."""
+        return set()
+
+    @cached_property
     def grows(self) -> bool:
         """Whether `growth` is ever above zero."""
         return self.footprint.entries > 0

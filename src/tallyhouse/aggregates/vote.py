@@ -12,6 +12,7 @@ from tallyhouse.values import decode, encode
 
 MAX_CHOICES = 1024
 MAX_CHOICE_BYTES = 256
+BALLOTS_REMEMBERED = 32
 
 _unpack_string = msgspec.msgpack.Decoder(str).decode
 
@@ -53,8 +54,16 @@ class Vote(Base, frozen=True, tag="vote"):
     def _ballots(self) -> frozenset[bytes]:
         return frozenset(map(encode, self.choices or ()))
 
+    @cached_property
+    def passed(self) -> set[bytes]:
+        return set(self._ballots)
+
     def check(self, blob: bytes) -> str | None:
-        return None if blob in self._ballots else super().check(blob)
+        """Without listed choices, the first few ballots are remembered, as most votes will repeat them."""
+        fault = super().check(blob)
+        if not fault and len(blob) <= MAX_CHOICE_BYTES and len(self.passed) < BALLOTS_REMEMBERED:
+            self.passed.add(blob)
+        return fault
 
     def _judge(self, value: object) -> str | None:
         if type(value) is not str:

@@ -47,7 +47,7 @@ def survey(path: Path) -> Contents:
     """Reads the whole file, and so checks it."""
     for part in file.read(path):
         if isinstance(part, file.Head):
-            contents = Contents(part, {shard: Machine(1) for shard in range(1, part.shards + 1)})
+            contents = Contents(part, {shard: Machine() for shard in range(1, part.shards + 1)})
         elif isinstance(part, JobPage):
             snapshot.check_format(part.format)
             machine = contents.machines[part.shard]

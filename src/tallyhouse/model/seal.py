@@ -5,15 +5,15 @@ from typing import Literal
 
 import msgspec
 import numpy as np
-import zstandard
 from msgspec import Struct
 from numpy.typing import NDArray
+
+from tallyhouse.model._packing import unpack
 
 Status = Literal["complete", "partial", "short"]
 SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
 CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial number
-_SERIAL = (1 << SERIAL_BITS) - 1
 
 
 class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
@@ -55,36 +55,6 @@ def digest_of(seal: SealRecord) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
 
 
-def pack_rows(rows: NDArray[np.void]) -> bytes:
-    """Compress rows of two 32-bit numbers that mostly rise slowly, and a worker's id.
-
-    Ids share a few prefixes, which go in a table. Each byte of the rows is then compressed as a column.
-    """
-    words = rows.view("<u4").reshape(len(rows), 4).copy()
-    words[1:, :2] -= words[:-1, :2]
-    workers = words.view("<u8")[:, 1]
-    prefix = workers >> SERIAL_BITS
-    ordered = np.sort(prefix)
-    prefixes = np.concatenate((ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]))
-    workers[:] = np.searchsorted(prefixes, prefix).astype("u8") << 24 | workers & _SERIAL
-    planes = words.view(np.uint8).T.copy()
-    used, compress = planes.max(axis=1, initial=0).tolist(), zstandard.ZstdCompressor(1).compress
-    packed = [compress(plane.data) if any_set else b"" for plane, any_set in zip(planes, used, strict=True)]
-    return msgspec.msgpack.encode((len(rows), prefixes.tobytes(), packed))
-
-
-def unpack_rows(data: bytes, dtype: np.dtype[np.void]) -> NDArray[np.void]:
-    count, prefixes, packed = msgspec.msgpack.decode(data, type=tuple[int, bytes, list[bytes]])
-    raw = np.zeros((count, 16), np.uint8)
-    for column, plane in enumerate(packed):
-        if plane:
-            raw[:, column] = np.frombuffer(zstandard.decompress(plane), np.uint8)
-    words, workers = raw.view("<u4"), raw.view("<u8")[:, 1]
-    words[:, :2] = np.cumsum(words[:, :2], axis=0, dtype=np.uint32)
-    workers[:] = np.frombuffer(prefixes, "<u8")[workers >> 24] << SERIAL_BITS | workers & _SERIAL
-    return raw.view(dtype).reshape(-1)
-
-
 class KeptValues(Struct, array_like=True):
     """Each contributor's value, in the contributors' order."""
 
@@ -99,4 +69,4 @@ class Detail(Struct, array_like=True):
     names: dict[int, str] = {}  # filled in when read
 
     def rows(self) -> NDArray[np.void]:
-        return unpack_rows(self.packed, CONTRIBUTOR)
+        return np.frombuffer(unpack(self.packed), CONTRIBUTOR)

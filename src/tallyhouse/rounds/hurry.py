@@ -25,6 +25,7 @@ class Hurry:
             return at
         key, state = seating.round.key, self._seats.state(seating)
         self._at[key] = math.inf
+        seating.rest_until(math.inf)
         seats = true_at((state == OWED) | (state == SILENT)).astype("<u4")
         holders = self._seats.gateway(seating)[seats]
         for session in self._sessions:
@@ -39,6 +40,7 @@ class Hurry:
                 self._at = {key: at for key, at in self._at.items() if key in self._seats.open}
             at = round_.started + _usual_s(job)
             self._at[round_.key] = at if at + HURRY_S < round_.due else math.inf
+            seating.rest_until(self._at[round_.key])
         return self._at[round_.key]
 
 

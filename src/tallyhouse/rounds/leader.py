@@ -10,8 +10,6 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Overloaded
 from tallyhouse.rounds import capacity, sealing
@@ -25,9 +23,8 @@ from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
 from tallyhouse.rounds.state import load_of
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.rounds.verdicts import decide
-from tallyhouse.wire.batches import join_results
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Report, Sealed, Update, round_key
+from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update, round_key
 
 PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
@@ -73,7 +70,7 @@ class Leader:
         self._next_entry, self._next_look = clock, 0.0
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
         for round_ in machine.open.values():
-            self.seats.inherit(round_, machine.pool["outcome"][round_.seats], clock)
+            self.seats.inherit(round_, machine.sheets[round_.key].cells, clock)
         self.sessions.attach(gateways, clock)
 
     def report(self, name: Name, report: Report, clock: float) -> bool:
@@ -108,8 +105,9 @@ class Leader:
 
     def updates(self, clock: float) -> list[tuple[Name, Update]]:
         ready = [(s.name, s.update) for s in self.sessions if s.update is not None]
+        pace = self._pace(clock) if ready else 0.0
         for name, update in ready:
-            update.clock, update.pace = clock, self._pace(clock)
+            update.clock, update.pace = clock, pace
             self.sessions[name].update = None
         return ready
 
@@ -214,21 +212,18 @@ class Leader:
                 entry.names |= report.names
         if not taken:
             return
-        rows, blobs = join_results([(np.frombuffer(r.results, RESULT), r.blobs) for _, r in taken])
-        verdicts = decide(self._machine, rows, blobs, entry.clock)
-        entry.hauls, entry.refused = verdicts.hauls, verdicts.refused
-        self.seats.settle(verdicts.news)
-        at = 0
-        for session, report in taken:
-            count = len(report.results) // RESULT.itemsize
-            pending.outcomes.append((session, verdicts.outcomes[at : at + count].tobytes()))
-            at += count
+        verdicts = decide(self._machine, [report for _, report in taken], entry.clock)
+        entry.runs, entry.errors = verdicts.runs, verdicts.errors
+        self.seats.settle(verdicts.runs, verdicts.spares)
+        pending.outcomes = list(zip([session for session, _ in taken], verdicts.outcomes, strict=True))
 
     def _tend_rounds(self, entry: Entry, pending: _Pending) -> None:
         """Rounds are in the order of opening, so a job's next round comes up after its last one closed."""
         clock, closed, size = entry.clock, set(), 0
-        for key, seating in self.seats.open.items():
-            job = self._machine.jobs[key >> 32]
+        keys, next_at = self.seats.pressing(clock)
+        self._next_look = min(self._next_look, next_at)
+        for key in keys:
+            seating, job = self.seats.open[key], self._machine.jobs[key >> 32]
             may_refill = clock >= seating.refill_at and self.sessions.takeover_ends is None
             if may_refill and (dealt := self.offers.refill(job, seating, clock)):
                 entry.mixed.append(key)
@@ -238,7 +233,7 @@ class Leader:
                 continue
             if seating.round.due <= clock and self.sessions.expects_claims(clock):
                 continue
-            cause = sealing.why_close(self.seats, seating, entry.hauls.get(key), clock)
+            cause = sealing.why_close(self._machine, seating, entry)
             if cause is None or size > ENTRY_BYTES:
                 self._next_look = min(self._next_look, clock if cause else sealing.closes_by(seating, clock))
                 continue
@@ -246,7 +241,7 @@ class Leader:
             closed.add(key)
             size += len(seal.result or b"")
             last = job.ended and seal.round == job.opened
-            pending.sealed.append(sealing.tell_gateways(self.seats, seating, seal, last))
+            pending.sealed.append(sealing.tell_gateways(seating, seal, last))
 
     def _open_rounds(self, entry: Entry) -> None:
         if self.sessions.too_few_heard():

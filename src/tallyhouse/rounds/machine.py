@@ -3,20 +3,17 @@
 import heapq
 import math
 
-import numpy as np
 from msgspec.msgpack import encode
 
 from tallyhouse.errors import TallyhouseError
-from tallyhouse.model.outcome import FIRST_CODE
-from tallyhouse.model.seal import Detail, KeptValues, SealRecord, pack_rows
-from tallyhouse.rounds import records
-from tallyhouse.rounds.entry import DECIDED, CheckedSubmit, Command, Entry, Haul, Open, Skip
+from tallyhouse.model.seal import Detail, KeptValues, SealRecord
+from tallyhouse.rounds import _sheet, records
+from tallyhouse.rounds.entry import CheckedSubmit, Command, Entry, Open, Skip
 from tallyhouse.rounds.jobs import Jobs
 from tallyhouse.rounds.names import Names
-from tallyhouse.rounds.pool import Pool
+from tallyhouse.rounds.sheets import CELL, Image, contributions, new_sheet
 from tallyhouse.rounds.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.columns import run_edges, true_at
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
 
@@ -24,14 +21,13 @@ Answer = int | Job | TallyhouseError
 
 
 class Machine:
-    def __init__(self, cells: int) -> None:
+    def __init__(self) -> None:
         self.clock = 0.0
         self.jobs = Jobs()
         self.rounds: dict[int, Round] = {}
         self.open: dict[int, Round] = {}  # in the order of opening
+        self.sheets: dict[int, _sheet.Sheet] = {}  # one for each of `rounds`
         self.names = Names()
-        # Each seat's contribution: the counted one if any, else the first refused. Outcome 0 is none.
-        self.pool = Pool(cells, worker="u8", outcome="u4")
         self.seats_held = 0
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
         self.seq = 0
@@ -41,13 +37,11 @@ class Machine:
         """Returns the answer to each command."""
         self.clock = entry.clock
         self._store_names(self.names.tell(entry.names, self.clock))
-        self._record_outcomes(entry)
-        for key, haul in entry.hauls.items():
-            round_ = self.open[key]
-            round_.haul.add(haul)
-            round_.arrivals[round_.arrival_bin(self.clock)] += haul.fresh
+        _sheet.record(self.sheets, entry.runs)
+        for key, errors in entry.errors.items():
+            self.open[key].errors = self.open[key].errors_with(errors)
         for key in entry.mixed:
-            self.rounds[key].mixed = True
+            self.sheets[key].mixed = True
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
             self._seal(seal, contributors)
         for skip in entry.skips:
@@ -60,7 +54,8 @@ class Machine:
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         return answers
 
-    def admit(self, round_: Round) -> None:
+    def admit(self, round_: Round, image: Image, cells: bytes) -> None:
+        self.sheets[round_.key] = new_sheet(round_, image, cells)
         self.seats_held += round_.spec.fanout
         self.rounds[round_.key] = round_
         if not round_.sealed:
@@ -71,33 +66,12 @@ class Machine:
         job = records.job_of(record.key)
         return job is not None and job not in self.jobs and record.seq <= self.seq
 
-    def _record_outcomes(self, entry: Entry) -> None:
-        chunks = [chunk for haul in entry.hauls.values() for chunk in haul.rows]
-        rows = np.frombuffer(b"".join([*chunks, entry.refused]), DECIDED)
-        if not len(rows):
-            return
-        keys = rows["key"]
-        starts = run_edges(keys)
-        bases = [self.rounds[key].base for key in keys[starts[:-1]].tolist()]
-        cells = np.repeat(bases, starts[1:] - starts[:-1]) + rows["seat"]
-        workers, outcomes = self.pool["worker"], self.pool["outcome"]
-        worker, outcome = rows["worker"].copy(), rows["outcome"].copy()
-        if len(used := true_at(outcomes[cells])):
-            others = rows.take(used)
-            ousts = others["outcome"] < FIRST_CODE
-            for name, new, column in ("worker", worker, workers), ("outcome", outcome, outcomes):
-                old = column[cells[used]]
-                others[name], new[used] = np.where(ousts, old, new[used]), np.where(ousts, new[used], old)
-            for key, who, seat, told in others[["key", "worker", "seat", "outcome"]].tolist():
-                self.rounds[key].others[seat, who] = told
-        self.pool.write(cells, worker, outcome)
-
     def _seal(self, seal: SealRecord, contributors: bytes) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
-        job, spec = self.jobs[seal.job_id], round_.spec
+        job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
         kept = None
         if spec.keep_values:
-            _, values = records.values_of(round_.haul)
+            values = contributions(round_.key, sheet.haul).values
             kept = KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
         job.retire_at = max(job.retire_at, self.clock, round_.due + spec.late_window)
         heapq.heappush(self.retiring, (job.retire_at, round_.key))
@@ -112,7 +86,9 @@ class Machine:
         if label := round_.asked.label:
             until = self.clock + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
             self._store(records.label_key(job.id, label), encode(job.labels[label]), until)
-        round_.sealed, round_.haul, round_.arrivals = True, Haul(), []
+        round_.sealed = sheet.sealed = True
+        round_.errors.clear()
+        sheet.haul.clear()
         round_.asked = Queued(b"", seal.key, label)
         job.sealed = seal.round
         job.short += seal.status == "short"
@@ -136,10 +112,10 @@ class Machine:
         job.next_start = opening.started + (job.spec.every or 0.0)
         question = short_hash(asked.input, asked.key, job.spec.version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
-        base, planned = self.pool.take(job.spec.fanout), opening.planned
-        self.admit(
-            Round(key, job.spec, asked, question, opening.started, planned, opening.eligible, skipped, base)
+        round_ = Round(
+            key, job.spec, asked, question, opening.started, opening.planned, opening.eligible, skipped
         )
+        self.admit(round_, Image(), bytes(job.spec.fanout * CELL.itemsize))
         job.unreported_skips = 0
 
     def _command(self, command: Command) -> Answer:
@@ -165,16 +141,9 @@ class Machine:
             self._forget(job)
             return
         round_ = self.rounds.pop(key)
-        outcome = self.pool["outcome"][round_.seats]
-        seats = true_at((outcome != 0) & (outcome != round_.number))
-        ledger = np.empty(len(seats) + len(round_.others), records.LEDGER)
-        head = ledger[: len(seats)]
-        head["outcome"], head["seat"] = outcome[seats], seats
-        head["worker"] = self.pool["worker"][round_.seats][seats]
-        ledger[len(seats) :] = [(told, seat, worker) for (seat, worker), told in round_.others.items()]
+        ledger = records.ledger_of(round_.number, self.sheets.pop(key))
         expires = self.clock + records.OUTCOME_MEMORY_S
-        self._store(records.ledger_key(job.id, round_.number), pack_rows(ledger), expires)
-        self.pool.give_back(round_.base, round_.spec.fanout)
+        self._store(records.ledger_key(job.id, round_.number), ledger, expires)
         self.seats_held -= round_.spec.fanout
         job.labels.pop(round_.asked.label, None)
         job.retired = round_.number

@@ -1,6 +1,5 @@
 """Asks gateways to fill seats: all of a new round's, then any that stay vacant or that the floor needs."""
 
-import math
 import random
 
 import numpy as np
@@ -9,7 +8,7 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.gateways import Session, deal, preferred
 from tallyhouse.rounds.hurry import Hurry
 from tallyhouse.rounds.schedule import hold_s
-from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats
+from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats, spare_seats
 from tallyhouse.rounds.sessions import Sessions
 from tallyhouse.rounds.state import Job
 from tallyhouse.rounds.surroundings import Surroundings
@@ -18,7 +17,6 @@ from tallyhouse.wire.mesh import Ask
 
 REFILL_S = 0.01  # between tries at one round; it doubles while they go on
 REFILL_MAX_S = 0.16
-FLOOR_MARGIN = 1.03
 
 Deal = list[tuple[Session, Column]]
 
@@ -52,11 +50,10 @@ class Offers:
         spec = round_.spec
         slow_at = self._hurry.look(job, seating, clock)
         seating.refill_at = min(slow_at, clock + REFILL_MAX_S / 3)
-        # With fewer than this, the floor would make the round wait for its slowest workers.
-        enough = min(spec.fanout, math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))
-        vacant, lacking = not state.all(), 0
-        if round_.haul.fresh < spec.floor_count and (silent := int(np.count_nonzero(state == SILENT))):
-            lacking = min(silent, enough - spec.fanout + silent + int(np.count_nonzero(state > FRESH)))
+        vacant, lacking = seating.count(UNOFFERED), 0
+        if (fresh := seating.count(FRESH)) < spec.floor_count:
+            lost = spec.fanout - fresh - vacant - seating.count(OWED)
+            lacking = min(seating.count(SILENT), lost - spare_seats(spec))
         if not vacant and lacking <= 0:
             return []
         if round_.due - clock < min(hold_s(job), spec.deadline / 4):

@@ -6,11 +6,10 @@ import numpy as np
 from msgspec.msgpack import Decoder
 from numpy.typing import NDArray
 
-from tallyhouse.aggregates import Values
+from tallyhouse.model._packing import pack, unpack
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.seal import CONTRIBUTOR, Detail, SealRecord, unpack_rows
-from tallyhouse.rounds.entry import DECIDED, Haul
-from tallyhouse.values import BLOB
+from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.rounds._sheet import Sheet
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.history import DROP, Record
 
@@ -18,7 +17,7 @@ OUTCOME_MEMORY_S = 150.0  # past the window for late work
 REQUEST_MEMORY_S = 3600.0  # for a repeated submit without a key
 
 # A retired round's ledger: the outcomes that its own contributor list does not give.
-LEDGER = np.dtype([("outcome", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
+_LEDGER_ROW = struct.Struct("<IIQ")  # outcome, seat and worker
 
 seal_decoder = Decoder(SealRecord)
 detail_decoder = Decoder(Detail)
@@ -73,20 +72,9 @@ def label_of(call: Submit) -> bytes:
     return b"r" + call.request if call.key is None else b"k" + call.key.encode()
 
 
-def values_of(haul: Haul) -> tuple[NDArray[np.void], Values]:
-    """A round's contributors and their values, in the order of origin and seat."""
-    rows = np.frombuffer(b"".join(haul.rows), DECIDED)
-    origin = rows["key"].astype(np.uint32)
-    order = np.argsort(origin.astype(np.uint64) << 16 | rows["seat"])
-    blobs = haul.blobs
-    if blobs:
-        is_blob = rows["kind"] == BLOB
-        blobs = [blobs[i] for i in (np.cumsum(is_blob) - 1)[order][is_blob[order]].tolist()]
-    rows = rows.take(order)
-    people = np.empty(len(rows), CONTRIBUTOR)
-    people["origin"], people["seat"], people["worker"] = origin[order], rows["seat"], rows["worker"]
-    kind, word = rows["kind"].astype(np.uint8), rows["word"].copy()
-    return people, Values(kind, word, people["worker"], people["origin"], people["seat"], blobs)
+def ledger_of(number: int, sheet: Sheet) -> bytes:
+    others = [_LEDGER_ROW.pack(told, seat, worker) for (seat, worker), told in sheet.others.items()]
+    return pack(b"".join([sheet.ledger(number), *others]))
 
 
 def recall(number: int, detail: bytes | None, ledger: bytes | None, rows: NDArray[np.void]) -> list[int]:
@@ -96,5 +84,5 @@ def recall(number: int, detail: bytes | None, ledger: bytes | None, rows: NDArra
     people = detail_decoder.decode(detail).rows()
     people = people[(people["origin"] == number) & np.isin(people["seat"], rows["seat"])]
     known = {(seat, worker): origin for origin, seat, worker in people.tolist()}
-    known |= {(seat, worker): outcome for outcome, seat, worker in unpack_rows(ledger, LEDGER).tolist()}
+    known |= {(seat, worker): outcome for outcome, seat, worker in _LEDGER_ROW.iter_unpack(unpack(ledger))}
     return [known.get(pair, Code.TOO_OLD) for pair in rows[["seat", "worker"]].tolist()]

@@ -4,33 +4,32 @@ import hashlib
 import math
 from typing import Literal
 
-import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import force_setattr
 
+from tallyhouse.model._packing import pack
 from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.model.seal import SealRecord, Status, digest_of, pack_rows
-from tallyhouse.rounds.entry import Entry, Haul
+from tallyhouse.model.seal import SealRecord, Status, digest_of
+from tallyhouse.rounds.entry import Entry
 from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.records import values_of
-from tallyhouse.rounds.seats import FAILED, OWED, STATES, Seating, Seats
-from tallyhouse.wire.columns import true_at
+from tallyhouse.rounds.seats import FAILED, FRESH, OWED, Seating, Seats
+from tallyhouse.rounds.sheets import Contributions, contributions
 from tallyhouse.wire.mesh import NO_ANSWER, Sealed
 
 Cause = Literal["quorum", "deadline", "decided"]
 _BLAMELESS = (Code.ABSTAINED.reason, Code.ROUND_FULL.reason)
 
 
-def why_close(seats: Seats, seating: Seating, more: Haul | None, clock: float) -> Cause | None:
-    round_ = seating.round
+def why_close(machine: Machine, seating: Seating, entry: Entry) -> Cause | None:
+    round_, clock = seating.round, entry.clock
     spec = round_.spec
     if clock >= round_.due:
         return "deadline"
-    fresh = round_.haul.fresh + (more.fresh if more else 0)
+    fresh = seating.count(FRESH)
     if fresh < spec.floor_count or spec.close == "deadline":
         return None
-    owed = int(np.count_nonzero(seats.state(seating) == OWED))
+    owed = seating.count(OWED)
     if spec.close == "decided":
-        if spec.aggregate.decided(values_of(round_.haul.plus(more))[1], spec.fanout - fresh):
+        if spec.aggregate.decided(_held(machine, round_.key, entry).values, spec.fanout - fresh):
             return "decided"
         return None if owed else "quorum"
     if fresh < spec.quorum_count(fresh + owed):
@@ -52,18 +51,15 @@ def add_seal(
 ) -> SealRecord:
     """Seal a round in this entry, as it will stand once the entry's own contributions are applied."""
     round_ = seating.round
-    spec, more = round_.spec, entry.hauls.get(round_.key)
-    haul = round_.haul.plus(more)
-    people, values = values_of(haul)
+    spec = round_.spec
+    people, values, arrivals = _held(machine, round_.key, entry)
     zones, failures = seats.tally(seating)
     fresh, owed, silent, failed, unoffered = map(sum, zip(*zones.values(), strict=True))
-    assert fresh == haul.fresh
+    assert fresh == sum(arrivals)
     quorum = spec.quorum_count(fresh + owed)
     status: Status = "complete" if fresh >= quorum else "partial" if fresh >= spec.floor_count else "short"
-    result = spec.aggregate.combine(values, spec.fanout - fresh) if len(people) else None
+    result = spec.aggregate.combine(values, spec.fanout - fresh) if people else None
     named = spec.aggregate.workers(result) if result else []
-    arrivals = list(round_.arrivals)
-    arrivals[round_.arrival_bin(entry.clock)] += more.fresh if more else 0
     seal = SealRecord(
         cluster=cluster,
         job=machine.jobs[round_.key >> 32].name,
@@ -81,7 +77,7 @@ def add_seal(
         silent=silent,
         failed=failed,
         unoffered=unoffered,
-        late=haul.late,
+        late=len(values.kind) - fresh,
         started=round_.started,
         elapsed=entry.clock - round_.started,
         deadline=float(spec.deadline),
@@ -90,29 +86,31 @@ def add_seal(
         arrivals=arrivals,
         zones=zones,
         failures=failures,
-        errors=haul.errors,
+        errors=round_.errors_with(entry.errors.get(round_.key, [])),
         result=result,
         names={worker: entry.names.get(worker) or machine.names.get(worker)[0] for worker in named},
-        contributors=hashlib.sha256(people.data).digest(),
+        contributors=hashlib.sha256(people).digest(),
     )
-    entry.contributors.append(pack_rows(people))
-    entry.seals.append(replace(seal, digest=digest_of(seal)))
-    return entry.seals[-1]
+    force_setattr(seal, "digest", digest_of(seal))
+    entry.contributors.append(pack(people))
+    entry.seals.append(seal)
+    return seal
 
 
-def tell_gateways(seats: Seats, seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:
+def _held(machine: Machine, key: int, entry: Entry) -> Contributions:
+    return contributions(key, (*machine.sheets[key].haul, entry.runs))
+
+
+def tell_gateways(seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:
     """Nobody is blamed for a round that nobody could answer."""
-    state = seats.state(seating)
     cancel = blame = b""
     if seal.owed and (job_ended or not seating.round.carries):
-        cancel = true_at(state == OWED).astype("<u4").tobytes()
+        cancel = seating.seats_in(OWED)
     causes = {reason: count for reason, count in seal.failures.items() if reason not in _BLAMELESS}
     guilty = [FAILED + Code[reason.upper()] - FIRST_CODE for reason in causes]
     if seal.owed and seal.status != "complete" and seal.closed_by == "deadline":
         causes[NO_ANSWER] = seal.owed
         guilty.append(OWED)
     if causes and seal.fresh:
-        blamed = np.zeros(STATES, bool)
-        blamed[guilty] = True
-        blame = true_at(blamed[state]).astype("<u4").tobytes()
+        blame = seating.seats_in(*guilty)
     return Sealed(seating.round.key, cancel, blame, max(causes, key=causes.__getitem__, default=""))

@@ -1,21 +1,25 @@
 """The leader's soft knowledge of open rounds: who owes each seat. A new leader rebuilds it from claims."""
 
+import math
+import struct
 from dataclasses import dataclass
 
 import numpy as np
 
+from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.rounds.pool import Pool
+from tallyhouse.rounds import _seats
+from tallyhouse.rounds.sheets import CELL
 from tallyhouse.rounds.state import Round
-from tallyhouse.wire import mesh
-from tallyhouse.wire.columns import Column, run_edges, true_at
+from tallyhouse.wire.columns import Column, true_at
 
 # A seat's states. From FAILED up, each stands for one failure code.
 UNOFFERED, SILENT, OWED, FRESH, FAILED = range(5)
-STATES = FAILED + LAST_FAILURE - FIRST_CODE + 1
 ZONES = 256  # further zones are reported as unknown
-_CLAIMED = np.zeros(3, np.uint8)
-_CLAIMED[[mesh.OWED, mesh.SILENT, mesh.VACANT]] = OWED, SILENT, UNOFFERED
+FLOOR_MARGIN = 1.03
+
+_TERMS = struct.Struct("<dddd")  # a chart's head: see _seats.c
+_SEAT_BYTES = 6
 
 
 @dataclass(slots=True)
@@ -23,97 +27,94 @@ class Seating:
     """One open round's seats."""
 
     round: Round
-    cells: slice
+    chart: bytearray
     refill_at: float  # when vacant or lost seats may next be offered
     refills: int = 0
     quorum_at: float | None = None  # when it first had its quorum
+
+    def rest_until(self, at: float) -> None:
+        """Time alone does not make it pressing before then, or before its deadline."""
+        struct.pack_into("<d", self.chart, 0, min(at, self.round.due))
+
+    def count(self, state: int) -> int:
+        return _seats.count(self.chart, state)
+
+    def seats_in(self, *states: int) -> bytes:
+        """32 bits each."""
+        return _seats.seats_in(self.chart, sum(1 << state for state in states))
 
 
 class Seats:
     def __init__(self) -> None:
         self.open: dict[int, Seating] = {}
-        self.pool = Pool(1 << 16, state="u1", gateway="u4", zone="u1")
-        self._zones = {"": 0}
+        self._charts: dict[int, bytearray] = {}
+        self._zones = [""]
+        self._numbered: dict[int, tuple[list[str], bytes]] = {}  # by gateway: its zones, and our numbers
 
     def add(self, round_: Round, refill_at: float) -> Seating:
-        base = self.pool.take(round_.spec.fanout)
-        seating = self.open[round_.key] = Seating(round_, slice(base, base + round_.spec.fanout), refill_at)
+        spec = round_.spec
+        share = {"quorum": spec.quorum, "decided": 0.0, "deadline": math.inf}[spec.close]
+        chart = self._charts[round_.key] = bytearray(_TERMS.size + spec.fanout * _SEAT_BYTES)
+        _TERMS.pack_into(chart, 0, -math.inf, spec.floor_count, share, spare_seats(spec))
+        seating = self.open[round_.key] = Seating(round_, chart, refill_at)
         return seating
 
-    def inherit(self, round_: Round, outcome: Column, refill_at: float) -> None:
+    def inherit(self, round_: Round, cells: bytes, refill_at: float) -> None:
         """An earlier leader may have given out any seat, so gateway 0 owes them until the others speak."""
-        state = self.state(self.add(round_, refill_at))
+        state, outcome = self.state(self.add(round_, refill_at)), np.frombuffer(cells, CELL)["outcome"]
         state[:] = OWED
         settled = true_at((outcome != 0) & (outcome <= LAST_FAILURE))
-        state[settled] = _settled(outcome[settled])
+        told = outcome[settled].astype(np.int64)
+        state[settled] = np.where(told < FIRST_CODE, FRESH, FAILED + told - FIRST_CODE)
 
     def remove(self, key: int) -> None:
-        cells = self.open.pop(key).cells
-        self.pool.give_back(cells.start, cells.stop - cells.start)
-
-    def state(self, seating: Seating) -> Column:
-        return self.pool["state"][seating.cells]
+        del self.open[key], self._charts[key]
 
     def gateway(self, seating: Seating) -> Column:
-        return self.pool["gateway"][seating.cells]
+        return np.frombuffer(seating.chart, "<u4", seating.round.spec.fanout, _TERMS.size)
+
+    def state(self, seating: Seating) -> Column:
+        fanout = seating.round.spec.fanout
+        return np.frombuffer(seating.chart, "u1", fanout, _TERMS.size + 4 * fanout)
 
     def give(self, seating: Seating, seats: Column, gateway: int) -> None:
-        self.state(seating)[seats] = OWED
-        self.gateway(seating)[seats] = gateway
+        _seats.give(seating.chart, seats, gateway)
 
     def lose(self, gateway: int, becomes: int = SILENT) -> None:
+        self._numbered.pop(gateway, None)
         for seating in self.open.values():
             state = self.state(seating)
             state[(state == OWED) & (self.gateway(seating) == gateway)] = becomes
 
-    def claim(self, gateway: int, claims: Column, zones: list[str]) -> None:
+    def claim(self, gateway: int, claims: bytes, zones: list[str]) -> None:
         """The last gateway to say that a seat is owed speaks for it from then on."""
-        claims, cells = self._find(claims)
-        state, holder = self.pool["state"], self.pool["gateway"]
-        mine = (claims["state"] == mesh.OWED) | (holder[cells] == gateway) | (holder[cells] == 0)
-        claims, cells = claims[mine], cells[mine]
-        holder[cells] = gateway
-        self.pool["zone"][cells] = np.array([self._zone(zone) for zone in zones], np.uint8)[claims["zone"]]
-        unsettled = state[cells] < FRESH
-        state[cells[unsettled]] = _CLAIMED[claims["state"][unsettled]]
+        known = self._numbered.get(gateway)
+        if known is None or known[0] != zones:
+            known = self._numbered[gateway] = zones, bytes(map(self._zone, zones))
+        _seats.claim(self._charts, gateway, claims, known[1])
 
-    def settle(self, decided: Column) -> None:
-        rows, cells = self._find(decided)
-        outcome, state = rows["outcome"], self.pool["state"]
-        settles = (outcome <= LAST_FAILURE) & (state[cells] != FRESH)
-        state[cells[settles]] = _settled(outcome[settles])
-        spare = cells[(outcome == Code.SECOND_SEAT.value) & (state[cells] == OWED)]
-        state[spare] = UNOFFERED
+    def settle(self, runs: bytes, spares: list[tuple[int, int]]) -> None:
+        _seats.settle(self._charts, runs)
+        for key, seat in spares:
+            if key in self.open and (state := self.state(self.open[key]))[seat] == OWED:
+                state[seat] = UNOFFERED
+
+    def pressing(self, clock: float) -> tuple[list[int], float]:
+        """Rounds that may close or need seats filled, oldest first, and when the others' rest first ends."""
+        return _seats.pressing(self._charts, clock)
 
     def tally(self, seating: Seating) -> tuple[dict[str, list[int]], dict[str, int]]:
         """Seats by zone, in the order of model.seal.SEAT_STATES, and failed seats by reason."""
-        cells = self.pool["zone"][seating.cells].astype(int) * STATES + self.state(seating)
-        table = np.bincount(cells, minlength=len(self._zones) * STATES).reshape(-1, STATES)
-        zones = {
-            zone: [row[FRESH], row[OWED], row[SILENT], sum(row[FAILED:]), row[UNOFFERED]]
-            for zone, row in sorted(zip(self._zones, table.tolist(), strict=True))
-            if any(row)
-        }
-        failed = enumerate(table[:, FAILED:].sum(axis=0).tolist())
-        return zones, {Code(FIRST_CODE + code).reason: count for code, count in failed if count}
-
-    def _find(self, rows: Column) -> tuple[Column, Column]:
-        """The rows that are for open rounds, and their cells."""
-        keys = rows["key"]
-        if not len(keys):
-            return rows, np.zeros(0, int)
-        starts = run_edges(keys)
-        found = [self.open.get(key) for key in keys[starts[:-1]].tolist()]
-        bases = np.repeat([seating.cells.start if seating else -1 for seating in found], np.diff(starts))
-        known = true_at(bases >= 0)
-        rows = rows.take(known)
-        return rows, bases[known] + rows["seat"]
+        zones, failures = _seats.tally(seating.chart)
+        by_zone = dict(sorted([(self._zones[zone], row) for zone, row in zones]))
+        return by_zone, {Code(code).reason: count for code, count in failures}
 
     def _zone(self, zone: str) -> int:
-        if len(self._zones) < ZONES:
-            self._zones.setdefault(zone, len(self._zones))
-        return self._zones.get(zone, 0)
+        if zone not in self._zones and len(self._zones) < ZONES:
+            self._zones.append(zone)
+        return self._zones.index(zone) if zone in self._zones else 0
 
 
-def _settled(outcome: Column) -> Column:
-    return np.where(outcome < FIRST_CODE, FRESH, FAILED + outcome.astype(np.int64) - FIRST_CODE)
+def spare_seats(spec: JobSpec) -> int:
+    """How many a round can lose before its floor would make it wait for its slowest workers."""
+    return max(0, spec.fanout - math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))

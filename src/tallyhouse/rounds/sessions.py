@@ -2,13 +2,11 @@
 
 from collections.abc import Iterable, Iterator
 
-import numpy as np
-
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.gateways import Name, Session
 from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seats
 from tallyhouse.rounds.surroundings import Surroundings
-from tallyhouse.wire.mesh import CLAIM, IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
+from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
@@ -67,7 +65,7 @@ class Sessions:
         if report.supply is not None:
             session.supply = {need: (matching, free) for need, matching, free in report.supply}
         if report.claims:
-            self._seats.claim(session.number, np.frombuffer(report.claims, CLAIM), report.zones)
+            self._seats.claim(session.number, report.claims, report.zones)
         return True
 
     def too_few_heard(self) -> bool:

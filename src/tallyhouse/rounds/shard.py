@@ -17,8 +17,6 @@ from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.mesh import Report
 
-CELLS = 1 << 24
-
 _entry = Decoder(Entry)
 
 
@@ -26,19 +24,14 @@ class Shard:
     """After each step the owner takes `machine.records`, `seals` and the leader's updates."""
 
     def __init__(
-        self,
-        cluster: str,
-        clock: ShardClock,
-        surroundings: Surroundings,
-        rng: random.Random,
-        cells: int = CELLS,
+        self, cluster: str, clock: ShardClock, surroundings: Surroundings, rng: random.Random
     ) -> None:
         self.clock = clock
-        self.machine = Machine(cells)
+        self.machine = Machine()
         self.leader: Leader | None = None
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
-        self._cluster, self._surroundings, self._rng, self._cells = cluster, surroundings, rng, cells
+        self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
 
     def attach(self, name: Name, now: float) -> None:
@@ -78,7 +71,7 @@ class Shard:
         return snapshot.capture(self.machine)
 
     def restore(self, data: bytes, now: float) -> None:
-        self.machine = snapshot.restore(data, self._cells)
+        self.machine = snapshot.restore(data)
         self.clock.at_least(self.machine.clock, now)
 
     def disown(self) -> None:

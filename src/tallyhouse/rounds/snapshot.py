@@ -1,5 +1,6 @@
 """A shard's state as bytes."""
 
+import io
 from collections.abc import Callable
 
 import zstandard
@@ -11,8 +12,10 @@ from tallyhouse.rounds.entry import FORMAT
 from tallyhouse.rounds.jobs import inputs_size
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.names import Names
-from tallyhouse.rounds.pool import Image
+from tallyhouse.rounds.sheets import CELL, Image, image_of
 from tallyhouse.rounds.state import Job, Round
+
+PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
 
 
 class _Live(Struct, array_like=True):
@@ -32,23 +35,31 @@ def capture(machine: Machine) -> Callable[[], bytes]:
             machine.clock, machine.seq, list(machine.jobs.values()), rounds, machine.names, machine.retiring
         )
     )
-    image = machine.pool.freeze()
-    return lambda: encode((FORMAT, (zstandard.compress(live, 1), image())))
+    sheets = [machine.sheets[round_.key] for round_ in rounds]
+    images, cells = list(map(image_of, sheets)), [sheet.cells for sheet in sheets]
+
+    def finish() -> bytes:
+        starts = range(0, len(cells), PIECE_ROUNDS)
+        pieces = [zstandard.compress(b"".join(cells[at : at + PIECE_ROUNDS]), 1) for at in starts]
+        return encode((FORMAT, (zstandard.compress(live, 1), images, pieces)))
+
+    return finish
 
 
-def restore(data: bytes, cells: int) -> Machine:
+def restore(data: bytes) -> Machine:
     version, body = decode(data, type=tuple[int, Raw])
     check_format(version)
-    head, image = decode(body, type=tuple[bytes, Image])
+    head, images, pieces = decode(body, type=tuple[bytes, list[Image], list[bytes]])
     live = decode(zstandard.decompress(head), type=_Live)
-    machine = Machine(cells)
+    machine = Machine()
     machine.clock, machine.seq = live.clock, live.seq
     machine.names, machine.retiring = live.names, live.retiring
     machine.jobs.update((job.id, job) for job in live.jobs)
     machine.jobs.input_bytes = sum(map(inputs_size, live.jobs))
-    machine.pool.load(image)
-    for round_ in live.rounds:
-        machine.admit(round_)
+    for at, (round_, image) in enumerate(zip(live.rounds, images, strict=True)):
+        if not at % PIECE_ROUNDS:
+            cells = io.BytesIO(zstandard.decompress(pieces[at // PIECE_ROUNDS]))
+        machine.admit(round_, image, cells.read(round_.spec.fanout * CELL.itemsize))
     return machine
 
 

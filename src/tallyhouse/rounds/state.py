@@ -4,13 +4,12 @@ import hashlib
 import math
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import Struct
 from msgspec.msgpack import encode
 
 from tallyhouse.model.job import JobInfo, JobSpec
-from tallyhouse.rounds.entry import Haul
 
-ARRIVAL_BINS = 20
+ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
 
 
@@ -73,7 +72,7 @@ class Job(Struct, array_like=True):
 
 
 class Round(Struct, array_like=True):
-    """Kept from its opening until no late work can come from it."""
+    """Kept from its opening until no late work can come from it. Its results are on its sheet."""
 
     key: int
     spec: JobSpec  # the job's, when it opened
@@ -83,12 +82,8 @@ class Round(Struct, array_like=True):
     planned: int
     eligible: int
     skipped: int
-    base: int  # where its seats are in the pool
     sealed: bool = False
-    mixed: bool = False  # a worker may have been offered two of its seats
-    others: dict[tuple[int, int], int] = {}  # outcomes by seat and worker, beyond the pool's one a seat
-    haul: Haul = field(default_factory=Haul)
-    arrivals: list[int] = field(default_factory=lambda: [0] * ARRIVAL_BINS)
+    errors: list[str] = []  # samples, from failed seats
 
     @property
     def number(self) -> int:
@@ -99,16 +94,12 @@ class Round(Struct, array_like=True):
         return self.started + self.spec.deadline
 
     @property
-    def seats(self) -> slice:
-        return slice(self.base, self.base + self.spec.fanout)
-
-    @property
     def carries(self) -> bool:
         """Whether its late work could join any round. A key is never asked twice."""
         return self.spec.late == "carry" or (self.spec.late == "auto" and self.asked.key is None)
 
-    def arrival_bin(self, clock: float) -> int:
-        return max(0, min(ARRIVAL_BINS - 1, int((clock - self.started) / self.spec.deadline * ARRIVAL_BINS)))
+    def errors_with(self, more: list[str]) -> list[str]:
+        return list(dict.fromkeys(self.errors + more))[:ERROR_SAMPLES]
 
 
 def load_of(spec: JobSpec) -> float:

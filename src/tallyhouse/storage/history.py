@@ -41,6 +41,7 @@ class History:
         self._shed: Spans = ()  # added while memory was full, so that only the log has them
         self._file: HistoryFile | None = None
         self._applied = 0  # how many of `_pending` are in the file's open transaction
+        self._applied_head = 0  # `head` as of then: a later one would show a gap that is not there
         self._salvage_from = 0
 
     def add(self, records: list[Record]) -> None:
@@ -64,7 +65,7 @@ class History:
             return spans.gaps(spans.union(self._stored, self._queued), self.head)
 
     def answer(self, call: HistoryCall) -> HistoryReply:
-        return self._use(lambda file: history_work.answer(file, call, self.head, file.state.held))
+        return self._use(lambda file: history_work.answer(file, call, self._applied_head, file.state.held))
 
     def write(self, now: float) -> bool:
         """Sync what was added and delete some of what has expired. Returns whether more is due."""
@@ -194,6 +195,7 @@ class History:
     def _apply(self, file: HistoryFile) -> None:
         with self._lock:
             records, queued = self._pending[self._applied :], self._queued
+            self._applied_head = self.head
         for record in records:
             file.merge(Row(record.seq, record.key, record.body, record.expires, record.expires))
         self._applied += len(records)

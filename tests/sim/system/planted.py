@@ -3,6 +3,7 @@
 `python -m tests.sim.system.planted` prints how many of 40 seeds catch each one.
 """
 
+import struct
 from collections import Counter
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -12,8 +13,9 @@ from msgspec.structs import replace
 from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.replica.relay import Relay
-from tallyhouse.rounds import machine, records, snapshot, verdicts
+from tallyhouse.rounds import _sheet, machine, records, sheets, snapshot, verdicts
 from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
@@ -63,17 +65,22 @@ def seal_by_a_deposed_leader(commit, leader):
         leader._log.commit = max(leader._log.commit, leader._log.synced)
 
 
-@bug(machine.Machine, "_record_outcomes", "worker_moves")
-def forgotten_refusal(record, state, entry):
-    record(state, replace(entry, refused=b""))
+@bug(_sheet, "record", "worker_moves")
+def forgotten_refusal(record, state, runs):
+    while runs:
+        _, outcome, blob_bytes, rows, _ = struct.unpack_from("<QIIHB", runs)
+        size = 19 + 19 * rows + blob_bytes
+        record(state, runs[:size] if outcome < FIRST_CODE else b"")
+        runs = runs[size:]
 
 
 @bug(snapshot, "restore", "kill", "power_cut")
-def snapshot_without_outcomes(restore, data, cells):
-    state = restore(data, cells)
-    for round_ in state.rounds.values():
-        if round_.sealed:
-            state.pool["outcome"][round_.seats] = 0
+def snapshot_without_outcomes(restore, data):
+    state = restore(data)
+    for key, sheet in state.sheets.items():
+        if sheet.sealed:
+            blank = bytes(len(sheet.cells))
+            state.sheets[key] = sheets.new_sheet(state.rounds[key], sheets.image_of(sheet), blank)
     return state
 
 
@@ -82,9 +89,9 @@ def old_resend_is_not_looked_up(recall, number, detail, ledger, rows):
     return recall(number + 1, detail, ledger, rows)
 
 
-@bug(verdicts._Batch, "check_workers", "worker_moves")
-def worker_counts_twice(check, batch):
-    pass
+@bug(machine.Machine, "apply", "worker_moves")
+def worker_counts_twice(apply, state, entry):
+    return apply(state, replace(entry, mixed=[]))
 
 
 @bug(verdicts, "destination", "worker_pauses")

@@ -21,7 +21,6 @@ from tallyhouse.wire.spans import Spans
 from tests.sim.replica import SimReplica
 
 SHELLS = tuple(f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "wire.link"))
-CELLS = 16  # so that the pool has to grow
 SLOTS = 256
 
 here = asyncio.get_running_loop
@@ -215,7 +214,6 @@ def simulated():
     changes = [
         (replica_server, "Host", _host),
         (replica_shard, "Archive", InlineArchive),
-        (replica_shard, "_ArchivedShard", partial(replica_shard._ArchivedShard, cells=CELLS)),
         (replica_shard.Strain, "measure", lambda strain: None),  # it reads the real machine
         (gateway_server, "Sockets", Sockets),
         (gateway_server, "Gateway", partial(gateway_server.Gateway, slots=SLOTS)),

@@ -1,0 +1,254 @@
+/* What every replica keeps of a round's results, and how logged runs get there and back out. */
+
+#include "runs.h"
+#include <structmember.h>
+
+static void count_run(Load *load, const Run *run) {
+    *(run->outcome == (uint32_t)run->origin ? &load->fresh : &load->late) += run->count;
+    load->blob_bytes += run->blob_bytes;
+}
+
+static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Sheet given = {0};
+    int mixed, sealed;
+    if (!PyArg_ParseTuple(args, "(SO!O!p)pdd(ddnnnnO!O)", &given.cells, &PyDict_Type, &given.others, &PyList_Type,
+                          &given.haul, &mixed, &sealed, &given.started, &given.deadline, &given.low, &given.high,
+                          &given.late_room, &given.blob_room, &given.result_room, &given.growth, &PySet_Type,
+                          &given.passed, &given.judge))
+        return NULL;
+    given.mixed = mixed, given.sealed = sealed;
+    given.fanout = PyBytes_GET_SIZE(given.cells) / sizeof(Cell);
+    if (given.fanout < 1 || given.fanout > MAX_SEATS)
+        return PyErr_Format(PyExc_ValueError, "a round cannot have %zd seats", given.fanout);
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(given.haul) && !PyErr_Occurred(); i++)
+        for (const Run *run = NULL; (run = next_run(PyList_GET_ITEM(given.haul, i), run));)
+            count_run(&given.load, run);
+    Sheet *sheet = PyErr_Occurred() ? NULL : (Sheet *)type->tp_alloc(type, 0);
+    if (sheet) {
+        given.ob_base = sheet->ob_base;
+        *sheet = given;
+        Py_INCREF(given.cells), Py_INCREF(given.others), Py_INCREF(given.haul);
+        Py_INCREF(given.passed), Py_INCREF(given.judge);
+    }
+    return (PyObject *)sheet;
+}
+
+static void sheet_free(Sheet *sheet) {
+    Py_DECREF(sheet->cells), Py_DECREF(sheet->others), Py_DECREF(sheet->haul);
+    Py_DECREF(sheet->passed), Py_DECREF(sheet->judge);
+    Py_TYPE(sheet)->tp_free(sheet);
+}
+
+static PyObject *sheet_ledger(Sheet *sheet, PyObject *args) {
+    unsigned number;
+    if (!PyArg_ParseTuple(args, "I", &number))
+        return NULL;
+    PyObject *ledger = PyBytes_FromStringAndSize(NULL, sheet->fanout * sizeof(Person));
+    if (!ledger)
+        return NULL;
+    Person *people = (Person *)PyBytes_AS_STRING(ledger);
+    const Cell *cells = cells_of(sheet);
+    size_t count = 0;
+    for (uint32_t seat = 0; seat < sheet->fanout; seat++)
+        if (cells[seat].outcome && cells[seat].outcome != number)
+            people[count++] = (Person){cells[seat].outcome, seat, cells[seat].worker};
+    _PyBytes_Resize(&ledger, count * sizeof(Person));
+    return ledger;
+}
+
+static PyMemberDef members[] = {
+    {"cells", T_OBJECT_EX, offsetof(Sheet, cells), READONLY},
+    {"others", T_OBJECT_EX, offsetof(Sheet, others), READONLY},
+    {"haul", T_OBJECT_EX, offsetof(Sheet, haul), READONLY},
+    {"mixed", T_BOOL, offsetof(Sheet, mixed)},
+    {"sealed", T_BOOL, offsetof(Sheet, sealed)},
+    {0},
+};
+
+static PyMethodDef methods[] = {{"ledger", (PyCFunction)sheet_ledger, METH_VARARGS}, {0}};
+
+static PyTypeObject SheetType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "tallyhouse.rounds._sheet.Sheet",
+    .tp_basicsize = sizeof(Sheet),
+    .tp_new = sheet_new,
+    .tp_dealloc = (destructor)sheet_free,
+    .tp_members = members,
+    .tp_methods = methods,
+};
+
+static Sheet *find_sheet(PyObject *sheets, uint64_t key) {
+    PyObject *sheet = lookup(sheets, key, &SheetType);
+    if (!sheet && !PyErr_Occurred())
+        PyErr_Format(PyExc_KeyError, "round %llu is not in memory", (unsigned long long)key);
+    return (Sheet *)sheet;
+}
+
+/* Whoever else holds the cells, such as a snapshot being written, keeps them as they were. */
+static int own_cells(Sheet *sheet) {
+    if (Py_REFCNT(sheet->cells) == 1)
+        return 0;
+    PyObject *copy = PyBytes_FromStringAndSize(PyBytes_AS_STRING(sheet->cells), PyBytes_GET_SIZE(sheet->cells));
+    if (!copy)
+        return -1;
+    Py_SETREF(sheet->cells, copy);
+    return 0;
+}
+
+static int set_aside(Sheet *sheet, unsigned seat, Cell cell) {
+    PyObject *pair = Py_BuildValue("(IK)", seat, (unsigned long long)cell.worker);
+    PyObject *outcome = PyLong_FromUnsignedLong(cell.outcome);
+    int status = pair && outcome ? PyDict_SetItem(sheet->others, pair, outcome) : -1;
+    Py_XDECREF(pair), Py_XDECREF(outcome);
+    return status;
+}
+
+static int fill_cells(Sheet *sheet, const Run *run) {
+    if (own_cells(sheet) < 0)
+        return -1;
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++) {
+        if (row->seat >= sheet->fanout) {
+            PyErr_SetString(PyExc_ValueError, "a logged seat is past the fan-out");
+            return -1;
+        }
+        Cell *cell = cells_of(sheet) + row->seat, old = *cell, new = {row->worker, run->outcome};
+        bool takes_cell = !old.outcome || is_receipt(new.outcome);
+        if (takes_cell)
+            *cell = new;
+        if (old.outcome && set_aside(sheet, row->seat, takes_cell ? old : new) < 0)
+            return -1;
+    }
+    return 0;
+}
+
+static PyObject *record(PyObject *module, PyObject *args) {
+    PyObject *sheets, *runs;
+    if (!PyArg_ParseTuple(args, "O!S", &PyDict_Type, &sheets, &runs))
+        return NULL;
+    for (const Run *run = NULL; (run = next_run(runs, run));) {
+        Sheet *origin = find_sheet(sheets, run->origin);
+        if (!origin || fill_cells(origin, run) < 0)
+            return NULL;
+        if (!is_receipt(run->outcome))
+            continue;
+        Sheet *target = find_sheet(sheets, target_of(run->origin, run->outcome));
+        if (!target || append_new(target->haul, PyBytes_FromStringAndSize((char *)run, run_bytes(run))) < 0)
+            return NULL;
+        count_run(&target->load, run);
+    }
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+typedef struct {
+    const Row *row;
+    const char *blob;
+} Found;
+
+typedef struct {
+    Found *found;
+    Sorted *order;
+    size_t count;
+    unsigned arrivals[ARRIVAL_BINS];
+} Gathering;
+
+static void take_run(Gathering *all, const Run *run) {
+    const char *blob = (const char *)(rows_of(run) + run->count), *end = blob + run->blob_bytes;
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++) {
+        if (row->kind == KIND_BLOB && row->word > (size_t)(end - blob)) {
+            PyErr_SetString(PyExc_ValueError, "a blob overruns its run");
+            return;
+        }
+        all->order[all->count] = (Sorted){(run->origin & 0xFFFFFFFF) << 16 | row->seat, all->count};
+        all->found[all->count++] = (Found){row, blob};
+        blob += row->kind == KIND_BLOB ? row->word : 0;
+    }
+    if (run->outcome == (uint32_t)run->origin)
+        all->arrivals[run->arrival_bin] += run->count;
+}
+
+/* Takes the runs that this round counts, or only counts their rows if there is nowhere to put them yet. */
+static int walk(PyObject *chunks, uint64_t key, Gathering *all) {
+    all->count = 0;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(chunks) && !PyErr_Occurred(); i++)
+        for (const Run *run = NULL; (run = next_run(PyTuple_GET_ITEM(chunks, i), run));) {
+            if (!is_receipt(run->outcome) || target_of(run->origin, run->outcome) != key)
+                continue;
+            if (all->found)
+                take_run(all, run);
+            else
+                all->count += run->count;
+        }
+    return PyErr_Occurred() ? -1 : 0;
+}
+
+/* Votes repeat a few short values, and equal ones are counted sooner when they are one object. */
+#define RECENT_BLOBS 8
+#define SHORT_BLOB_BYTES 256
+
+static PyObject *blobs_of(const Found *found, const Sorted *order, size_t count) {
+    PyObject *blobs = PyList_New(0), *recent[RECENT_BLOBS];
+    size_t known = 0;
+    for (size_t i = 0; blobs && i < count; i++) {
+        const Found *one = found + order[i].index;
+        if (one->row->kind != KIND_BLOB)
+            continue;
+        Py_ssize_t size = one->row->word;
+        PyObject *blob = NULL;
+        for (size_t k = 0; k < known && !blob; k++)
+            if (PyBytes_GET_SIZE(recent[k]) == size && !memcmp(PyBytes_AS_STRING(recent[k]), one->blob, size))
+                blob = Py_NewRef(recent[k]);
+        if (!blob && (blob = PyBytes_FromStringAndSize(one->blob, size)))
+            if (known < RECENT_BLOBS && size <= SHORT_BLOB_BYTES)
+                recent[known++] = blob;
+        if (append_new(blobs, blob) < 0)
+            Py_CLEAR(blobs);
+    }
+    return blobs;
+}
+
+static PyObject *columns_of(const Gathering *all, const Sorted *order) {
+    PyObject *people = PyBytes_FromStringAndSize(NULL, all->count * sizeof(Person));
+    PyObject *kinds = PyBytes_FromStringAndSize(NULL, all->count);
+    PyObject *words = PyBytes_FromStringAndSize(NULL, all->count * sizeof(uint64_t));
+    for (size_t i = 0; people && kinds && words && i < all->count; i++) {
+        const Row *row = all->found[order[i].index].row;
+        ((Person *)PyBytes_AS_STRING(people))[i] = (Person){order[i].key >> 16, row->seat, row->worker};
+        PyBytes_AS_STRING(kinds)[i] = row->kind;
+        ((uint64_t *)PyBytes_AS_STRING(words))[i] = row->word;
+    }
+    PyObject *arrivals = PyList_New(0);
+    for (int bin = 0; arrivals && bin < ARRIVAL_BINS; bin++)
+        if (append_new(arrivals, PyLong_FromUnsignedLong(all->arrivals[bin])) < 0)
+            Py_CLEAR(arrivals);
+    return Py_BuildValue("(NNNNN)", people, kinds, words, blobs_of(all->found, order, all->count), arrivals);
+}
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    PyObject *chunks, *columns = NULL;
+    unsigned long long key;
+    Gathering all = {0};
+    if (!PyArg_ParseTuple(args, "O!K", &PyTuple_Type, &chunks, &key) || walk(chunks, key, &all) < 0)
+        return NULL;
+    all.found = PyMem_New(Found, all.count), all.order = PyMem_New(Sorted, 2 * all.count);
+    if (!all.found || !all.order)
+        PyErr_NoMemory();
+    else if (walk(chunks, key, &all) == 0)
+        columns = columns_of(&all, sort(all.order, all.count));
+    PyMem_Free(all.found), PyMem_Free(all.order);
+    return columns;
+}
+
+static PyMethodDef functions[] = {
+    {"record", record, METH_VARARGS},
+    {"gather", gather, METH_VARARGS},
+    {0},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sheet", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit__sheet(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddType(module, &SheetType) < 0)
+        Py_CLEAR(module);
+    return module;
+}

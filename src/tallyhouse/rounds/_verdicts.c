@@ -1,0 +1,309 @@
+/* Decides each result's outcome, an origin round at a time. It reads the sheets and changes none. */
+
+#include "runs.h"
+#include <math.h>
+
+#define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
+
+typedef struct PACKED {
+    uint64_t origin, worker, word;
+    uint32_t seat;
+    uint16_t kind, slot;
+} Result; /* wire.mesh.RESULT */
+
+typedef struct {
+    const Result *result;
+    PyObject *blob;    /* or NULL */
+    uint32_t *outcome; /* in the reply to its gateway */
+    bool is_new;       /* not decided by an earlier entry, and ours to decide */
+} Item;
+
+typedef struct {
+    PyObject *sheets, *route, *errors, *spares;
+    double clock;
+    char *end;       /* of the runs written so far */
+    uint64_t target; /* the round that took the last receipt, */
+    Load load;       /* and what it would hold after this entry */
+} Batch;
+
+static PyTypeObject *sheet_type;
+
+static uint32_t as_outcome(PyObject *answer) {
+    uint32_t outcome = answer ? PyLong_AsUnsignedLongMask(answer) : MALFORMED;
+    Py_XDECREF(answer);
+    return outcome;
+}
+
+static size_t blob_bytes(const Item *item) {
+    return item->result->kind == KIND_BLOB && item->blob ? PyBytes_GET_SIZE(item->blob) : 0;
+}
+
+/* Why the value fails its seat, or 0. */
+static uint32_t fault_of(const Sheet *sheet, const Item *item) {
+    const Result *result = item->result;
+    if (result->kind == KIND_FLOAT || result->kind == KIND_INT) {
+        union { uint64_t bits; int64_t whole; double real; } word = {result->word};
+        double number = result->kind == KIND_INT ? (double)word.whole : word.real;
+        if ((number >= sheet->low && number <= sheet->high) || sheet->high == INFINITY)
+            return 0;
+        return isnan(sheet->low) ? WRONG_TYPE : isfinite(number) ? OUT_OF_RANGE : NOT_FINITE;
+    }
+    if (!item->blob)
+        return MALFORMED;
+    if (result->kind != KIND_BLOB)
+        return result->kind == KIND_ERROR ? HANDLER_ERROR : ABSTAINED;
+    if (PySet_GET_SIZE(sheet->passed) && PySet_Contains(sheet->passed, item->blob))
+        return 0;
+    return as_outcome(PyObject_CallOneArg(sheet->judge, item->blob));
+}
+
+/* What this worker was told about this seat before, or 0. */
+static uint32_t told_before(const Sheet *sheet, const Result *result) {
+    const Cell *cell = cells_of(sheet) + result->seat;
+    if (!cell->outcome || cell->worker == result->worker)
+        return cell->outcome;
+    PyObject *pair = Py_BuildValue("(IK)", result->seat, (unsigned long long)result->worker);
+    PyObject *told = pair ? PyDict_GetItemWithError(sheet->others, pair) : NULL;
+    Py_XDECREF(pair);
+    return told ? as_outcome(Py_NewRef(told)) : 0;
+}
+
+/* A resend gets its first outcome, whatever it would get now. A seat counts once, and is logged once an entry. */
+static void check_seats(Batch *batch, const Sheet *sheet, uint32_t goes, Item *items, size_t count) {
+    uint8_t seen[MAX_SEATS / 8 + 1];
+    memset(seen, 0, sheet->fanout / 8 + 1);
+    for (Item *item = items; item < items + count; item++)
+        if (item->result->seat < sheet->fanout)
+            __builtin_prefetch(cells_of(sheet) + item->result->seat);
+    for (Item *item = items; item < items + count && !PyErr_Occurred(); item++) {
+        uint32_t seat = item->result->seat, outcome;
+        if (seat >= sheet->fanout) {
+            outcome = NOT_OFFERED;
+        } else if ((outcome = told_before(sheet, item->result))) {
+            if (outcome == SECOND_SEAT)
+                append_new(batch->spares, Py_BuildValue("(KI)", (unsigned long long)item->result->origin, seat));
+        } else if (seen[seat / 8] >> seat % 8 & 1) {
+            outcome = AGAIN;
+        } else {
+            seen[seat / 8] |= 1 << seat % 8;
+            item->is_new = true;
+            if (!(outcome = fault_of(sheet, item)))
+                outcome = goes;
+            if ((is_receipt(outcome) || outcome == WAIT) && is_receipt(cells_of(sheet)[seat].outcome))
+                outcome = SEAT_TAKEN;
+        }
+        *item->outcome = outcome;
+    }
+}
+
+static bool would_count(const Item *item) { return item->is_new && is_receipt(*item->outcome); }
+
+/* A worker's place in an open-addressed table of items. */
+static Item **place_of(Item **table, int bits, uint64_t worker) {
+    size_t at = worker * 0x9E3779B97F4A7C15u >> (64 - bits);
+    while (table[at] && table[at]->result->worker != worker)
+        at = (at + 1) & (((size_t)1 << bits) - 1);
+    return table + at;
+}
+
+/* A worker counts once. Only in a mixed round can it hold two seats: see wire.mesh.Ask. */
+static void check_workers(const Sheet *sheet, Item *items, size_t count) {
+    int bits = 8;
+    while ((size_t)1 << bits < 8 * count)
+        bits++;
+    Item **table = PyMem_Calloc((size_t)1 << bits, sizeof(Item *));
+    if (!table) {
+        PyErr_NoMemory();
+        return;
+    }
+    bool any = false;
+    for (Item *item = items; item < items + count; item++) {
+        if (!would_count(item))
+            continue;
+        Item **place = place_of(table, bits, item->result->worker);
+        if (*place)
+            *item->outcome = AGAIN;
+        else
+            *place = item, any = true;
+    }
+    for (const Cell *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
+        Item *item = *place_of(table, bits, cell->worker);
+        if (item && is_receipt(cell->outcome))
+            *item->outcome = SECOND_SEAT;
+    }
+    PyMem_Free(table);
+}
+
+/* Late work gets only half of a round's bytes, so that it cannot crowd out fresh work. */
+static bool has_room(const Sheet *target, Load load, size_t more_bytes, bool late) {
+    if (late && load.late >= target->late_room)
+        return false;
+    Py_ssize_t share = late ? 2 : 1, size = load.blob_bytes + more_bytes;
+    if (more_bytes && size * share > target->blob_room)
+        return false;
+    return !target->growth || (size + (load.fresh + load.late + 1) * target->growth) * share <= target->result_room;
+}
+
+static void check_room(Batch *batch, uint64_t origin, uint32_t receipt, Item *items, size_t count) {
+    uint64_t key = target_of(origin, receipt);
+    const Sheet *target = (Sheet *)lookup(batch->sheets, key, sheet_type);
+    if (!target || target->sealed) {
+        PyErr_SetString(PyExc_ValueError, "results were routed to a round that is not open");
+        return;
+    }
+    if (batch->target != key)
+        batch->target = key, batch->load = target->load;
+    bool late = key != origin;
+    for (Item *item = items; item < items + count; item++) {
+        if (!would_count(item))
+            continue;
+        if (has_room(target, batch->load, blob_bytes(item), late)) {
+            ++*(late ? &batch->load.late : &batch->load.fresh);
+            batch->load.blob_bytes += blob_bytes(item);
+        } else {
+            *item->outcome = late ? LATE_SHARE : ROUND_FULL;
+        }
+    }
+}
+
+static bool is_logged(const Item *item) { return item->is_new && *item->outcome < UNKNOWN; }
+
+/* Writes one run of all the items that share the first one's outcome, and marks them as done. */
+static void write_run(Batch *batch, Item *items, size_t count, uint8_t arrival_bin) {
+    Run *run = (Run *)batch->end;
+    *run = (Run){items->result->origin, *items->outcome, .arrival_bin = arrival_bin};
+    bool kept = is_receipt(run->outcome);
+    Row *rows = (Row *)(run + 1);
+    for (Item *item = items; item < items + count; item++) {
+        const Result *result = item->result;
+        uint64_t word = item->blob ? blob_bytes(item) : result->word;
+        if (item->is_new && *item->outcome == run->outcome)
+            rows[run->count++] = (Row){result->worker, kept ? word : 0, result->seat, kept ? result->kind : 0};
+    }
+    char *blobs = (char *)(rows + run->count);
+    for (Item *item = items; item < items + count; item++) {
+        if (!item->is_new || *item->outcome != run->outcome)
+            continue;
+        item->is_new = false;
+        if (kept && item->blob) {
+            memcpy(blobs + run->blob_bytes, PyBytes_AS_STRING(item->blob), blob_bytes(item));
+            run->blob_bytes += blob_bytes(item);
+        }
+    }
+    batch->end += run_bytes(run);
+}
+
+static void note_errors(Batch *batch, const Item *items, size_t count) {
+    int left = ERRORS_LOOKED_AT;
+    for (const Item *item = items; item < items + count && left && !PyErr_Occurred(); item++)
+        if (is_logged(item) && item->result->kind > KIND_BLOB && item->blob && PyBytes_GET_SIZE(item->blob)) {
+            append_new(batch->errors, Py_BuildValue("(KO)", (unsigned long long)item->result->origin, item->blob));
+            left--;
+        }
+}
+
+/* Starts from where the origin's results would go, and takes away what may not go there. */
+static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t count) {
+    Sheet *sheet = (Sheet *)Py_XNewRef(lookup(batch->sheets, origin, sheet_type));
+    uint32_t goes = origin;
+    if ((!sheet || sheet->sealed) && !PyErr_Occurred())
+        goes = as_outcome(PyObject_CallFunction(batch->route, "K", (unsigned long long)origin));
+    for (size_t i = 0; i < count; i++)
+        *items[i].outcome = goes;
+    if (!sheet)
+        return;
+    check_seats(batch, sheet, goes, items, count);
+    if (sheet->mixed && is_receipt(goes) && !PyErr_Occurred())
+        check_workers(sheet, items, count);
+    if (is_receipt(goes) && !PyErr_Occurred())
+        check_room(batch, origin, goes, items, count);
+    if (!sheet->sealed)
+        note_errors(batch, items, count);
+    double bin = (batch->clock - sheet->started) / sheet->deadline * ARRIVAL_BINS;
+    for (size_t i = 0; i < count; i++)
+        if (is_logged(items + i))
+            write_run(batch, items + i, count - i, bin > 0 ? fmin(bin, ARRIVAL_BINS - 1) : 0);
+    Py_DECREF(sheet);
+}
+
+/* Lists the reports' results, and makes room for their outcomes. With no `items`, it only counts them. */
+static Py_ssize_t list_items(PyObject *reports, Item *items, PyObject *replies) {
+    Py_ssize_t count = 0;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
+        PyObject *results, *blobs, *reply;
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(reports, i), "SO!", &results, &PyTuple_Type, &blobs))
+            return -1;
+        Py_ssize_t rows = PyBytes_GET_SIZE(results) / sizeof(Result);
+        if (items && append_new(replies, reply = PyBytes_FromStringAndSize(NULL, rows * sizeof(uint32_t))) < 0)
+            return -1;
+        for (Py_ssize_t k = 0; items && k < rows; k++) {
+            const Result *result = (Result *)PyBytes_AS_STRING(results) + k;
+            bool has_blob = result->kind >= KIND_BLOB && result->word < (size_t)PyTuple_GET_SIZE(blobs);
+            PyObject *blob = has_blob ? PyTuple_GET_ITEM(blobs, result->word) : NULL;
+            uint32_t *outcome = (uint32_t *)PyBytes_AS_STRING(reply) + k;
+            items[count + k] = (Item){result, blob && PyBytes_CheckExact(blob) ? blob : NULL, outcome};
+        }
+        count += rows;
+    }
+    return count;
+}
+
+/* Origins go from the newest down. So a round takes its fresh results first, and then all its late ones. */
+static PyObject *decide_all(Batch *batch, const Item *listed, Item *items, Sorted *order, size_t count) {
+    size_t most_bytes = count * (sizeof(Run) + sizeof(Row));
+    for (size_t i = 0; i < count; i++) {
+        order[i] = (Sorted){~listed[i].result->origin, i};
+        most_bytes += blob_bytes(listed + i);
+    }
+    order = sort(order, count);
+    for (size_t i = 0; i < count; i++)
+        items[i] = listed[order[i].index];
+    PyObject *runs = PyBytes_FromStringAndSize(NULL, most_bytes);
+    if (!runs)
+        return NULL;
+    batch->end = PyBytes_AS_STRING(runs);
+    for (size_t start = 0, stop = 0; start < count && !PyErr_Occurred(); start = stop) {
+        while (stop < count && order[stop].key == order[start].key)
+            stop++;
+        decide_origin(batch, ~order[start].key, items + start, stop - start);
+    }
+    if (PyErr_Occurred())
+        Py_CLEAR(runs);
+    else
+        _PyBytes_Resize(&runs, batch->end - PyBytes_AS_STRING(runs));
+    return runs;
+}
+
+static PyObject *decide(PyObject *module, PyObject *args) {
+    Batch batch = {0};
+    PyObject *reports, *runs = NULL;
+    if (!PyArg_ParseTuple(args, "O!O!Od", &PyDict_Type, &batch.sheets, &PyTuple_Type, &reports, &batch.route,
+                          &batch.clock))
+        return NULL;
+    Py_ssize_t count = list_items(reports, NULL, NULL);
+    if (count < 0)
+        return NULL;
+    PyObject *replies = PyList_New(0);
+    batch.errors = PyList_New(0), batch.spares = PyList_New(0);
+    Item *items = PyMem_New(Item, 2 * count);
+    Sorted *order = PyMem_New(Sorted, 2 * count);
+    if (!replies || !batch.errors || !batch.spares || !items || !order)
+        PyErr_NoMemory();
+    else if (list_items(reports, items, replies) >= 0)
+        runs = decide_all(&batch, items, items + count, order, count);
+    PyMem_Free(items), PyMem_Free(order);
+    return Py_BuildValue("(NNNN)", replies, runs, batch.errors, batch.spares);
+}
+
+static PyMethodDef functions[] = {
+    {"decide", decide, METH_VARARGS},
+    {0},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_verdicts", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit__verdicts(void) {
+    OWNED sheets = PyImport_ImportModule("tallyhouse.rounds._sheet");
+    sheet_type = sheets ? (PyTypeObject *)PyObject_GetAttrString(sheets, "Sheet") : NULL;
+    return sheet_type ? PyModule_Create(&definition) : NULL;
+}

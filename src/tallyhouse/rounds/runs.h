@@ -1,0 +1,135 @@
+/* The layouts and helpers that a shard's native modules share. */
+
+#include "../wire/native.h"
+#include <stdbool.h>
+
+#define PACKED __attribute__((packed))
+#define MAX_SEATS 0xFFFF
+#define ARRIVAL_BINS 20
+
+/* model.outcome.Code. Anything lower is a receipt, and 0 is no outcome at all. */
+#define FIRST_CODE 0xFFFFFF00u
+#define HANDLER_ERROR FIRST_CODE
+#define ABSTAINED (FIRST_CODE + 1)
+#define WRONG_TYPE (FIRST_CODE + 2)
+#define NOT_FINITE (FIRST_CODE + 3)
+#define OUT_OF_RANGE (FIRST_CODE + 4)
+#define MALFORMED (FIRST_CODE + 7)
+#define ROUND_FULL (FIRST_CODE + 9)
+#define LAST_FAILURE ROUND_FULL
+#define LATE_SHARE (FIRST_CODE + 33)
+#define SEAT_TAKEN (FIRST_CODE + 37)
+#define SECOND_SEAT (FIRST_CODE + 38)
+#define NOT_OFFERED (FIRST_CODE + 39)
+#define UNKNOWN (FIRST_CODE + 64) /* from here up, nothing is logged */
+#define WAIT (FIRST_CODE + 128)
+#define AGAIN (FIRST_CODE + 129)
+
+enum { KIND_FLOAT = 1, KIND_INT, KIND_BLOB, KIND_ERROR }; /* as in values and wire.worker */
+
+/* The log holds results as runs. Each is this head, then its rows, then its blobs end to end. */
+typedef struct PACKED {
+    uint64_t origin;
+    uint32_t outcome, blob_bytes;
+    uint16_t count;
+    uint8_t arrival_bin;
+} Run;
+
+typedef struct PACKED {
+    uint64_t worker, word; /* a blob's word is its length */
+    uint16_t seat;
+    uint8_t kind;
+} Row;
+
+/* A seat's contribution: the counted one if any, else the first refused. */
+typedef struct PACKED {
+    uint64_t worker;
+    uint32_t outcome;
+} Cell;
+
+typedef struct PACKED {
+    uint32_t number, seat;
+    uint64_t worker;
+} Person; /* model.seal.CONTRIBUTOR, and a ledger's row */
+
+typedef struct {
+    Py_ssize_t fresh, late, blob_bytes;
+} Load;
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *cells, *others, *haul; /* bytes, dict and list */
+    Py_ssize_t fanout;
+    char mixed, sealed;
+    Load load; /* of the haul */
+    double started, deadline, low, high;
+    Py_ssize_t late_room, blob_room, result_room, growth;
+    PyObject *passed, *judge;
+} Sheet;
+
+typedef struct {
+    uint64_t key;
+    size_t index;
+} Sorted;
+
+static inline bool is_receipt(uint32_t outcome) { return outcome && outcome < FIRST_CODE; }
+static inline uint64_t target_of(uint64_t origin, uint32_t receipt) { return origin >> 32 << 32 | receipt; }
+static inline const Row *rows_of(const Run *run) { return (const Row *)(run + 1); }
+static inline size_t run_bytes(const Run *run) { return sizeof(Run) + run->count * sizeof(Row) + run->blob_bytes; }
+static inline Cell *cells_of(const Sheet *sheet) { return (Cell *)PyBytes_AS_STRING(sheet->cells); }
+
+/* A borrowed value. NULL means that there is none, or that an exception is set. */
+static inline PyObject *lookup(PyObject *dict, uint64_t key, PyTypeObject *type) {
+    PyObject *boxed = PyLong_FromUnsignedLongLong(key);
+    PyObject *found = boxed ? PyDict_GetItemWithError(dict, boxed) : NULL;
+    Py_XDECREF(boxed);
+    if (found && !Py_IS_TYPE(found, type))
+        return PyErr_Format(PyExc_TypeError, "expected a %s", type->tp_name);
+    return found;
+}
+
+/* Steps through a bytes object of runs, from a `previous` of NULL. Look for an exception at the end. */
+static inline const Run *next_run(PyObject *runs, const Run *previous) {
+    if (!PyBytes_Check(runs)) {
+        PyErr_SetString(PyExc_TypeError, "runs must be bytes");
+        return NULL;
+    }
+    const char *at = previous ? (const char *)previous + run_bytes(previous) : PyBytes_AS_STRING(runs);
+    size_t left = PyBytes_AS_STRING(runs) + PyBytes_GET_SIZE(runs) - at;
+    const Run *run = (const Run *)at;
+    if (left >= sizeof(Run) && left >= run_bytes(run) && run->arrival_bin < ARRIVAL_BINS)
+        return run;
+    if (left)
+        PyErr_SetString(PyExc_ValueError, "a run of results is malformed");
+    return NULL;
+}
+
+/* Takes the reference, which may be NULL from a call that failed. */
+static inline int append_new(PyObject *list, PyObject *item) {
+    int status = item ? PyList_Append(list, item) : -1;
+    Py_XDECREF(item);
+    return status;
+}
+
+/* A stable radix sort. `items` has room for twice `count`, and the half that holds the order is returned. */
+static inline Sorted *sort(Sorted *items, size_t count) {
+    Sorted *spare = items + count;
+    uint64_t varying = 0;
+    for (size_t i = 0; i < count; i++)
+        varying |= items[i].key ^ items[0].key;
+    for (int shift = 0; shift < 64; shift += 8) {
+        if (!(varying >> shift & 0xFF))
+            continue;
+        size_t starts[257] = {0};
+        for (size_t i = 0; i < count; i++)
+            starts[(items[i].key >> shift & 0xFF) + 1]++;
+        for (int digit = 1; digit < 256; digit++)
+            starts[digit] += starts[digit - 1];
+        for (size_t i = 0; i < count; i++)
+            spare[starts[items[i].key >> shift & 0xFF]++] = items[i];
+        Sorted *done = spare;
+        spare = items;
+        items = done;
+    }
+    return items;
+}

@@ -1,0 +1,65 @@
+"""Makes a round's sheet of results, and reads contributions back out of runs."""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from tallyhouse import limits
+from tallyhouse.aggregates import Values
+from tallyhouse.model.job import share_of
+from tallyhouse.model.outcome import Code
+from tallyhouse.model.seal import CONTRIBUTOR
+from tallyhouse.rounds._sheet import Sheet, gather
+from tallyhouse.rounds.state import Round
+
+CELL = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
+
+
+class Image(Struct, array_like=True):
+    """A sheet as it stands, but for its cells, which are stored apart to be compressed."""
+
+    others: dict[tuple[int, int], int] = {}
+    haul: list[bytes] = []
+    mixed: bool = False
+
+
+class Contributions(NamedTuple):
+    people: bytes  # CONTRIBUTOR rows, sorted by origin and seat
+    values: Values
+    arrivals: list[int]
+
+
+def new_sheet(round_: Round, image: Image, cells: bytes) -> Sheet:
+    spec, aggregate = round_.spec, round_.spec.aggregate
+
+    def judge(blob: bytes) -> int:
+        if len(blob) > aggregate.max_value_bytes:
+            return Code.TOO_LARGE
+        fault = aggregate.check(blob)
+        return Code[fault.upper()] if fault else 0
+
+    low, high = aggregate.bounds or (math.nan, math.nan)
+    room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
+    rules = low, high, *room, aggregate.growth(0), aggregate.passed, judge
+    contents = cells, image.others, image.haul, image.mixed
+    return Sheet(contents, round_.sealed, round_.started, spec.deadline, rules)
+
+
+def image_of(sheet: Sheet) -> Image:
+    return Image(dict(sheet.others), list(sheet.haul), sheet.mixed)
+
+
+def contributions(key: int, runs: Iterable[bytes]) -> Contributions:
+    """What these runs give to one round."""
+    people, kinds, words, blobs, arrivals = gather(tuple(runs), key)
+    rows, kind, word = (
+        np.frombuffer(people, CONTRIBUTOR),
+        np.frombuffer(kinds, "u1"),
+        np.frombuffer(words, "<u8"),
+    )
+    return Contributions(
+        people, Values(kind, word, rows["worker"], rows["origin"], rows["seat"], blobs), arrivals
+    )
