@@ -42,7 +42,9 @@ customer's load: 8,000 workers and 100,000 results a second.
 | `rolling-restart.toml` | 875 ms | 989 ms | 1,075 ms | 0 | 3.5 |
 
 Both calm runs missed their bounds on answer time and on the fleet's own lag. The last backup held 3,479 rounds in
-17.8 MB, took 2.8 s, and was restored to three folders in 1.9 s. Nothing larger was tried.
+17.8 MB, took 2.8 s, and was restored to three folders in 1.9 s. `tests/operations/backup_under_load.py` now does
+this in one command, and holds each restored node to the seals that the drill's readers got. At 0.3 of the load, 1,610
+rounds in 7.9 MB took 2.8 s to back up and 2.7 s to restore and start; all seals and lists matched.
 
 In the rolling restart each node exited 3.1 to 3.2 s after SIGTERM and was ready 1.0 to 1.4 s later. The longest
 failover was 94 ms.

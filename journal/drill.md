@@ -35,3 +35,9 @@ that a pinned drill cannot move out of a neighbour's way, so nothing is pinned.
   would make it exact, but would tell the cluster about the faults.
 - The check that no task comes before its scheduled start was meant to keep the drill honest. On its first run it
   found a shard whose rounds opened 118 ms early after a failover.
+
+**Auditing 20 minutes.** `soak.toml` has 600 million contributions for six drivers. A one-minute copy at 0.3 of the
+load took 12 s for 5 million a driver, which would be 4 minutes: half reading lists from three nodes, and half NumPy.
+So a driver now audits four jobs at once on threads, and unpacks equal copies of a list once. On jobs of 600 rounds
+the NumPy half went from 1.27 to 0.72 µs a contribution. The records are 40 bytes a task, so 24 GB on disk, and a little
+over twice that in memory while the fleet sorts them.

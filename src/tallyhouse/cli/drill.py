@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import signal
 import tempfile
 from collections.abc import Coroutine, Iterator
@@ -20,6 +21,7 @@ from tallyhouse.drill.local import run_local
 from tallyhouse.drill.part import Verdict
 from tallyhouse.drill.remote import RemotePart, Share
 from tallyhouse.drill.scenario import Bound
+from tallyhouse.drill.usage import USAGE_FILE
 from tallyhouse.errors import Invalid
 from tallyhouse.model.view import endpoint
 
@@ -30,6 +32,7 @@ OUTPUT = click.Path(dir_okay=False, writable=True, path_type=Path)
 @click.argument("file", type=click.Path(path_type=Path))
 @click.option("--report", type=OUTPUT, help="Write the figures here, as JSON.")
 @click.option("--rounds", type=OUTPUT, help="Write a CSV row for each round here.")
+@click.option("--usage", type=OUTPUT, help="Write each process's CPU, memory and descriptors over time here.")
 @click.option("--tls", is_flag=True, help="Turn TLS on in the drill's own cluster.")
 @click.option(
     "--scale",
@@ -52,8 +55,8 @@ OUTPUT = click.Path(dir_okay=False, writable=True, path_type=Path)
     "--auditors", metavar="HOST:PORT,...", help="With --profile: where parts 0, 1, ... listen for records."
 )
 def drill(
-    file: Path, report: Path | None, rounds: Path | None, tls: bool, scale: float, keep: Path | None,
-    profile: str | None, part: str | None, start_at: float | None, auditors: str | None,
+    file: Path, report: Path | None, rounds: Path | None, usage: Path | None, tls: bool, scale: float,
+    keep: Path | None, profile: str | None, part: str | None, start_at: float | None, auditors: str | None,
 ) -> None:  # fmt: skip
     """Run a scenario against a real cluster, and audit every promise.
 
@@ -63,7 +66,7 @@ def drill(
     share = _share(profile, part, start_at, auditors)
     if share and tls:
         raise Invalid("--tls is for the drill's own cluster; with --profile, the profile decides")
-    for path in report, rounds:
+    for path in report, rounds, usage:
         if path and not path.absolute().parent.is_dir():
             raise Invalid(f"cannot write {path}: there is no folder {path.parent}")
     with _folder(keep) as folder:
@@ -73,6 +76,8 @@ def drill(
             else run_local(scenario, folder, display, tls, keep is not None)
         )
         verdict = _run(run)
+        if verdict and usage:
+            shutil.copyfile(folder / USAGE_FILE, usage)
     if verdict is None:
         display.say("This part's records are handed over. Part 0 writes the report.")
         return

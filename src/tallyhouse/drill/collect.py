@@ -12,18 +12,24 @@ PATIENCE_S = 10.0
 
 
 async def collect(history: JobHistory, name: str, clients: dict[str, aio.Client]) -> None:
-    await asyncio.gather(*(_collect_from(history, name, node, client) for node, client in clients.items()))
+    known: dict[bytes, bytes] = {}  # the hash of each packed list, so that equal copies are unpacked once
+    await asyncio.gather(*(_collect_from(history, name, *each, known) for each in clients.items()))
 
 
-async def _collect_from(history: JobHistory, name: str, node: str, client: aio.Client) -> None:
+async def _collect_from(
+    history: JobHistory, name: str, node: str, client: aio.Client, known: dict[bytes, bytes]
+) -> None:
     seals = history.copies[node] = []
     hashes = history.list_hashes[node] = {}
 
     async def read_lists(job: aio.Job, first: int) -> None:
         for seal in seals[first::AT_ONCE]:
-            rows = (await job.detail(seal.round, names=False)).rows()
-            hashes[seal.round] = list_hash(rows)
-            history.contributors.setdefault(seal.round, rows)
+            detail = await job.detail(seal.round, names=False)
+            if detail.packed not in known or seal.round not in history.contributors:
+                rows = detail.rows()
+                known[detail.packed] = list_hash(rows)
+                history.contributors.setdefault(seal.round, rows)
+            hashes[seal.round] = known[detail.packed]
 
     try:
         job = await client.job(name)

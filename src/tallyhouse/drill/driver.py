@@ -23,6 +23,7 @@ from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Interval, JobHistory, Reading, TaskFiles, save_history
 
 CREATING = 8  # jobs at a time
+AUDITING = 4  # likewise; NumPy lets threads run side by side
 LAST_SEAL_S = 15.0  # past the last deadline, readers give up
 LAG_S = 0.02
 
@@ -147,21 +148,25 @@ class Driver:
         found = Findings(reader_lag_ms=dict(self._lag_ms))
         addresses = {node: address for nodes in order.holders.values() for node, address in nodes.items()}
         profile = replace(self._profile, nodes=addresses | self._profile.nodes)
+
+        async def audit_jobs() -> None:
+            while self._runs:
+                run = self._runs.pop()
+                history, holders = run.history, order.holders.get(run.history.shard, ())
+                await collect(history, run.name, {node: clients[node] for node in holders})
+                history.tasks = await asyncio.to_thread(tasks.of, [history.job.number])
+                found.absorb(await asyncio.to_thread(audit_job, history, truth))
+                if self._post.orders.keep:
+                    save_history(folder / f"job-{history.job.number}.msgpack", history)
+                history.contributors.clear()
+                history.tasks = tasks.of([])
+
         async with contextlib.AsyncExitStack() as stack:
             clients = {
                 node: await stack.enter_async_context(aio.connect(profile, node=node, timeout=PATIENCE_S))
                 for node in addresses
             }
-            while self._runs:
-                run = self._runs.pop()
-                holders = order.holders.get(run.history.shard, ())
-                await collect(run.history, run.name, {node: clients[node] for node in holders})
-                run.history.tasks = tasks.of([run.history.job.number])
-                found.absorb(audit_job(run.history, truth))
-                if self._post.orders.keep:
-                    save_history(folder / f"job-{run.history.job.number}.msgpack", run.history)
-                run.history.contributors.clear()
-                run.history.tasks = tasks.of([])
+            await asyncio.gather(*(audit_jobs() for _ in range(AUDITING)))
         save(folder / f"findings-{self._post.index}.msgpack", found)
 
 

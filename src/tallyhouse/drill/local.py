@@ -48,12 +48,12 @@ async def run_local(
         cluster.stop()
 
 
-async def _read_usage(cluster: LocalCluster, node: str, history: bool) -> NodeUsage | None:
+async def _read_usage(cluster: LocalCluster, node: str, thorough: bool) -> NodeUsage | None:
     """From outside, so that a frozen node is measured too."""
 
     def read() -> NodeUsage | None:
         pid = cluster.pids(node).get("supervisor")
-        return read_usage(pid, cluster.config(node).data if history else None) if pid else None
+        return read_usage(pid, cluster.config(node).data if thorough else None) if pid else None
 
     with contextlib.suppress(psutil.Error, KeyError):  # it is being killed
         return await asyncio.to_thread(read)
@@ -81,5 +81,6 @@ async def _run(part: Part, cluster: LocalCluster) -> Verdict:
     logs = await part.play(clock, announce_nodes=False)
     troubles = await sabotage
     await measuring
+    usage.save(part.folder)
     save(part.folder / "troubles.msgpack", troubles)
     return part.conclude(await part.audit("tasks-*.npy", logs, troubles), logs, troubles, usage.figures)

@@ -126,4 +126,5 @@ class RemotePart:
         await self._inbox.gather(Kind.FINDINGS, others, AUDIT_S)
         for other in others:
             found.absorb(restore(self._path(Kind.FINDINGS, other), Findings))
+        self._usage.save(self._folder)
         return part.conclude(found, logs, troubles, self._usage.figures)

@@ -87,9 +87,9 @@ class Watch:
                 task.cancel()
         return longest_s
 
-    async def usage(self, node: str, history: bool) -> NodeUsage | None:
+    async def usage(self, node: str, thorough: bool) -> NodeUsage | None:
         with contextlib.suppress(*FAILURES):
-            call = self._clients[node].call(ReadUsage(history=history), NodeUsage)
+            call = self._clients[node].call(ReadUsage(thorough=thorough), NodeUsage)
             usage: NodeUsage = await asyncio.wait_for(call, USAGE_S)
             return usage
         return None

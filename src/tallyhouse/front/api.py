@@ -106,7 +106,7 @@ class Front:
             case api.ReadStatus():
                 return await read_status(self.router)
             case api.ReadUsage():
-                data = config.data if call.history else None
+                data = config.data if call.thorough else None
                 return await asyncio.to_thread(read_usage, os.getppid(), data)
             case api.IssueToken():
                 return await self._issue(call)

@@ -10,14 +10,17 @@ from tallyhouse.wire.api import NodeUsage, ProcessUsage
 
 
 def read_usage(supervisor_pid: int, data: Path | None) -> NodeUsage:
-    """Blocks. The history is measured only if the `data` folder is given, since that reads files."""
+    """Blocks. History and descriptors are measured only if the `data` folder is given."""
     processes = []
     with contextlib.suppress(psutil.Error):  # the node is being killed
         supervisor = psutil.Process(supervisor_pid)
         for process in supervisor, *supervisor.children():
             with contextlib.suppress(psutil.Error), process.oneshot():
                 cpu_s, resident_bytes = sum(process.cpu_times()[:2]), process.memory_info().rss
-                processes.append(ProcessUsage(process.pid, process.name(), cpu_s, resident_bytes))
+                descriptors = process.num_fds() if data else None
+                processes.append(
+                    ProcessUsage(process.pid, process.name(), cpu_s, resident_bytes, descriptors)
+                )
     history_bytes = sum(map(_database_bytes, (data / "history").rglob("*.sqlite"))) if data else None
     return NodeUsage(processes, history_bytes)
 

@@ -116,7 +116,7 @@ class Status(Struct, kw_only=True):
 class ReadUsage(Call, kw_only=True):
     """NodeUsage, of the node that answers."""
 
-    history: bool = False  # also measure that
+    thorough: bool = False  # also measure its history and count descriptors, which read files
 
 
 class ProcessUsage(Struct, array_like=True):
@@ -124,6 +124,7 @@ class ProcessUsage(Struct, array_like=True):
     name: str
     cpu_s: float
     resident_bytes: int
+    descriptors: int | None
 
 
 class NodeUsage(Struct):

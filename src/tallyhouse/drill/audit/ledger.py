@@ -33,7 +33,8 @@ def _name_keys(origin: NDArray[Any], ids: Keys) -> Keys:
 
 def _repeats(keys: Keys) -> Mask:
     """Every place whose key came earlier too."""
-    order = np.argsort(keys, kind="stable")
+    shared = np.flatnonzero(_shared(keys))  # usually none, and far quicker to find than a stable order
+    order = shared[np.argsort(keys[shared], kind="stable")]
     again = np.zeros(len(keys), bool)
     again[order[1:]] = keys[order[1:]] == keys[order[:-1]]
     return again
@@ -62,9 +63,9 @@ class Ledger:
         lists = history.contributors
         self.listed = np.concatenate([np.zeros(0, CONTRIBUTOR), *lists.values()])
         self.listed_in = np.repeat(np.array(list(lists), np.uint32), [len(rows) for rows in lists.values()])
-        tasks = history.tasks[np.argsort(seat_keys(history.tasks), kind="stable")]
+        tasks = history.tasks.take(np.argsort(seat_keys(history.tasks), kind="stable"))
         resent = tasks["flags"] & records.RESENT != 0
-        self.tasks, self.resends = tasks[~resent], tasks[resent]
+        self.tasks, self.resends = tasks.compress(~resent), tasks.compress(resent)
         self.origin = schedule.place(self.tasks["origin"])
         self.outcome = self.tasks["outcome"]
         self.failed = self.tasks["flags"] & records.FAILED != 0
