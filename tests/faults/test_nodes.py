@@ -13,7 +13,7 @@ from tallyhouse.config.node import SETTINGS_FILE
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
-from tests.faults.rig import DEADLINE_S, WORKERS
+from tests.faults.rig import DEADLINE_S, SHARD, WORKERS
 
 FAULT_S = 10
 
@@ -27,16 +27,19 @@ def frozen(rig, name):
 
 @contextlib.contextmanager
 def stalled_log(rig, name):
-    """The log is opened for each write, and opening a pipe that nobody reads blocks."""
-    segment = rig.log_files(name)[-1]
-    real, pipe, stand_in = (rig.cluster.dir / each for each in ("real", "pipe", "stand-in"))
+    """Each write of the log opens its mark, and opening a pipe that nobody reads blocks.
+
+    A segment would not do, since the scrub reads it.
+    """
+    [mark] = rig.cluster.config(name).marks.glob(f"*-{name}-{SHARD}.mark")
+    real, pipe, stand_in = (mark.with_name(each) for each in ("real", "pipe", "stand-in"))
     os.mkfifo(pipe)
-    os.link(segment, real)
+    os.link(mark, real)
     os.link(pipe, stand_in)
-    stand_in.replace(segment)
+    stand_in.replace(mark)
     rig.until(lambda: any("stalled" in alarm for alarm in rig.node(name).alarms))
     yield
-    real.replace(segment)
+    real.replace(mark)
     os.close(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK))
 
 
