@@ -11,7 +11,7 @@ from tallyhouse.drill._desk import prefetch
 TURN_S = 0.003  # waking for each frame would cost more than reading it
 CHORES_S = 0.002  # of each turn, so that a crowd of dials and handshakes delays nobody else much
 STALL_S = 0.1  # a longer turn may have made this process's workers look silent
-EVENTS = 256  # in one turn
+BATCHES = 16  # of reads in one turn, so that timers run in between
 BATCH = 16  # workers whose objects are fetched together
 
 T = TypeVar("T")
@@ -57,24 +57,19 @@ class Loop:
         self.lag_ms: Counter[int] = Counter()
         self.stalls: list[tuple[float, float]] = []
         self._reach = reach
+        self._ready: list[tuple[int, int]] = []  # what is left of the last poll
         self._timers: Wheel[tuple[Action, Any]] = Wheel(lambda timer, now: timer[0](timer[1], monotonic()))
         self._wheels = [self._timers, *wheels]
-        self._turned = self._next_turn = self._drained = monotonic()
+        self._turned = self._next_turn = self._polled = self._ready_since = monotonic()
 
     def at(self, moment: float, action: Action, argument: Any = None) -> None:
         self._timers.at(moment, (action, argument))
 
     def turn(self) -> None:
-        if not self.chores and (rest_s := self._next_turn - monotonic()) > 0:
-            sleep(rest_s)
-        self._next_turn = int(monotonic() * 1000) / 1000 + TURN_S
-        ready = self.epoll.poll(0, EVENTS)
-        if len(ready) < EVENTS:
-            self._drained = monotonic()
-        else:  # frames that wait in sockets are lag too, though no timer is late
-            self.lag_ms[int((monotonic() - self._drained) * 1000)] += EVENTS
-            self._next_turn = self._drained
-        self._serve(ready)
+        if not self._ready:
+            self._poll()
+        for _ in range(min(BATCHES, -(-len(self._ready) // BATCH))):
+            self._serve()
         for wheel in self._wheels:
             wheel.fire(self.lag_ms)
         now = monotonic()
@@ -87,12 +82,22 @@ class Loop:
             self._note_stall(now)
         self._turned = now
 
-    def _serve(self, ready: list[tuple[int, int]]) -> None:
-        for at in range(0, len(ready), BATCH):
-            batch = ready[at : at + BATCH]
-            watchers, now = [self.watchers[fd] for fd, _ in batch], monotonic()
-            prefetch(watchers, self._reach, now)
-            for watcher, (_, events) in zip(watchers, batch, strict=True):
+    def _poll(self) -> None:
+        if not self.chores and (rest_s := self._next_turn - monotonic()) > 0:
+            sleep(rest_s)
+        self._ready_since, self._polled = self._polled, monotonic()
+        self._next_turn = int(self._polled * 1000) / 1000 + TURN_S
+        self._ready = self.epoll.poll(0, len(self.watchers) + 1)
+
+    def _serve(self) -> None:
+        """A frame that waits in its socket is lag too. It came after the poll before last, at the soonest."""
+        batch, now = self._ready[:BATCH], monotonic()
+        del self._ready[:BATCH]
+        self.lag_ms[int((now - self._ready_since) * 1000)] += len(batch)
+        watchers = [self.watchers.get(fd) for fd, _ in batch]
+        prefetch(watchers, self._reach, now)
+        for watcher, (_, events) in zip(watchers, batch, strict=True):
+            if watcher:
                 watcher.on_events(events, now)
 
     def _note_stall(self, now: float) -> None:
