@@ -61,8 +61,8 @@ class Worker(Link):
         if self._working:
             desk.catch_up(now, core.finish)
         started, ended = core.receive(data, now)
-        desk.answered(ended, now)
         desk.start(started, self._factor, core.held_until)
+        desk.answered(ended, now)  # second, since one read can both bring a task and cancel it
         if core.hurried == now:
             desk.put_off(0, core.held_until)
         if core.draining and not core.tasks and not self.dead:
