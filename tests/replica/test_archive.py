@@ -370,11 +370,11 @@ async def test_only_gaps_that_no_peer_can_fill_are_abandoned(shard, _):
 
 @in_loop
 async def test_a_record_added_during_a_read_is_no_reason_to_ask_peers(shard, monkeypatch):
-    a, merge = shard.start("a", records(1)), history_file.HistoryFile.merge
+    a, merge = shard.start("a", records(1)), history_file.HistoryFile.merge_all
 
-    def merge_as_another_comes(file, row):
-        a.add(records(1, first=row.seq + 1))
-        merge(file, row)
+    def merge_as_another_comes(file, rows):
+        a.add(records(1, first=2))
+        merge(file, rows)
 
-    monkeypatch.setattr(history_file.HistoryFile, "merge", merge_as_another_comes)
+    monkeypatch.setattr(history_file.HistoryFile, "merge_all", merge_as_another_comes)
     assert await a.get([key(1, 1)]) == [records(1)[0].body]

@@ -81,7 +81,9 @@ class Bench:
 
     def send(self, origin, seats, value=1, worker=None):
         """The outcome for each seat. Seat n is worker 100 + n's, unless a worker is given."""
-        rows, blobs = self.rows(origin, seats, value, worker)
+        return self.deliver(*self.rows(origin, seats, value, worker))
+
+    def deliver(self, rows, blobs):
         self._report(results=rows.tobytes(), blobs=blobs)
         self.run(0.03)
         return np.frombuffer(self._outcomes.pop(), "<u4").tolist()

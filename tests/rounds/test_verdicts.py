@@ -1,10 +1,13 @@
 import math
 
 import pytest
+from msgspec.msgpack import decode
+from msgspec.structs import replace
 
-from tallyhouse import values
-from tallyhouse.aggregates import Stats
+from tallyhouse import limits, values
+from tallyhouse.aggregates import Collect, Stats
 from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.entry import Entry
 from tallyhouse.wire.mesh import VACANT
 from tests.rounds.bench import Bench
 
@@ -128,3 +131,49 @@ def test_a_seat_past_the_fan_out_is_refused():
     bench = Bench()
     bench.submit()
     assert bench.send(1, [10]) == [Code.NOT_OFFERED]
+
+
+def test_a_worker_counts_once_even_within_one_batch():
+    bench = Bench()
+    bench.submit()
+    bench.claim(1, [1], VACANT)
+    bench.run(0.1)
+    assert bench.send(1, [0, 1], worker=7) == [1, Code.AGAIN]
+
+
+def test_late_work_follows_its_job_as_rounds_open_seal_and_end():
+    bench = one_sealed(late="carry", quorum=0.5)
+    assert bench.send(1, [8]) == [Code.WAIT]
+    bench.submit()
+    assert bench.send(1, [8]) == [2]
+    bench.send(2, range(8))
+    assert bench.send(1, [9]) == [Code.WAIT]
+    bench.change(state="closed")
+    assert bench.send(1, [9]) == [Code.JOB_CLOSED]
+
+
+def test_fresh_work_takes_a_round_s_bytes_first_and_late_work_only_half(monkeypatch):
+    monkeypatch.setattr(limits, "ROUND_BYTES", 100)
+    bench = one_sealed(aggregate=Collect(), late="carry")
+    bench.submit()
+    assert bench.send(1, [8, 9], "x" * 29) == [2, Code.LATE_SHARE]
+    assert bench.send(2, range(3), "x" * 29) == [2, 2, Code.ROUND_FULL]
+
+
+@pytest.mark.parametrize(("kind", "word"), [(0, 0), (values.BLOB, 1), (values.BLOB, 2**63), (9, 5)])
+def test_a_row_without_its_value_is_malformed(kind, word):
+    bench = Bench()
+    bench.submit()
+    rows, blobs = bench.rows(1, [0], "text")
+    rows["kind"], rows["word"] = kind, word
+    assert bench.deliver(rows, blobs) == [Code.MALFORMED]
+
+
+def test_a_cut_run_is_refused():
+    bench = Bench()
+    bench.submit()
+    bench.send(1, range(3))
+    entry = decode(bench.entries[-1], type=Entry)
+    for size in range(1, len(entry.runs)):
+        with pytest.raises(ValueError, match="malformed"):
+            bench.follower.machine.apply(replace(entry, runs=entry.runs[:size]))

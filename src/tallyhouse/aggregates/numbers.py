@@ -117,6 +117,8 @@ class Histogram(Base, frozen=True, tag="histogram"):
 
 
 def _by_type(values: Values) -> tuple[NDArray[np.float64], list[int]]:
+    if values.kind.tobytes().count(FLOAT) == len(values.kind):
+        return np.ascontiguousarray(values.word).view(np.float64), []
     floats = values.word[values.kind == FLOAT].view(np.float64)
     ints = values.word[values.kind == INT].view(np.int64).tolist()
     if values.blobs:
@@ -138,9 +140,10 @@ def _deviation(ordered: NDArray[np.float64], mean: Fraction) -> float:
     """The population standard deviation, worked out at a scale where no square can overflow."""
     peak = max(-ordered.item(0), ordered.item(-1))
     scale = math.ldexp(1.0, math.frexp(peak)[1] - 1)
-    centre = float(mean / Fraction(scale))
+    scaled_mean = mean / Fraction(scale)
+    centre = float(scaled_mean)
     offsets = ordered / scale - centre
-    slip = mean / Fraction(scale) - Fraction(centre)
+    slip = scaled_mean - Fraction(centre)
     variance = float(sum_floats(offsets * offsets) / len(ordered) - slip * slip)
     return min(math.sqrt(max(variance, 0.0)) * scale, peak + 0.0)
 

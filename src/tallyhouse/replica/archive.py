@@ -51,7 +51,7 @@ class Archive:
         clock: Callable[[], float],
     ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._folder, self._ask_peers, self._clock = folder, ask_peers, clock
+        self._folder, self._ask_peers, self.clock = folder, ask_peers, clock
         self._history = History(folder / f"shard-{group}")
         self._disk = ThreadPoolExecutor(1, "history")
         self._crowded = asyncio.Event()
@@ -163,7 +163,7 @@ class Archive:
             return not doubted and _cover(replies, head, min(seqs))
 
         replies = await self._gather(Lookup(keys, max_bytes), enough)
-        rows, now, keys = _newest(replies), self._clock(), _answered(keys, replies)
+        rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
         if must_exist:
             await self._repair(replies[0], [rows[key] for key in keys if _body(rows, key, now) is not None])
         return [_body(rows, key, now) for key in keys]
@@ -205,7 +205,7 @@ class Archive:
                     scrubbed = await self._on_disk(self._history.scrub)
                     if orphans := list(filter(self.is_orphan, scrubbed)):
                         await self._on_disk(self._history.discard, orphans)
-                more_due = await self._on_disk(self._history.write, self._clock())
+                more_due = await self._on_disk(self._history.write, self.clock())
                 self._write_error = ""
             except OSError as error:
                 self._write_error = str(error)
@@ -214,9 +214,11 @@ class Archive:
                     await self._crowded.wait()
 
     async def _keep_healing(self) -> None:
+        moved = True  # a file may have been set aside before the start
         while True:
             try:
-                moved = not self._write_error and await self._heal()
+                ailing = moved or not self.whole or self._history.damage or self._no_peer_helps
+                moved = bool(ailing) and not self._write_error and await self._heal()
             except OSError as error:
                 self._write_error, moved = str(error), False
             await asyncio.sleep(STEP_PAUSE_S if moved else RETRY_S)

@@ -12,6 +12,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Expired, Invalid, NotFound, NotLeader
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds import records
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.rounds.state import Job
@@ -23,9 +24,11 @@ PAGE_BYTES = 2 * limits.MIB
 
 
 class Reads:
-    def __init__(self, shard: Shard, archive: Archive, barrier: Callable[[], Awaitable[None]]) -> None:
+    def __init__(
+        self, shard: Shard, archive: Archive, recent: RecentSeals, barrier: Callable[[], Awaitable[None]]
+    ) -> None:
         """`barrier` returns once this replica has shown that it leads, or raises NotLeader."""
-        self._shard, self._archive, self._barrier = shard, archive, barrier
+        self._shard, self._archive, self._recent, self._barrier = shard, archive, recent, barrier
         self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
 
     def sealed(self, seals: list[SealRecord]) -> None:
@@ -115,6 +118,8 @@ class Reads:
 
     async def _stored(self, job: Job, first: int, last: int) -> list[bytes]:
         """Consecutive seals from `first`, and at least that one."""
+        if bodies := self._recent.read(job.id, first, last, PAGE_BYTES, self._archive.clock()):
+            return bodies
         start, end = records.seal_key(job.id, first), records.seal_key(job.id, last + 1)
         found = await self._archive.scan(start, end, last + 1 - first, PAGE_BYTES) if last > first else []
         bodies = [body for k, (key, body) in enumerate(found) if key == records.seal_key(job.id, first + k)]

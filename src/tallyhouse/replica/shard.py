@@ -13,8 +13,10 @@ from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.exports import Exports
+from tallyhouse.replica.keys import Keys
 from tallyhouse.replica.peers import ask_in_turn
 from tallyhouse.replica.reads import Reads
+from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds import records
@@ -52,6 +54,7 @@ class _ArchivedShard(Shard):
     """The log may be cut only once the history that it led to is on disk."""
 
     archive: Archive
+    recent: RecentSeals
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()
@@ -70,11 +73,13 @@ class _ArchivedShard(Shard):
 
     def disown(self) -> None:
         super().disown()
+        self.recent.clear()
         self.archive.erase()
 
     def store(self) -> None:
         if self.machine.records:
             self.archive.add(self.machine.records)
+            self.recent.add(self.machine.records)
             self.machine.records = []
 
 
@@ -98,7 +103,9 @@ class ShardApp(App):
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
-        self._reads = Reads(shard, self.archive, self._barrier)
+        shard.recent = RecentSeals()
+        self._reads = Reads(shard, self.archive, shard.recent, self._barrier)
+        self._keys = Keys(self.archive)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
 
@@ -109,6 +116,7 @@ class ShardApp(App):
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.archive.run())
+            tasks.create_task(self._keys.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
             while True:
@@ -182,11 +190,11 @@ class ShardApp(App):
     async def _submit(self, call: Submit) -> Answer | None:
         """Keys of retired rounds are only in history, which the state machine cannot read."""
         job = await self._reads.job(call.job)
-        checked = job.sealed
-        [stored] = await self.archive.get([records.label_key(job.id, records.label_of(call))])
-        if stored is not None:
-            return repeated(call, *records.label_decoder.decode(stored))
-        if records.label_of(call) not in job.labels and (refusal := self._leader().refusal):
+        label = records.label_of(call)
+        checked = job.retired if label in job.labels else job.sealed  # it may retire before this is applied
+        if known := await self._keys.find(job, label):
+            return repeated(call, *known)
+        if label not in job.labels and (refusal := self._leader().refusal):
             raise Overloaded(refusal)
         return await self._commit(CheckedSubmit(call, checked))
 

@@ -78,10 +78,11 @@ static PyObject *claim(PyObject *module, PyObject *args) {
 }
 
 static PyObject *settle(PyObject *module, PyObject *args) {
-    PyObject *charts, *runs;
-    if (!PyArg_ParseTuple(args, "O!S", &PyDict_Type, &charts, &runs))
+    PyObject *charts;
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "O!y*", &PyDict_Type, &charts, &runs))
         return NULL;
-    for (const Run *run = NULL; (run = next_run(runs, run));) {
+    for (const Run *run = NULL; (run = next_run(&runs, run));) {
         Chart chart = chart_of(lookup(charts, run->origin, &PyByteArray_Type));
         for (const Row *row = rows_of(run); chart.seats && row < rows_of(run) + run->count; row++) {
             if (row->seat >= chart.seats)

@@ -3,34 +3,59 @@
 #include "runs.h"
 #include <structmember.h>
 
-static void count_run(Load *load, const Run *run) {
-    *(run->outcome == (uint32_t)run->origin ? &load->fresh : &load->late) += run->count;
-    load->blob_bytes += run->blob_bytes;
+/* The haul only grows at its end, so whoever has a view of it sees no change. */
+static int add_to_haul(Sheet *sheet, const Run *run) {
+    Py_ssize_t size = sheet->haul_bytes + run_bytes(run);
+    if (size > PyBytes_GET_SIZE(sheet->haul)) {
+        Py_ssize_t usual = sheet->fanout * sizeof(Row) * 5 / 4;
+        PyObject *larger = PyBytes_FromStringAndSize(NULL, Py_MAX(usual, size * 2));
+        if (!larger)
+            return -1;
+        memcpy(PyBytes_AS_STRING(larger), PyBytes_AS_STRING(sheet->haul), sheet->haul_bytes);
+        Py_SETREF(sheet->haul, larger);
+    }
+    memcpy(PyBytes_AS_STRING(sheet->haul) + sheet->haul_bytes, run, run_bytes(run));
+    sheet->haul_bytes = size;
+    *(run->outcome == (uint32_t)run->origin ? &sheet->load.fresh : &sheet->load.late) += run->count;
+    sheet->load.blob_bytes += run->blob_bytes;
+    return 0;
 }
 
 static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Sheet given = {0};
+    BORROWED(haul);
     int mixed, sealed;
-    if (!PyArg_ParseTuple(args, "(SO!O!p)pdd(ddnnnnO!O)", &given.cells, &PyDict_Type, &given.others, &PyList_Type,
-                          &given.haul, &mixed, &sealed, &given.started, &given.deadline, &given.low, &given.high,
-                          &given.late_room, &given.blob_room, &given.result_room, &given.growth, &PySet_Type,
-                          &given.passed, &given.judge))
+    if (!PyArg_ParseTuple(args, "(SO!y*p)p(ddd)(ddnnnnO!O)", &given.cells, &PyDict_Type, &given.others, &haul,
+                          &mixed, &sealed, &given.started, &given.deadline, &given.expires, &given.low,
+                          &given.high, &given.late_room, &given.blob_room, &given.result_room, &given.growth,
+                          &PySet_Type, &given.passed, &given.judge))
         return NULL;
     given.mixed = mixed, given.sealed = sealed;
     given.fanout = PyBytes_GET_SIZE(given.cells) / sizeof(Cell);
-    if (given.fanout < 1 || given.fanout > MAX_SEATS)
-        return PyErr_Format(PyExc_ValueError, "a round cannot have %zd seats", given.fanout);
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(given.haul) && !PyErr_Occurred(); i++)
-        for (const Run *run = NULL; (run = next_run(PyList_GET_ITEM(given.haul, i), run));)
-            count_run(&given.load, run);
-    Sheet *sheet = PyErr_Occurred() ? NULL : (Sheet *)type->tp_alloc(type, 0);
-    if (sheet) {
-        given.ob_base = sheet->ob_base;
-        *sheet = given;
-        Py_INCREF(given.cells), Py_INCREF(given.others), Py_INCREF(given.haul);
-        Py_INCREF(given.passed), Py_INCREF(given.judge);
-    }
+    REQUIRE(given.fanout >= 1 && given.fanout <= MAX_SEATS);
+    Sheet *sheet = (Sheet *)type->tp_alloc(type, 0);
+    if (!sheet)
+        return NULL;
+    given.ob_base = sheet->ob_base;
+    *sheet = given;
+    sheet->haul = PyBytes_FromString("");
+    Py_INCREF(given.cells), Py_INCREF(given.others), Py_INCREF(given.passed), Py_INCREF(given.judge);
+    for (const Run *run = NULL; (run = next_run(&haul, run)) && add_to_haul(sheet, run) == 0;)
+        continue;
+    if (PyErr_Occurred())
+        Py_CLEAR(sheet);
     return (PyObject *)sheet;
+}
+
+static PyObject *sheet_haul(Sheet *sheet, void *unused) {
+    OWNED all = PyMemoryView_FromObject(sheet->haul);
+    return all ? PySequence_GetSlice(all, 0, sheet->haul_bytes) : NULL;
+}
+
+static PyObject *sheet_seal(Sheet *sheet, PyObject *unused) {
+    Py_SETREF(sheet->haul, PyBytes_FromString(""));
+    sheet->haul_bytes = 0, sheet->sealed = true;
+    Py_RETURN_NONE;
 }
 
 static void sheet_free(Sheet *sheet) {
@@ -59,13 +84,17 @@ static PyObject *sheet_ledger(Sheet *sheet, PyObject *args) {
 static PyMemberDef members[] = {
     {"cells", T_OBJECT_EX, offsetof(Sheet, cells), READONLY},
     {"others", T_OBJECT_EX, offsetof(Sheet, others), READONLY},
-    {"haul", T_OBJECT_EX, offsetof(Sheet, haul), READONLY},
     {"mixed", T_BOOL, offsetof(Sheet, mixed)},
-    {"sealed", T_BOOL, offsetof(Sheet, sealed)},
     {0},
 };
 
-static PyMethodDef methods[] = {{"ledger", (PyCFunction)sheet_ledger, METH_VARARGS}, {0}};
+static PyGetSetDef properties[] = {{"haul", (getter)sheet_haul}, {0}};
+
+static PyMethodDef methods[] = {
+    {"seal", (PyCFunction)sheet_seal, METH_NOARGS},
+    {"ledger", (PyCFunction)sheet_ledger, METH_VARARGS},
+    {0},
+};
 
 static PyTypeObject SheetType = {
     PyVarObject_HEAD_INIT(NULL, 0)
@@ -74,6 +103,7 @@ static PyTypeObject SheetType = {
     .tp_new = sheet_new,
     .tp_dealloc = (destructor)sheet_free,
     .tp_members = members,
+    .tp_getset = properties,
     .tp_methods = methods,
 };
 
@@ -106,6 +136,8 @@ static int set_aside(Sheet *sheet, unsigned seat, Cell cell) {
 static int fill_cells(Sheet *sheet, const Run *run) {
     if (own_cells(sheet) < 0)
         return -1;
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
+        __builtin_prefetch(cells_of(sheet) + row->seat, 1);
     for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++) {
         if (row->seat >= sheet->fanout) {
             PyErr_SetString(PyExc_ValueError, "a logged seat is past the fan-out");
@@ -122,19 +154,20 @@ static int fill_cells(Sheet *sheet, const Run *run) {
 }
 
 static PyObject *record(PyObject *module, PyObject *args) {
-    PyObject *sheets, *runs;
-    if (!PyArg_ParseTuple(args, "O!S", &PyDict_Type, &sheets, &runs))
+    PyObject *sheets;
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "O!y*", &PyDict_Type, &sheets, &runs))
         return NULL;
-    for (const Run *run = NULL; (run = next_run(runs, run));) {
+    for (const Run *run = NULL; (run = next_run(&runs, run));) {
         Sheet *origin = find_sheet(sheets, run->origin);
         if (!origin || fill_cells(origin, run) < 0)
             return NULL;
         if (!is_receipt(run->outcome))
             continue;
-        Sheet *target = find_sheet(sheets, target_of(run->origin, run->outcome));
-        if (!target || append_new(target->haul, PyBytes_FromStringAndSize((char *)run, run_bytes(run))) < 0)
+        uint64_t key = target_of(run->origin, run->outcome);
+        Sheet *target = key == run->origin ? origin : find_sheet(sheets, key);
+        if (!target || add_to_haul(target, run) < 0)
             return NULL;
-        count_run(&target->load, run);
     }
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
@@ -147,7 +180,7 @@ typedef struct {
 typedef struct {
     Found *found;
     Sorted *order;
-    size_t count;
+    size_t count, room;
     unsigned arrivals[ARRIVAL_BINS];
 } Gathering;
 
@@ -167,17 +200,15 @@ static void take_run(Gathering *all, const Run *run) {
 }
 
 /* Takes the runs that this round counts, or only counts their rows if there is nowhere to put them yet. */
-static int walk(PyObject *chunks, uint64_t key, Gathering *all) {
-    all->count = 0;
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(chunks) && !PyErr_Occurred(); i++)
-        for (const Run *run = NULL; (run = next_run(PyTuple_GET_ITEM(chunks, i), run));) {
-            if (!is_receipt(run->outcome) || target_of(run->origin, run->outcome) != key)
-                continue;
-            if (all->found)
-                take_run(all, run);
-            else
-                all->count += run->count;
-        }
+static int walk(const Py_buffer *runs, uint64_t key, Gathering *all) {
+    for (const Run *run = NULL; (run = next_run(runs, run));) {
+        if (!is_receipt(run->outcome) || target_of(run->origin, run->outcome) != key)
+            continue;
+        if (all->found)
+            take_run(all, run);
+        else
+            all->room += run->count;
+    }
     return PyErr_Occurred() ? -1 : 0;
 }
 
@@ -224,15 +255,19 @@ static PyObject *columns_of(const Gathering *all, const Sorted *order) {
 }
 
 static PyObject *gather(PyObject *module, PyObject *args) {
-    PyObject *chunks, *columns = NULL;
+    PyObject *held, *more, *columns = NULL;
     unsigned long long key;
-    Gathering all = {0};
-    if (!PyArg_ParseTuple(args, "O!K", &PyTuple_Type, &chunks, &key) || walk(chunks, key, &all) < 0)
+    if (!PyArg_ParseTuple(args, "O!KS", &SheetType, &held, &key, &more))
         return NULL;
-    all.found = PyMem_New(Found, all.count), all.order = PyMem_New(Sorted, 2 * all.count);
+    Py_buffer haul = {.buf = PyBytes_AS_STRING(((Sheet *)held)->haul), .len = ((Sheet *)held)->haul_bytes};
+    Py_buffer runs = {.buf = PyBytes_AS_STRING(more), .len = PyBytes_GET_SIZE(more)};
+    Gathering all = {0};
+    if (walk(&haul, key, &all) < 0 || walk(&runs, key, &all) < 0)
+        return NULL;
+    all.found = PyMem_New(Found, all.room), all.order = PyMem_New(Sorted, 2 * all.room);
     if (!all.found || !all.order)
         PyErr_NoMemory();
-    else if (walk(chunks, key, &all) == 0)
+    else if (walk(&haul, key, &all) == 0 && walk(&runs, key, &all) == 0)
         columns = columns_of(&all, sort(all.order, all.count));
     PyMem_Free(all.found), PyMem_Free(all.order);
     return columns;

@@ -19,7 +19,7 @@ typedef struct {
 } Item;
 
 typedef struct {
-    PyObject *sheets, *route, *errors, *spares;
+    PyObject *sheets, *known, *route, *errors, *spares;
     double clock;
     char *end;       /* of the runs written so far */
     uint64_t target; /* the round that took the last receipt, */
@@ -202,12 +202,21 @@ static void note_errors(Batch *batch, const Item *items, size_t count) {
         }
 }
 
+/* Where a good result goes whose origin is not open. */
+static uint32_t route(const Batch *batch, const Sheet *sheet, uint64_t origin) {
+    if (sheet && batch->clock > sheet->expires)
+        return TOO_OLD;
+    PyObject *of_job = sheet ? lookup(batch->known, origin >> 32, &PyDict_Type) : NULL;
+    PyObject *known = of_job ? lookup(of_job, origin, &PyLong_Type) : NULL;
+    if (known || PyErr_Occurred())
+        return as_outcome(Py_XNewRef(known));
+    return as_outcome(PyObject_CallFunction(batch->route, "K", (unsigned long long)origin));
+}
+
 /* Starts from where the origin's results would go, and takes away what may not go there. */
 static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t count) {
     Sheet *sheet = (Sheet *)Py_XNewRef(lookup(batch->sheets, origin, sheet_type));
-    uint32_t goes = origin;
-    if ((!sheet || sheet->sealed) && !PyErr_Occurred())
-        goes = as_outcome(PyObject_CallFunction(batch->route, "K", (unsigned long long)origin));
+    uint32_t goes = sheet && !sheet->sealed ? origin : route(batch, sheet, origin);
     for (size_t i = 0; i < count; i++)
         *items[i].outcome = goes;
     if (!sheet)
@@ -277,8 +286,8 @@ static PyObject *decide_all(Batch *batch, const Item *listed, Item *items, Sorte
 static PyObject *decide(PyObject *module, PyObject *args) {
     Batch batch = {0};
     PyObject *reports, *runs = NULL;
-    if (!PyArg_ParseTuple(args, "O!O!Od", &PyDict_Type, &batch.sheets, &PyTuple_Type, &reports, &batch.route,
-                          &batch.clock))
+    if (!PyArg_ParseTuple(args, "O!O!O!Od", &PyDict_Type, &batch.sheets, &PyTuple_Type, &reports, &PyDict_Type,
+                          &batch.known, &batch.route, &batch.clock))
         return NULL;
     Py_ssize_t count = list_items(reports, NULL, NULL);
     if (count < 0)

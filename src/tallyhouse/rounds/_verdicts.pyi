@@ -7,8 +7,9 @@ from tallyhouse.rounds._sheet import Sheet
 def decide(
     sheets: dict[int, Sheet],
     reports: tuple[tuple[bytes, tuple[bytes, ...]], ...],
+    known: dict[int, dict[int, int]],
     route: Callable[[int], int],
     clock: float,
     /,
 ) -> tuple[list[bytes], bytes, list[tuple[int, bytes]], list[tuple[int, int]]]:
-    """See verdicts.Verdicts. `route` gives the outcome of a good result whose origin is not open."""
+    """See verdicts.Verdicts. `route` says where results go whose origin is not open, unless it is `known`."""

@@ -22,7 +22,7 @@ from tallyhouse.rounds.seats import Seating, Seats
 from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
 from tallyhouse.rounds.state import load_of
 from tallyhouse.rounds.surroundings import Surroundings
-from tallyhouse.rounds.verdicts import decide
+from tallyhouse.rounds.verdicts import Routes, decide
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update, round_key
 
@@ -66,6 +66,7 @@ class Leader:
         self._reports: deque[tuple[Session, Report]] = deque()
         self._commands: deque[tuple[Command, Reply]] = deque()
         self._barriers: list[Reply] = []
+        self._routes: Routes = {}
         self._pending = _Pending()
         self._next_entry, self._next_look = clock, 0.0
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
@@ -157,6 +158,8 @@ class Leader:
             self.offers.ask(jobs[seating.round.key >> 32], seating, dealt, first=False)
         touched = {*opened, *(skip.job for skip in entry.skips)}
         touched.update(c.call.job if isinstance(c, CheckedSubmit) else c.job for c in entry.commands)
+        for job_id in touched.union(seal.job_id for seal in entry.seals):
+            self._routes.pop(job_id, None)
         for job_id in touched & jobs.keys():
             self._schedule.review(jobs[job_id])
         changed = any(not isinstance(command, CheckedSubmit) for command in entry.commands)
@@ -212,7 +215,7 @@ class Leader:
                 entry.names |= report.names
         if not taken:
             return
-        verdicts = decide(self._machine, [report for _, report in taken], entry.clock)
+        verdicts = decide(self._machine, [report for _, report in taken], self._routes, entry.clock)
         entry.runs, entry.errors = verdicts.runs, verdicts.errors
         self.seats.settle(verdicts.runs, verdicts.spares)
         pending.outcomes = list(zip([session for session, _ in taken], verdicts.outcomes, strict=True))

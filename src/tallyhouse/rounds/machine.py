@@ -71,9 +71,9 @@ class Machine:
         job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
         kept = None
         if spec.keep_values:
-            values = contributions(round_.key, sheet.haul).values
+            values = contributions(sheet, round_.key).values
             kept = KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
-        job.retire_at = max(job.retire_at, self.clock, round_.due + spec.late_window)
+        job.retire_at = max(job.retire_at, self.clock, round_.expires)
         heapq.heappush(self.retiring, (job.retire_at, round_.key))
         expires = self.clock + (spec.keep or math.inf)
         remembered = job.retire_at + records.OUTCOME_MEMORY_S
@@ -86,9 +86,11 @@ class Machine:
         if label := round_.asked.label:
             until = self.clock + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
             self._store(records.label_key(job.id, label), encode(job.labels[label]), until)
-        round_.sealed = sheet.sealed = True
+            if not job.may_have_sealed(label):
+                job.last_labels[label[0]] = label
+        round_.sealed = True
+        sheet.seal()
         round_.errors.clear()
-        sheet.haul.clear()
         round_.asked = Queued(b"", seal.key, label)
         job.sealed = seal.round
         job.short += seal.status == "short"

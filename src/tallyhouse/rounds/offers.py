@@ -77,7 +77,7 @@ class Offers:
     def ask(self, job: Job, seating: Seating, dealt: Deal, first: bool) -> None:
         round_ = seating.round
         spec = round_.spec
-        times = round_.started, round_.due, round_.started + hold_s(job), round_.due + spec.late_window
+        times = round_.started, round_.due, round_.started + hold_s(job), round_.expires
         lull = self._hurry.lull(job, seating) if first else round_.due
         for session, seats in dealt:
             stamp = session.stamp if first else None

@@ -58,6 +58,10 @@ def is_name(key: bytes) -> bool:
     return key.startswith(bytes(4))
 
 
+def is_seal(key: bytes) -> bool:
+    return key[4:5] == b"s" and job_of(key) is not None
+
+
 def round_of(record: Record) -> int | None:
     """The sealed round that a job's record describes. A ledger is about deliveries, and describes none."""
     match record.key[4:5]:

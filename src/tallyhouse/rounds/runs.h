@@ -17,6 +17,7 @@
 #define MALFORMED (FIRST_CODE + 7)
 #define ROUND_FULL (FIRST_CODE + 9)
 #define LAST_FAILURE ROUND_FULL
+#define TOO_OLD (FIRST_CODE + 32)
 #define LATE_SHARE (FIRST_CODE + 33)
 #define SEAT_TAKEN (FIRST_CODE + 37)
 #define SECOND_SEAT (FIRST_CODE + 38)
@@ -58,11 +59,12 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    PyObject *cells, *others, *haul; /* bytes, dict and list */
+    PyObject *cells, *others, *haul; /* bytes, a dict, and bytes with room to spare */
+    Py_ssize_t haul_bytes;
     Py_ssize_t fanout;
     char mixed, sealed;
     Load load; /* of the haul */
-    double started, deadline, low, high;
+    double started, deadline, expires, low, high;
     Py_ssize_t late_room, blob_room, result_room, growth;
     PyObject *passed, *judge;
 } Sheet;
@@ -88,14 +90,10 @@ static inline PyObject *lookup(PyObject *dict, uint64_t key, PyTypeObject *type)
     return found;
 }
 
-/* Steps through a bytes object of runs, from a `previous` of NULL. Look for an exception at the end. */
-static inline const Run *next_run(PyObject *runs, const Run *previous) {
-    if (!PyBytes_Check(runs)) {
-        PyErr_SetString(PyExc_TypeError, "runs must be bytes");
-        return NULL;
-    }
-    const char *at = previous ? (const char *)previous + run_bytes(previous) : PyBytes_AS_STRING(runs);
-    size_t left = PyBytes_AS_STRING(runs) + PyBytes_GET_SIZE(runs) - at;
+/* Steps through runs, from a `previous` of NULL. Look for an exception at the end. */
+static inline const Run *next_run(const Py_buffer *runs, const Run *previous) {
+    const char *at = previous ? (const char *)previous + run_bytes(previous) : runs->buf;
+    size_t left = (const char *)runs->buf + runs->len - at;
     const Run *run = (const Run *)at;
     if (left >= sizeof(Run) && left >= run_bytes(run) && run->arrival_bin < ARRIVAL_BINS)
         return run;

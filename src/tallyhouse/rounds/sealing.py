@@ -98,7 +98,7 @@ def add_seal(
 
 
 def _held(machine: Machine, key: int, entry: Entry) -> Contributions:
-    return contributions(key, (*machine.sheets[key].haul, entry.runs))
+    return contributions(machine.sheets[key], key, entry.runs)
 
 
 def tell_gateways(seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:

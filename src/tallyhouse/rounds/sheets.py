@@ -1,7 +1,6 @@
 """Makes a round's sheet of results, and reads contributions back out of runs."""
 
 import math
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +21,7 @@ class Image(Struct, array_like=True):
     """A sheet as it stands, but for its cells, which are stored apart to be compressed."""
 
     others: dict[tuple[int, int], int] = {}
-    haul: list[bytes] = []
+    haul: memoryview = memoryview(b"")
     mixed: bool = False
 
 
@@ -45,16 +44,16 @@ def new_sheet(round_: Round, image: Image, cells: bytes) -> Sheet:
     room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
     rules = low, high, *room, aggregate.growth(0), aggregate.passed, judge
     contents = cells, image.others, image.haul, image.mixed
-    return Sheet(contents, round_.sealed, round_.started, spec.deadline, rules)
+    return Sheet(contents, round_.sealed, (round_.started, spec.deadline, round_.expires), rules)
 
 
 def image_of(sheet: Sheet) -> Image:
-    return Image(dict(sheet.others), list(sheet.haul), sheet.mixed)
+    return Image(dict(sheet.others), sheet.haul, sheet.mixed)
 
 
-def contributions(key: int, runs: Iterable[bytes]) -> Contributions:
-    """What these runs give to one round."""
-    people, kinds, words, blobs, arrivals = gather(tuple(runs), key)
+def contributions(sheet: Sheet, key: int, runs: bytes = b"") -> Contributions:
+    """What a round holds, with its share of runs that have yet to be recorded."""
+    people, kinds, words, blobs, arrivals = gather(sheet, key, runs)
     rows, kind, word = (
         np.frombuffer(people, CONTRIBUTOR),
         np.frombuffer(kinds, "u1"),

@@ -39,6 +39,7 @@ class Job(Struct, array_like=True):
     short: int = 0
     partial: int = 0
     recent: list[tuple[str, float]] = []
+    last_labels: dict[int, bytes] = {}  # the furthest key and request id sealed, by their first byte
 
     @property
     def ended(self) -> bool:
@@ -52,6 +53,11 @@ class Job(Struct, array_like=True):
     def load(self) -> float:
         """Seats a second that it asks for, as far as that is known ahead."""
         return 0.0 if self.ended else load_of(self.spec)
+
+    def may_have_sealed(self, label: bytes) -> bool:
+        """Keys often count up, and then a new one is known to be new without a look at history."""
+        last = self.last_labels.get(label[0], b"")
+        return (len(label), label) <= (len(last), last)
 
     def info(self, shard: int, blocked: str = "") -> JobInfo:
         return JobInfo(
@@ -92,6 +98,11 @@ class Round(Struct, array_like=True):
     @property
     def due(self) -> float:
         return self.started + self.spec.deadline
+
+    @property
+    def expires(self) -> float:
+        """The end of its window for late work."""
+        return self.due + self.spec.late_window
 
     @property
     def carries(self) -> bool:

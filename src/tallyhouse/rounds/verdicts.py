@@ -20,15 +20,21 @@ class Verdicts(NamedTuple):
     spares: list[tuple[int, int]]  # second seats that were answered again, by round
 
 
-def decide(machine: Machine, reports: list[Report], clock: float) -> Verdicts:
+Routes = dict[int, dict[int, int]]  # destinations, by job and origin. Drop a job's whenever it changes.
+
+
+def decide(machine: Machine, reports: list[Report], known: Routes, clock: float) -> Verdicts:
     def route(key: int) -> int:
         if origin := machine.rounds.get(key):
-            return destination(machine, origin, clock)
+            goes = known.setdefault(key >> 32, {})[key] = int(destination(machine, origin))
+            return goes
         job = machine.jobs.get(key >> 32)
         return Code.RETIRED if job is None or key & 0xFFFFFFFF <= job.retired else Code.UNKNOWN
 
+    if len(known) > len(machine.jobs):  # some are of jobs that have been forgotten
+        known.clear()
     batches = tuple([(report.results, tuple(report.blobs)) for report in reports])
-    outcomes, runs, failures, spares = _verdicts.decide(machine.sheets, batches, route, clock)
+    outcomes, runs, failures, spares = _verdicts.decide(machine.sheets, batches, known, route, clock)
     errors: dict[int, list[str]] = {}
     for key, blob in failures:
         text, held = blob[-limits.ERROR_BYTES :].decode(errors="replace"), machine.open[key].errors
@@ -37,12 +43,10 @@ def decide(machine: Machine, reports: list[Report], clock: float) -> Verdicts:
     return Verdicts(outcomes, runs, errors, spares)
 
 
-def destination(machine: Machine, origin: Round, clock: float) -> int:
-    """The round that a good result from a sealed origin joins, or why it joins none."""
+def destination(machine: Machine, origin: Round) -> int:
+    """The round that a good result from a sealed origin joins, or why none, if it is not too old."""
     spec, job = origin.spec, machine.jobs[origin.key >> 32]
-    if clock > origin.started + spec.deadline + spec.late_window:
-        return Code.TOO_OLD
-    if spec.late != "carry" and not origin.carries:
+    if not origin.carries:
         return Code.LATE_REFUSED if spec.late == "refuse" else Code.OTHER_QUESTION
     if job.sealed == job.opened:
         return Code.JOB_CLOSED if job.ended else Code.WAIT

@@ -46,15 +46,16 @@ class History:
 
     def add(self, records: list[Record]) -> None:
         with self._lock:
+            queued = []
             for record in records:
                 self.head = max(self.head, record.seq)
-                span = ((record.seq, record.seq + 1),)
                 if self.pending_bytes >= MAX_PENDING_BYTES:
-                    self._shed = spans.union(self._shed, span)
-                    continue
-                self._pending.append(record)
-                self._queued = spans.union(self._queued, span)
-                self.pending_bytes += _size_bytes(record)
+                    self._shed = spans.union(self._shed, _spans_of([record]))
+                else:
+                    queued.append(record)
+                    self.pending_bytes += _size_bytes(record)
+            self._pending += queued
+            self._queued = spans.union(self._queued, _spans_of(queued))
 
     def skip_to(self, seq: int) -> None:
         with self._lock:
@@ -90,8 +91,7 @@ class History:
         """Store a reply to Copy. A row that it lacks may have been replaced, at any number up to its head."""
 
         def step(file: HistoryFile) -> None:
-            for row in copied.rows:
-                file.merge(row)
+            file.merge_all(copied.rows)
             file.state.held = spans.union(file.state.held, copied.held)
             self._commit(file)
 
@@ -196,8 +196,7 @@ class History:
         with self._lock:
             records, queued = self._pending[self._applied :], self._queued
             self._applied_head = self.head
-        for record in records:
-            file.merge(Row(record.seq, record.key, record.body, record.expires, record.expires))
+        file.merge_all([Row(each.seq, each.key, each.body, each.expires, each.expires) for each in records])
         self._applied += len(records)
         file.state.held = spans.union(file.state.held, queued)
 
@@ -207,7 +206,7 @@ class History:
         with self._lock:
             self.pending_bytes -= sum(map(_size_bytes, self._pending[: self._applied]))
             del self._pending[: self._applied]
-            self._queued = spans.union((record.seq, record.seq + 1) for record in self._pending)
+            self._queued = _spans_of(self._pending)
             self._stored, self._applied = file.state.held, 0
 
     def _forget(self, file: HistoryFile, seq: int) -> None:
@@ -223,6 +222,10 @@ class History:
         self._folder.rename(self._aside)
         if sum(path.stat().st_size for path in self._aside.iterdir()) > shutil.disk_usage(self._aside).free:
             shutil.rmtree(self._aside)
+
+
+def _spans_of(records: list[Record]) -> Spans:
+    return spans.union([(record.seq, record.seq + 1) for record in records])
 
 
 def _size_bytes(record: Record) -> int:

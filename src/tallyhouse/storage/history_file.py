@@ -6,6 +6,7 @@ a damaged tree no longer finds. So every search is made in two separate trees, w
 
 import math
 import sqlite3
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -19,6 +20,7 @@ from tallyhouse.wire.history import DROP, Row, Spans
 
 VERSION = 1
 PAGE_ROWS = 256
+BATCH_ROWS = 32  # in one statement, since each hands the interpreter to another thread and back
 
 _SETTINGS = (
     "locking_mode = EXCLUSIVE",  # no shared-memory file, whose mapping would fault on a full disk
@@ -44,6 +46,7 @@ _SCHEMA = [
 ]
 _FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
                   (SELECT seq FROM records INDEXED BY by_key_again WHERE key = ?1)"""
+_AMONG = "SELECT key, seq FROM records {} WHERE key IN (%s) ORDER BY key"
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
 _NOT_DAMAGE = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY")
@@ -158,7 +161,27 @@ class HistoryFile:
             raise Damaged("the expiry index is wrong")
         return row
 
-    def merge(self, row: Row) -> None:
+    def find_all(self, keys: list[bytes]) -> dict[bytes, int]:
+        """The number of each of these keys that is there."""
+        found: dict[bytes, int] = {}
+        for some in _batches(keys):
+            query = _AMONG % ", ".join("?" * len(some))
+            found.update(self._agreed(query, "INDEXED BY by_key", "INDEXED BY by_key_again", *some))
+        return found
+
+    def merge_all(self, rows: list[Row]) -> None:
+        """Merge each row. Nearly all have new keys, and those go in together."""
+        taken = set(self.find_all([row.key for row in rows]))
+        new: list[Row] = []
+        rest: list[Row] = []
+        for row in rows:
+            (rest if row.key in taken or row.key.startswith(DROP) else new).append(row)
+            taken.add(row.key)
+        self.put(*new)
+        for row in rest:
+            self._merge(row)
+
+    def _merge(self, row: Row) -> None:
         """Keep the later of this row and its key's present one. Order and repetition make no difference."""
         present = self.get(row.key)
         if present and present.seq > row.seq:
@@ -171,10 +194,12 @@ class HistoryFile:
         else:
             self.put(replace(row, due=max(row.due, present.due if present else -math.inf)))
 
-    def put(self, row: Row) -> None:
-        self._run(
-            "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", row.seq, row.key, row.due, _checked(row)
-        )
+    def put(self, *rows: Row) -> None:
+        for some in _batches(rows):
+            fields = [field for row in some for field in (row.seq, row.key, row.due, _checked(row))]
+            self._run(
+                "INSERT OR REPLACE INTO records VALUES " + ", ".join(["(?, ?, ?, ?)"] * len(some)), *fields
+            )
 
     def delete(self, seq: int) -> None:
         self._run("DELETE FROM records WHERE seq = ?", seq)
@@ -197,6 +222,10 @@ class HistoryFile:
             if name.startswith(_NOT_DAMAGE) and name not in _BAD_SECTOR:
                 raise OSError(str(error)) from error
             raise Damaged(name) from None
+
+
+def _batches(items: Sequence[T]) -> list[Sequence[T]]:
+    return [items[at : at + BATCH_ROWS] for at in range(0, len(items), BATCH_ROWS)]
 
 
 def _checked(item: Row | State) -> bytes:

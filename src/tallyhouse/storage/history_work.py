@@ -101,7 +101,7 @@ def scrub(file: HistoryFile) -> list[Row]:
         file.forget_cache()
         file.state.unscrubbed = file.state.held
     done, rows = copy(file, file.state.unscrubbed, SCRUB_ROWS)
-    if any(file.find(row.key) != row.seq for row in rows):
+    if file.find_all([row.key for row in rows]) != {row.key: row.seq for row in rows}:
         raise Damaged("a row is missing from the key indexes")
     file.state.unscrubbed = spans.without(file.state.unscrubbed, done)
     return rows

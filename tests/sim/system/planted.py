@@ -78,7 +78,7 @@ def forgotten_refusal(record, state, runs):
 def snapshot_without_outcomes(restore, data):
     state = restore(data)
     for key, sheet in state.sheets.items():
-        if sheet.sealed:
+        if state.rounds[key].sealed:
             blank = bytes(len(sheet.cells))
             state.sheets[key] = sheets.new_sheet(state.rounds[key], sheets.image_of(sheet), blank)
     return state
@@ -95,9 +95,9 @@ def worker_counts_twice(apply, state, entry):
 
 
 @bug(verdicts, "destination", "worker_pauses")
-def late_work_joins_another_question(destination, state, origin, clock):
+def late_work_joins_another_question(destination, state, origin):
     spec = replace(origin.spec, late="carry") if origin.spec.late == "auto" else origin.spec
-    return destination(state, replace(origin, spec=spec), clock)
+    return destination(state, replace(origin, spec=spec))
 
 
 @bug(JobSpec, "quorum_count", "worker_deaths")
