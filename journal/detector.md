@@ -7,6 +7,8 @@ suspicion lowers the quorum and the live count. A short fixed timeout is simples
 
 The detector has two parts. A beat's **margin is learned** from the late beats of all the gateway's workers. The
 **crowd rule** gives a lone silence three beats, but only one when 1% of the workers (at least 8) are overdue together.
+A gateway that hears nobody at all while that crowd forms blames its own network, and waits the full second. The
+figures below predate that rule.
 
 ## In a model
 

@@ -12,9 +12,13 @@ Each gateway sends the ids of its live workers to every catalog replica, five ti
 on the leader would send a third as much, but a new leader would know nothing until it had heard every gateway.
 That was ruled out on paper, and not built.
 
-A front asks its own node's replica. If that one does not know, or hears no gateway of some node, the front asks
-the others too and takes the answer that rests on the most gateways. That covers a partial partition, where a
-replica has a majority and still misses a node. Each try waits 0.1 s, and the wait is added to the age.
+A front asks its own node's replica. If that one does not know, or lacks a fresh census from some gateway, the front
+asks the others too. A replica can only miss workers, so it takes the highest count. If every replica lacks a gateway
+that another hears, it says `unknown`. Each try waits 0.1 s, and the wait is added to the age.
+
+The first rule took the answer that rested on the most gateways. A node that has just rejoined has empty gateways,
+which only its own replica hears, so they outvote a full one whose link is still being redialled. That fits the one
+low count seen after a heal on separate machines: 2,247 of 3,000, which is three gateways of four.
 
 ## How it is merged
 
@@ -29,18 +33,18 @@ Best of 15 runs on random ids, one core of an AMD EPYC, NumPy 2.4:
 
 The merge is done when someone asks, and is reused for 0.2 s unless a census in it expires. That is cheap enough
 that sending differences, with their resynchronisation, was not tried. The price is traffic: 8 bytes a worker,
-five times a second, to each replica.
+five times a second, to each replica. The catalog's CPU is mostly heartbeats: in a profile at full load, no function
+of the count was among the twelve costliest on any replica.
 
 ## When a census stops counting
 
-A census is dropped 0.6 s after its gateway judged it. The first plan had two faults, both found on paper:
+No worker is counted more than 1.75 s after its last frame. A census may list a worker that has been silent for 1 s, so
+all of it counts for 0.75 s. It lists first the workers heard in the last 0.35 s, and those count for 1.4 s. Before
+that split, a gateway that stalled for 0.6 s took its workers out of the count: on separate machines, 9,000 of 10,000.
 
-- It also dropped a census when its link closed. But a dead gateway's workers are alive and reconnecting, and a
-  replica whose links are all reset would at once report its own workers as the fleet. Age alone is now the rule.
-- It said `unknown` only after 0.7 s without a majority. The other nodes' censuses expire 0.4 to 0.6 s after a
-  cut, so for up to 0.3 s the count would be wrong and look fresh. Now it is also unknown if a census has expired
-  since the last contact with a majority, and that contact is over 0.2 s old. An election expires no census, so
-  it leaves no gap.
+Age is the only rule. Dropping a census when its link closes was ruled out on paper: a dead gateway's workers are
+alive and reconnecting, and a replica whose links are all reset would report its own workers as the fleet. A replica
+that is cut off says `unknown` after 0.7 s, well before the other nodes' censuses run out.
 
 After a start, a stall of its own or a time without a majority, a replica says `unknown` for 0.5 s. What it reads
 then may have waited in a socket, and gateways may still be redialling.
@@ -48,7 +52,7 @@ then may have waited in a socket, and gateways may still be redialling.
 ## Measured
 
 Three nodes on one busy machine, 300 workers and 250 seals a second, with every node asked ten times a second.
-One run:
+One run, when a census counted for 0.6 s:
 
 | During | Samples | Unknown | Not 300 | Greatest age | Slowest call |
 | --- | --- | --- | --- | --- | --- |

@@ -59,6 +59,25 @@ def test_late_beats_widen_the_margin_and_cause_no_suspicion():
 
 def test_after_its_own_stall_it_gives_workers_a_beat_to_be_heard():
     fleet = Fleet(100)
-    fleet.now, fleet.silent = fleet.now + 0.5, 100
+    fleet.now, fleet.silent = fleet.now + 0.5, 90
     assert fleet.run(0.2) == 100
-    assert fleet.run(0.2) == 0
+    assert fleet.run(0.2) == 10
+
+
+def test_a_gateway_that_hears_nobody_suspects_its_network_until_the_cap():
+    fleet = Fleet(1000)
+    fleet.silent = 1000
+    assert fleet.run(0.4) == 1000
+    fleet.silent = 500  # half of the lost frames are resent later than the rest
+    assert fleet.run(0.2) == 1000
+    fleet.silent = 0
+    assert fleet.run(1) == 1000
+    fleet.silent = 1000
+    assert fleet.run(CAP_S + TICK_S) == 0
+
+
+def test_workers_that_missed_a_beat_are_live_but_not_prompt():
+    fleet = Fleet(100)
+    fleet.silent = 3
+    assert fleet.run(0.4) == 100
+    assert fleet.detector.prompt(100).tolist() == [False] * 3 + [True] * 97

@@ -5,16 +5,16 @@ import pytest
 from msgspec.structs import replace
 
 from tallyhouse.front.live import WAIT_S
-from tallyhouse.liveness.count import MAX_AGE_S, LiveCount
-from tallyhouse.liveness.detector import CAP_S
-from tallyhouse.wire.api import CountLive
+from tallyhouse.liveness.count import FRESH_S, KEPT_S, Count, LiveCount, best
+from tallyhouse.liveness.detector import CAP_S, PROMPT_S
+from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.mesh import Census
 
 A, B = ("a", 0), ("b", 0)
 
 
 def census(ids, pools=(), **fields):
-    fields = {"zones": {}, "benched": [], "counters": {}, "stamp": 0.0} | fields
+    fields = {"zones": {}, "benched": [], "counters": {}, "stamp": 0.0, "prompt": len(ids)} | fields
     return Census(np.array(ids, "<u8").tobytes(), 0.02, pools=list(pools), **fields)
 
 
@@ -56,14 +56,31 @@ def test_a_worker_that_moved_counts_once(replica):
 
 
 def test_detection_a_census_s_age_and_two_tries_at_asking_fit_in_the_promised_two_seconds():
-    assert CAP_S + MAX_AGE_S + 2 * WAIT_S < 2
+    assert max(CAP_S + FRESH_S, PROMPT_S + KEPT_S) + 2 * WAIT_S < 2
 
 
-def test_a_silent_gateway_ages_the_count_and_then_leaves_it(replica):
+def test_a_silent_gateways_workers_count_until_they_may_have_been_gone_too_long(replica):
+    """Worker 5 had missed a beat when it was listed, so it may have died a second before. 4 had not."""
+    replica.run(1, {A: BOTH[A], B: census([3, 4, 5], [([("h", None)], [], 3)], prompt=2)})
+    assert set(replica.run(0.7, {A: BOTH[A]})) == {5}
     assert set(replica.run(0.65, {A: BOTH[A]})) == {4}
-    assert 0.65 < replica.read().live.age < 0.75
-    assert replica.run(0.1, {A: BOTH[A]})[-1] == 3
+    assert 1.3 < replica.read().live.age < 1.4
     assert not replica.read().whole
+    assert replica.read(handler="h").live.count == 1
+    assert replica.run(0.05, {A: BOTH[A]}) == [3]
+
+
+def answer(count, *gateways, empty=()):
+    return Count(Live(count=count, age=0.0), {*gateways, *empty}, set(gateways))
+
+
+def test_empty_gateways_do_not_outvote_a_full_one():
+    rejoined, other = answer(3, A, empty=[("c", 0), ("c", 1)]), answer(4, A, B)
+    assert best([rejoined, other, answer(None)]) is other
+
+
+def test_no_count_is_given_when_each_replica_lacks_workers_that_another_hears():
+    assert best([answer(3, A), answer(2, B)]) is None
 
 
 @pytest.mark.parametrize("phase", range(4))

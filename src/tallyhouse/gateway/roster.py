@@ -152,10 +152,10 @@ class Roster:
             )
         )
         pools = [(list(hs), list(tags), sizes[n]) for (hs, tags), n in self._pools.items() if n in sizes]
-        workers = np.concatenate((self.worker[top][live], np.array(moving, "u8"))).tobytes()
-        return Census(
-            workers, max(0.0, now - self.detector.current_at), zones, pools, benched[:BENCHED], counters, now
-        )
+        prompt = live & self.detector.prompt(self.top)
+        ids = self.worker[top][prompt], self.worker[top][live & ~prompt], np.array(moving, "u8")
+        workers, age = np.concatenate(ids).tobytes(), max(0.0, now - self.detector.current_at)
+        return Census(workers, age, zones, pools, benched[:BENCHED], counters, now, prompt=len(ids[0]))
 
     def _zone_number(self, name: str) -> int:
         """When the table is full, a zone that has no workers left gives up its number, or else this is 0."""

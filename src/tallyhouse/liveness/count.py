@@ -6,10 +6,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
+from tallyhouse.liveness.detector import CAP_S, PROMPT_S
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.mesh import BENCHED, CENSUS_S, Census
 
-MAX_AGE_S = 0.75  # of a census; with 1 s to detect a silence, this leaves 0.25 s of the promised two
+UNHEARD_S = 1.75  # no worker is counted longer after its last frame, which leaves 0.25 s of the promised two
+FRESH_S = UNHEARD_S - CAP_S  # the age up to which all of a census counts,
+KEPT_S = UNHEARD_S - PROMPT_S  # and its prompt workers do
 CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
@@ -22,8 +25,17 @@ class Count(Struct, array_like=True):
     """One replica's answer. A front that is told of a missing node asks other replicas too."""
 
     live: Live
-    gateways: int = 0  # that it hears
-    whole: bool = False  # it hears every gateway of every node
+    counted: set[Gateway] = set()  # whose workers are in it
+    heard: set[Gateway] = set()  # those of them that have workers and whose censuses are fresh
+    whole: bool = False  # it has a fresh census from every gateway of every node
+
+
+def best(counts: list[Count]) -> Count | None:
+    """Replicas can only miss workers, so the highest is right, unless it lacks a gateway that one hears."""
+    known = [count for count in counts if count.live.count is not None]
+    heard = {gateway for count in known for gateway in count.heard}
+    full = [count for count in known if heard <= count.counted]
+    return max(full, key=lambda count: count.live.count or 0, default=None)
 
 
 class _Heard(NamedTuple):
@@ -33,14 +45,15 @@ class _Heard(NamedTuple):
 
 class _Merged(NamedTuple):
     censuses: dict[Gateway, Census]
+    fresh: dict[Gateway, Census]
     distinct: int
-    doubles: int  # workers that moved, and that their old gateway still lists
+    surplus: int  # listed workers that moved and so are listed twice, or that no longer count
     judged: float  # the oldest
-    at: float
+    until: float
 
 
 class LiveCount:
-    """A census is dropped only by age. A dead gateway's workers are alive, and most are back by then."""
+    """A census is dropped only by age. A dead or stalled gateway's workers live, and are soon heard."""
 
     def __init__(self, now: float) -> None:
         self._heard: dict[Gateway, _Heard] = {}
@@ -48,7 +61,6 @@ class LiveCount:
         self._merged: _Merged | None = None
         self._ticked = now
         self._trusted_from = now + SETTLE_S
-        self._lost_at = -np.inf  # when a census last expired
 
     def connected(self, gateway: Gateway) -> None:
         """It may have rebooted, and so have another clock."""
@@ -63,48 +75,50 @@ class LiveCount:
 
     def tick(self, now: float, contact_age: float) -> None:
         """Call more often than STALL_S, and before each read, with the time since a majority was heard."""
-        for gateway in [key for key, heard in self._heard.items() if now - heard.judged > MAX_AGE_S]:
+        for gateway in [key for key, heard in self._heard.items() if now - heard.judged > KEPT_S]:
             del self._heard[gateway]
-            self._lost_at = now
         if now - self._ticked > STALL_S or contact_age > CONTACT_S:
             self._trusted_from = now + SETTLE_S
-        elif contact_age > CENSUS_S and now - contact_age < self._lost_at:
-            # The silent gateway may be well, and this replica the one that is cut off.
-            self._trusted_from = max(self._trusted_from, now + CENSUS_S / 4)
         self._ticked = now
 
     def read(self, query: CountLive, nodes: set[str], now: float) -> Count:
         if now < self._trusted_from:
             return Count(Live(count=None, age=0.0))
         merged = self._merge(now)
-        censuses = merged.censuses
+        censuses, fresh = merged.censuses, merged.fresh
         live = Live(count=merged.distinct, age=now - merged.judged)
         if query.handler is not None or query.version is not None or query.tags:
             # Pools come as numbers, so take the most that is sure to hold no worker twice.
-            counts = [_matching(census, query) for census in censuses.values()]
-            live.count = max(sum(counts) - merged.doubles, *counts, 0)
+            counts = {gateway: _matching(census, query) for gateway, census in censuses.items()}
+            live.count = max(sum(counts.values()) - merged.surplus, *(counts[g] for g in fresh), 0)
         if query.detail:
-            _add_detail(live, censuses)
-        heard = Counter(node for node, _ in censuses)
-        whole = {node for (node, _), census in censuses.items() if heard[node] >= census.siblings}
-        return Count(live, len(censuses), nodes <= whole)
+            _add_detail(live, fresh)
+        siblings = Counter(node for node, _ in fresh)
+        whole = {node for (node, _), census in fresh.items() if siblings[node] >= census.siblings}
+        heard = {gateway for gateway, census in fresh.items() if census.workers}
+        return Count(live, set(censuses), heard, nodes <= whole)
 
     def by_node(self, now: float) -> dict[str, int]:
         """Workers on each node that is heard. Empty while the count is unknown."""
         if now < self._trusted_from:
             return {}
-        return _by_node({gateway: heard.census for gateway, heard in self._heard.items()})
+        return _by_node(self._fresh(now))
+
+    def _fresh(self, now: float) -> dict[Gateway, Census]:
+        return {key: heard.census for key, heard in self._heard.items() if now - heard.judged <= FRESH_S}
 
     def _merge(self, now: float) -> _Merged:
-        last = self._merged
-        if last and now - last.at < CENSUS_S and now - last.judged <= MAX_AGE_S:
-            return last
-        censuses = {gateway: heard.census for gateway, heard in self._heard.items()}
-        ids = np.frombuffer(bytearray().join(census.workers for census in censuses.values()), "<u8")
+        if self._merged and now < self._merged.until:
+            return self._merged
+        censuses, fresh = {gateway: heard.census for gateway, heard in self._heard.items()}, self._fresh(now)
+        lists = (c.workers if key in fresh else c.workers[: 8 * c.prompt] for key, c in censuses.items())
+        ids = np.frombuffer(bytearray().join(lists), "<u8")
         ids.sort()
-        doubles = int(np.count_nonzero(ids[1:] == ids[:-1]))
+        distinct = len(ids) - int(np.count_nonzero(ids[1:] == ids[:-1]))
+        surplus = sum(_by_node(censuses).values()) - distinct
         judged = min((heard.judged for heard in self._heard.values()), default=now)
-        self._merged = _Merged(censuses, len(ids) - doubles, doubles, judged, now)
+        ends = (heard.judged + (FRESH_S if key in fresh else KEPT_S) for key, heard in self._heard.items())
+        self._merged = _Merged(censuses, fresh, distinct, surplus, judged, min([now + CENSUS_S, *ends]))
         return self._merged
 
 

@@ -1,7 +1,8 @@
 """Judges which of a gateway's workers are silent.
 
 Workers are short-lived, so the margin for a late beat is learned from all of them together. One worker's
-silence is given a few beats. Many silences at once confirm each other, and are believed after one.
+silence is given a few beats. Many silences at once confirm each other, and are believed after one,
+provided that someone else is heard meanwhile: a gateway that hears nobody suspects its own network.
 """
 
 import numpy as np
@@ -10,6 +11,7 @@ from tallyhouse.wire.columns import Column
 from tallyhouse.wire.worker import BEAT_S
 
 CAP_S = 1.0  # no silence is forgiven past this, which leaves the live count its two seconds
+PROMPT_S = 0.35  # a worker heard this lately has missed no beat
 LEAST_MARGIN_S = 0.03
 FIRST_MARGIN_S = 0.15  # until enough beats have been seen
 LONE_BEATS = 3
@@ -18,6 +20,7 @@ CROWD_LEAST = 8
 SAMPLES = 50
 STALL_S = 0.1  # a gap in our own looking
 LONG_STALL_S = 0.7
+DEAF_S = 0.5  # after hearing nobody, for TCP to resend what was lost
 
 
 class Detector:
@@ -26,11 +29,13 @@ class Detector:
         self.margin = FIRST_MARGIN_S
         self._lateness: list[Column] = []
         self.current_at = 0.0  # the last verdict that rested on recent frames only
-        self._looked = self._unsure_until = self._blind_until = 0.0
+        self._looked = self._unsure_until = self._blind_until = self._heard_any = 0.0
 
     def hear(self, slots: Column, now: float) -> None:
         gaps = now - self.heard[slots]
         self.heard[slots] = now
+        if len(slots):
+            self._heard_any = now
         if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
             self.heard[slots] = now - CAP_S + 1.5 * BEAT_S
             return
@@ -48,12 +53,21 @@ class Detector:
         self._looked = now
         silence = now - self.heard[: len(connected)]
         overdue = silence > min(CAP_S, BEAT_S + self.margin)
+        crowd = max(CROWD_LEAST, CROWD_SHARE * np.count_nonzero(live))
+        due_since_any = silence < now - self._heard_any + BEAT_S
+        if now - self._heard_any > self.margin and np.count_nonzero(live & overdue & due_since_any) >= crowd:
+            self._unsure_until = now + DEAF_S
         patience = CAP_S if now < self._unsure_until else min(CAP_S, LONE_BEATS * BEAT_S + self.margin)
         lately = np.count_nonzero(connected & overdue & (silence < CAP_S))
-        if now >= self._unsure_until and lately >= max(CROWD_LEAST, CROWD_SHARE * np.count_nonzero(live)):
+        if now >= self._unsure_until and lately >= crowd:
             patience = 0.0
         alive: Column = connected & (~overdue | (live & (silence <= patience)))
         return alive
+
+    def prompt(self, slots: int) -> Column:
+        """Who had been heard within PROMPT_S at the last current verdict."""
+        prompt: Column = self.heard[:slots] >= self.current_at - PROMPT_S
+        return prompt
 
     def _learn(self) -> None:
         gaps = np.concatenate([np.zeros(0), *self._lateness])

@@ -122,6 +122,7 @@ class Census(Notice):
     counters: dict[str, float]  # totals since the process started, such as drained and lost workers
     stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
     siblings: int = 1  # gateways on its node
+    prompt: int = 0  # the first so many of its workers were heard within PROMPT_S
 
 
 class Crowd(Notice):
