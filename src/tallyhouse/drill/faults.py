@@ -74,10 +74,10 @@ class Saboteur:
         async with asyncio.TaskGroup() as group:
             for event in events:
                 await self._clock.until(event.at_s - AIM_S)
+                group.create_task(self._usage.sample())
                 jobs_led = await self._watch.jobs_led(
                     [name for name in self._cluster.names if name not in self._held]
                 )
-                await self._usage.sample()
                 await self._clock.until(event.at_s)
                 if isinstance(event, keys.RestartNode):
                     group.create_task(self._restart(event))
@@ -126,7 +126,7 @@ class Saboteur:
         start = self._clock.now()
         async with self._fault(event, node, gateway):
             self._say(f"{event.do}: {'' if whole else 'a gateway of '}node {node}, for {event.for_s:g} s")
-            await self._clock.until(event.at_s + event.for_s)
+            await self._clock.until(start + event.for_s)
         self._held.remove(node)
         if isinstance(event, keys.KillNode) and whole:
             await self._watch.wait_for(node, serving=event.disk != "kept")

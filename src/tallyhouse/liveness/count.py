@@ -32,9 +32,8 @@ class Count(Struct, array_like=True):
 
 def best(counts: list[Count]) -> Count | None:
     """Replicas can only miss workers, so the highest is right, unless it lacks a gateway that one hears."""
-    known = [count for count in counts if count.live.count is not None]
-    heard = {gateway for count in known for gateway in count.heard}
-    full = [count for count in known if heard <= count.counted]
+    heard = {gateway for count in counts for gateway in count.heard}
+    full = [count for count in counts if count.live.count is not None and heard <= count.counted]
     return max(full, key=lambda count: count.live.count or 0, default=None)
 
 
@@ -71,6 +70,8 @@ class LiveCount:
         stamp, sent = self._sent.get(gateway, (census.stamp, now))
         sent = min(now, sent + (census.stamp - stamp) * (1 + DRIFT))
         self._sent[gateway] = census.stamp, sent
+        if gateway not in self._heard:
+            self._merged = None
         self._heard[gateway] = _Heard(census, sent - census.age)
 
     def tick(self, now: float, contact_age: float) -> None:
@@ -82,10 +83,11 @@ class LiveCount:
         self._ticked = now
 
     def read(self, query: CountLive, nodes: set[str], now: float) -> Count:
-        if now < self._trusted_from:
-            return Count(Live(count=None, age=0.0))
         merged = self._merge(now)
         censuses, fresh = merged.censuses, merged.fresh
+        heard = {gateway for gateway, census in fresh.items() if census.workers}
+        if now < self._trusted_from:  # it can still bear out another replica's count, or belie it
+            return Count(Live(count=None, age=0.0), set(censuses), heard)
         live = Live(count=merged.distinct, age=now - merged.judged)
         if query.handler is not None or query.version is not None or query.tags:
             # Pools come as numbers, so take the most that is sure to hold no worker twice.
@@ -95,7 +97,6 @@ class LiveCount:
             _add_detail(live, fresh)
         siblings = Counter(node for node, _ in fresh)
         whole = {node for (node, _), census in fresh.items() if siblings[node] >= census.siblings}
-        heard = {gateway for gateway, census in fresh.items() if census.workers}
         return Count(live, set(censuses), heard, nodes <= whole)
 
     def by_node(self, now: float) -> dict[str, int]:
