@@ -91,6 +91,7 @@ class Host:
 
     def _cast(self, what: tuple[WorkerSpell, list[int]], now: float) -> None:
         spell, numbers = what
+        self._loop.digest()
         for number in self._workers.keys() & numbers:
             self._workers[number].undergo(spell, now)
 

@@ -2,6 +2,7 @@
 
 import select
 from math import inf
+from time import monotonic
 
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
@@ -36,7 +37,7 @@ class Link:
     def received(self, data: bytes, now: float) -> None:
         raise NotImplementedError
 
-    def arm(self) -> None:
+    def arm(self, now: float) -> None:
         """Call after anything that may have brought the core's wake-up forward."""
         raise NotImplementedError
 
@@ -84,17 +85,25 @@ class Link:
         if events & select.EPOLLOUT:
             self.write(b"", now)
         if events != select.EPOLLOUT:
-            self.read(now)
+            self._read()
 
-    def read(self, now: float) -> None:
-        if self.line is None or not self.line.ready:
+    def _read(self) -> None:
+        line = self.line
+        if line is None or not line.ready:
             return
         try:
-            data = self.line.read()
+            if not (data := line.read()):
+                return
         except OSError:
-            self.hang_up(now)
+            data = b""
+        self.loop.inbox.append((self, line, data, monotonic()))
+
+    def digest(self, line: Line, data: bytes, now: float) -> None:
+        """What was read from the line at `now`, or nothing if that was its end."""
+        if line is not self.line:
             return
         if not data:
+            self.hang_up(now)
             return
         self.heard = now
         self.site.frames_received += 1
@@ -106,7 +115,7 @@ class Link:
         if self.core.hangup and not self.dead:
             self.hang_up(now)
         else:
-            self.arm()
+            self.arm(now)
 
     def _queue_dial(self, attempt: int, now: float) -> None:
         self.loop.chores.append((self._dial, attempt))
@@ -142,7 +151,7 @@ class Link:
         self.watch()
         if line.ready:
             self.write(self.core.connect(self._give_up_at), now)
-            self.arm()
+            self.arm(now)
 
     def hang_up(self, now: float, reset: bool = False) -> None:
         """Close the connection, and plan the next unless the worker is dead."""
@@ -182,7 +191,8 @@ class Link:
             self.hang_up(now)
         self.watch()
         if not self.cut:
-            self.read(now)
+            self._read()
+            self.loop.digest()
         if self.line is None:
             self._queue_dial(self._attempt, now)
-        self.arm()
+        self.arm(now)

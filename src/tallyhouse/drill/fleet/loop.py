@@ -3,15 +3,19 @@
 import select
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
+from itertools import islice
+from math import inf
 from time import monotonic, sleep
 from typing import Any, Generic, TypeVar
 
 from tallyhouse.drill._desk import prefetch
+from tallyhouse.drill.fleet.line import Line
 
 TURN_S = 0.003  # waking for each frame would cost more than reading it
 CHORES_S = 0.002  # of each turn, so that a crowd of dials and handshakes delays nobody else much
 STALL_S = 0.1  # a longer turn may have made this process's workers look silent
-BATCHES = 16  # of reads in one turn, so that timers run in between
+DIGESTED = 64  # reads in one turn, so that timers and polls run in between
+INBOX = 4096  # reads, beyond which frames stay in their sockets
 BATCH = 16  # workers whose objects are fetched together
 
 T = TypeVar("T")
@@ -22,19 +26,22 @@ Reach = tuple[type, ...]  # the kinds of object through which an action follows 
 class Wheel(Generic[T]):
     """Timers that all run one function, and so cost no object of their own."""
 
-    __slots__ = ("_action", "_reach", "_slots", "_tick")
+    __slots__ = ("_action", "_reach", "_slots", "_tick", "lag_ms")
 
-    def __init__(self, action: Callable[[T, float], None], reach: Reach = ()) -> None:
-        self._action, self._reach = action, reach
+    def __init__(self, action: Callable[[T, float], None], reach: Reach, lag_ms: Counter[int]) -> None:
+        self._action, self._reach, self.lag_ms = action, reach, lag_ms
         self._slots: defaultdict[int, list[T]] = defaultdict(list)
         self._tick = int(monotonic() * 1000)  # the next to fire
 
     def at(self, moment: float, item: T) -> None:
         """It is due at the nearest millisecond."""
         tick = int(moment * 1000 + 0.5)
-        self._slots[tick if tick > self._tick else self._tick].append(item)
+        if tick < self._tick:
+            self.lag_ms[self._tick - tick] += 1
+            tick = self._tick
+        self._slots[tick].append(item)
 
-    def fire(self, lag_ms: Counter[int]) -> None:
+    def fire(self) -> None:
         action, now = self._action, monotonic()
         for tick in range(self._tick, int(now * 1000) + 1):
             self._tick = tick + 1
@@ -44,34 +51,41 @@ class Wheel(Generic[T]):
                     for item in batch:
                         action(item, now)
                     now = monotonic()
-                lag_ms[int(now * 1000) + 1 - tick] += len(due)
+                self.lag_ms[int(now * 1000) + 1 - tick] += len(due)
 
 
 class Loop:
-    """Times are on the monotonic clock. Actions are handed one argument and the time."""
+    """Times are on the monotonic clock. Actions are handed one argument and the time.
 
-    def __init__(self, reach: Reach, *wheels: Wheel[Any]) -> None:
+    Sockets are read at once, and what came is digested later with the time at which it was read. So a burst
+    of frames delays no task's start. Lag is a frame's wait in its socket, or a timer's past its time.
+    """
+
+    def __init__(self, wake: Action, reach: Reach) -> None:
         self.epoll = select.epoll()
         self.watchers: dict[int, Any] = {}  # by descriptor; each has `on_events(events, now)`
+        self.inbox: deque[tuple[Any, Any, bytes, float]] = deque()  # a watcher, and its `digest` arguments
         self.chores: deque[tuple[Action, Any]] = deque()  # at most a few for each worker
         self.lag_ms: Counter[int] = Counter()
         self.stalls: list[tuple[float, float]] = []
-        self._reach = reach
-        self._ready: list[tuple[int, int]] = []  # what is left of the last poll
-        self._timers: Wheel[tuple[Action, Any]] = Wheel(lambda timer, now: timer[0](timer[1], monotonic()))
-        self._wheels = [self._timers, *wheels]
-        self._turned = self._next_turn = self._polled = self._ready_since = monotonic()
+        self.waking: Wheel[Any] = Wheel(wake, reach, self.lag_ms)
+        self._reach = *reach, dict  # only an outcome needs the tasks that were sent
+        self._timers: Wheel[tuple[Action, Any]] = Wheel(
+            lambda timer, now: timer[0](timer[1], monotonic()), (), self.lag_ms
+        )
+        self._turned = self._polled = monotonic()
 
     def at(self, moment: float, action: Action, argument: Any = None) -> None:
         self._timers.at(moment, (action, argument))
 
     def turn(self) -> None:
-        if not self._ready:
+        if (rest_s := self._polled + TURN_S - monotonic()) > 0 and not (self.chores or self.inbox):
+            sleep(rest_s)
+        if len(self.inbox) < INBOX:
             self._poll()
-        for _ in range(min(BATCHES, -(-len(self._ready) // BATCH))):
-            self._serve()
-        for wheel in self._wheels:
-            wheel.fire(self.lag_ms)
+        self.digest(DIGESTED)
+        self._timers.fire()
+        self.waking.fire()
         now = monotonic()
         stop = now + max(CHORES_S, (now - self._turned) / 2)  # or long turns would starve them
         while self.chores and now < stop:
@@ -82,22 +96,25 @@ class Loop:
             self._note_stall(now)
         self._turned = now
 
-    def _poll(self) -> None:
-        if not self.chores and (rest_s := self._next_turn - monotonic()) > 0:
-            sleep(rest_s)
-        self._ready_since, self._polled = self._polled, monotonic()
-        self._next_turn = int(self._polled * 1000) / 1000 + TURN_S
-        self._ready = self.epoll.poll(0, len(self.watchers) + 1)
+    def digest(self, most: float = inf) -> None:
+        inbox = self.inbox
+        while inbox and most > 0:
+            watchers = [read[0] for read in islice(inbox, BATCH)]
+            prefetch(watchers, self._reach, monotonic())
+            for _ in watchers:
+                watcher, line, data, read_at = inbox.popleft()
+                watcher.digest(line, data, read_at)
+            most -= BATCH
 
-    def _serve(self) -> None:
-        """A frame that waits in its socket is lag too. It came after the poll before last, at the soonest."""
-        batch, now = self._ready[:BATCH], monotonic()
-        del self._ready[:BATCH]
-        self.lag_ms[int((now - self._ready_since) * 1000)] += len(batch)
-        watchers = [self.watchers.get(fd) for fd, _ in batch]
-        prefetch(watchers, self._reach, now)
-        for watcher, (_, events) in zip(watchers, batch, strict=True):
-            if watcher:
+    def _poll(self) -> None:
+        since, self._polled = self._polled, monotonic()
+        ready = self.epoll.poll(0, len(self.watchers) + 1)
+        for at in range(0, len(ready), BATCH):
+            batch = ready[at : at + BATCH]
+            watchers, now = [self.watchers[fd] for fd, _ in batch], monotonic()
+            prefetch(watchers, (Line,), now)
+            self.lag_ms[int((now - since) * 1000)] += len(batch)
+            for watcher, (_, events) in zip(watchers, batch, strict=True):
                 watcher.on_events(events, now)
 
     def _note_stall(self, now: float) -> None:

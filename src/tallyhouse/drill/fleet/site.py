@@ -3,14 +3,13 @@
 import struct
 from random import Random
 from time import monotonic
-from typing import Any
 
 import numpy as np
 
 from tallyhouse.config.profile import Profile
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.answers import Questions, fates
-from tallyhouse.drill.fleet.loop import Action, Loop, Reach, Wheel
+from tallyhouse.drill.fleet.loop import Action, Loop, Reach
 from tallyhouse.drill.plan import Plan
 
 _pack_identity = struct.Struct("<IQ").pack
@@ -21,8 +20,7 @@ class Site:
         self, plan: Plan, profile: Profile, seed: tuple[int, ...], wake: Action, reach: Reach
     ) -> None:
         self.plan, self.profile, self.tls = plan, profile, profile.tls()
-        self.waking: Wheel[Any] = Wheel(wake, reach)
-        self.loop = Loop((*reach, dict), self.waking)  # only outcomes lead to the tasks that were sent
+        self.loop = Loop(wake, reach)
         generator = np.random.default_rng(seed)
         self.random = Random(int(generator.integers(1 << 62)))
         self.fates = [fates(pool, generator) for pool in plan.scenario.workers]

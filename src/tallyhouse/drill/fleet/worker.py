@@ -68,12 +68,12 @@ class Worker(Link):
         if core.draining and not core.tasks and not self.dead:
             self.loop.at(now, self._leave)
 
-    def arm(self) -> None:
+    def arm(self, now: float) -> None:
         core = self.core
         wake_at = self._desk.next_due(core.wake_at, core.eager) if self._working else core.wake_at
         if wake_at < self._armed:
             self._armed = wake_at
-            self.site.waking.at(wake_at, self)
+            self.loop.waking.at(wake_at if wake_at > now else now, self)
 
     def wake(self, now: float) -> None:
         """A timer that an earlier one overtook still fires, and is ignored."""
@@ -87,7 +87,7 @@ class Worker(Link):
             self._desk.catch_up(soon, core.finish)
         if core.wake_at <= soon:
             self._flush(now if now > core.wake_at else core.wake_at)
-        self.arm()
+        self.arm(now)
 
     def stop_work(self, now: float) -> None:
         self._catch_up(now)
@@ -193,7 +193,7 @@ class Worker(Link):
             self.site.spell(self.number, records.DOUBT, now, inf)
             self._catch_up(now)
             self.core.drain(now)
-            self.arm()
+            self.arm(now)
             self.loop.at(now + DRAIN_S, self._leave)
             return
         self._stop(now)
