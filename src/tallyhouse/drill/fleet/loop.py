@@ -15,7 +15,7 @@ TURN_S = 0.003  # waking for each frame would cost more than reading it
 CHORES_S = 0.002  # of each turn, so that a crowd of dials and handshakes delays nobody else much
 STALL_S = 0.1  # a longer turn may have made this process's workers look silent
 DIGESTED = 64  # reads in one turn, so that timers and polls run in between
-INBOX = 4096  # reads, beyond which frames stay in their sockets
+INBOX_S = 0.1  # unless they are this old: a worker must not take its own backlog for a silent node
 BATCH = 16  # workers whose objects are fetched together
 
 T = TypeVar("T")
@@ -81,8 +81,7 @@ class Loop:
     def turn(self) -> None:
         if (rest_s := self._polled + TURN_S - monotonic()) > 0 and not (self.chores or self.inbox):
             sleep(rest_s)
-        if len(self.inbox) < INBOX:
-            self._poll()
+        self._poll()
         self.digest(DIGESTED)
         self._timers.fire()
         self.waking.fire()
@@ -98,7 +97,7 @@ class Loop:
 
     def digest(self, most: float = inf) -> None:
         inbox = self.inbox
-        while inbox and most > 0:
+        while inbox and (most > 0 or inbox[0][3] < self._polled - INBOX_S):
             watchers = [read[0] for read in islice(inbox, BATCH)]
             prefetch(watchers, self._reach, monotonic())
             for _ in watchers:
