@@ -37,6 +37,21 @@ The longest gap between 20 ms rounds, in 16 freezes of the leader's node, for si
 The gaps fall in two groups, near 170 and near 280 ms. They differ by about the 120 ms for which a new leader holds an overdue
 round while gateways claim its seats. Readers on the frozen node were no later than streams that never touched it.
 
+**A start that moved.** `resume(start_at=)` sent a duration, so any wait in a socket or for the leader's next entry shifted
+the whole schedule. It now reads the shard's clock three times, keeps the lowest offset, and sends a time on that clock.
+The midpoint of a trip would be closer on average, but could start a round early. Creating a job and HTTP still send a duration.
+
+**What a front costs.** Wake-ups, mostly: with no calls but the drill's probes, one woke 171 times a second and used 0.03 core. With `calm.toml`'s
+500 jobs at a fan-out of 10, run side by side twice, three fronts went from 0.22 and 0.21 core and 960 wake-ups a second to
+0.17 and 0.16 and 600. The steps were measured only together:
+
+- The calls and replies of one turn of a loop share a write.
+- A reader that is caught up, and far from its job's next start, waits up to 200 ms to ask again with the client's other readers.
+  That saves most of what pushed seals would, with no second protocol and no flow control.
+- The drill's driver tops up its jobs' inputs together. This changes the load and not the product.
+
+The aim was 0.12. What is left is leaders' beats, timers, and the seals themselves, which could be batched only by delaying them.
+
 **One loop for the sync client.** It runs the async client on a background thread, so its links stay alive between
 calls. `map` could not simply wrap the async generator: that would read the caller's iterator on the loop's thread,
 where a slow one stalls failover and one that calls the client deadlocks. The two share a `Window` of futures instead.

@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 
 import tallyhouse as th
+from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.wire.link import Link
 from tests.worker.hosts import eventually
 
 
@@ -144,6 +146,21 @@ def test_start_at_is_kept(crew):
     start = time.time() + 0.5
     job.resume(start_at=start)
     assert start - 0.05 < job.seal(1).value < start + 0.5
+
+
+def test_a_slow_call_does_not_shift_start_at(shared, crew, monkeypatch):
+    async def slowly(link, call, *reply, real=Link.call):
+        if isinstance(getattr(call, "call", None), ChangeJob):
+            await asyncio.sleep(1)
+        return await real(link, call, *reply)
+
+    crew.hire(lambda task, number: time.time(), 1)
+    job = crew.job(th.Sum(), fanout=1, every=60, input=0, paused=True)
+    monkeypatch.setattr(Link, "call", slowly)
+    start = time.time() + 1.5
+    with th.connect(shared.profile(), node="a") as pinned:  # or else it would leave so slow a node
+        pinned.job(job.name).resume(start_at=start)
+    assert start - 0.05 < job.seal(1).value < start + 0.9
 
 
 def test_pause_update_resume_close_and_delete(client, crew):

@@ -101,6 +101,8 @@ def client_calls(rng, job):
         calls.Submit(job=job.id, input=data, request=b"r", after=1),
         calls.ChangeJob(**mine, input=data, state="running", start_in=0.0),
         *[calls.ChangeJob(**mine, spec={setting[0]: altered(rng, setting[1], BINARY_ODD)})] * 3,
+        calls.ChangeJob(**mine, start_at=1.0),
+        calls.ReadClock(),
         calls.DescribeJob(job=job.id),
         calls.ReadSeals(job=job.id, after=0, limit=4),
         calls.ReadDetail(job=job.id, round=1, values=True),

@@ -21,6 +21,7 @@ REDIAL_S = 0.1
 DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
 LEARN_S = 1.0
 HELD_S = 1.0  # a front that beat for this long after a call came was not too busy for it
+COMPANY_S = 0.2
 PROMPT_RETRIES = 3
 PAUSE_S = (0.01, 0.05)
 
@@ -88,6 +89,8 @@ class Connection:
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._failures: dict[str, TallyhouseError] = {}  # why each node's last dial failed
         self._changed = asyncio.Event()
+        self._company = asyncio.Event()
+        self._company.set()
         self._closed = False
         self._redial()
         self._tasks = [asyncio.create_task(self._watch()), asyncio.create_task(self._learn())]
@@ -131,6 +134,13 @@ class Connection:
                 await asyncio.sleep(min(random.uniform(*PAUSE_S), deadline.remaining))
             if deadline.remaining <= 0:
                 raise deadline.error()
+
+    async def company(self) -> None:
+        """Wait for a moment that other unhurried calls wait for too, so that a node takes them together."""
+        if self._company.is_set():
+            self._company.clear()
+            asyncio.get_running_loop().call_later(COMPANY_S, self._company.set)
+        await self._company.wait()
 
     def _open_peers(self) -> list[_Peer]:
         peers = sorted(self._peers.values(), key=lambda peer: (peer.suspect, self._order.index(peer.node)))

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from time import monotonic
 from types import EllipsisType
 from typing import Any, Unpack
 from weakref import WeakValueDictionary
@@ -20,11 +21,13 @@ from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.wire.api import DeleteJob, Forward
-from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadDetail, ReadSeals, Seals, Submit
+from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
+from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadClock, ReadDetail, ReadSeals, Seals, Submit
 
 POLL_S = 20.0
 PAGE = 256
+IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
+CLOCK_READS = 3
 DETAILS_AT_ONCE = 64
 
 
@@ -95,10 +98,15 @@ class Job:
 
         Without `follow` it stops at the latest seal. `timeout` bounds the wait for each one.
         """
+        asked = monotonic()
         while records := await self._batch(after, follow, timeout):
+            caught_up = follow and monotonic() - asked > IDLE_S
+            unhurried_until = monotonic() + (self.spec.every or 0) - records[-1].elapsed - IDLE_S
             for record in records:
                 yield Seal(record, self)
-            after = records[-1].round
+            if caught_up and monotonic() < unhurried_until:
+                await self._connection.company()
+            after, asked = records[-1].round, monotonic()
 
     async def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         """A sealed round's contributors as they are stored."""
@@ -144,7 +152,9 @@ class Job:
 
     async def resume(self, *, start_at: float | None = None) -> None:
         """`start_at` is the Unix time, on this machine's clock, of a periodic job's next start."""
-        await self._change(state="running", start_at=start_at)
+        await self._change(
+            state="running", start_at=None if start_at is None else await self._on_clock(start_at)
+        )
 
     async def close(self) -> None:
         """End the job for good. Open rounds finish, queued inputs are dropped, and seals stay readable."""
@@ -182,19 +192,22 @@ class Job:
         page: Seals = await self._forward(call, Seals, deadline)
         return page
 
-    async def _change(self, start_at: float | None = None, **fields: Any) -> None:
-        def call() -> Forward:
-            start_in = None if start_at is None else seconds_until(start_at)
-            change = ChangeJob(job=self.id, client=client, serial=serial, start_in=start_in, **fields)
-            return Forward(shard=self._shard, call=change)
+    async def _on_clock(self, unix_time: float) -> float:
+        """That moment on the shard's clock. A reading is late by its way there, so the lowest is the best."""
+        moments: list[float] = []
+        for _ in range(CLOCK_READS):
+            ahead_s = seconds_until(unix_time)
+            moments.append(await self._forward(ReadClock(), float) + ahead_s)
+        return min(moments)
 
-        client = self._changes.client
+    async def _change(self, **fields: Any) -> None:
         async with self._changes.turn(self.id) as serial:
-            self.spec = (await self._connection.call(call, JobInfo)).spec
+            change = ChangeJob(job=self.id, client=self._changes.client, serial=serial, **fields)
+            self.spec = (await self._forward(change, JobInfo)).spec
 
     async def _forward(
         self,
-        call: Submit | DescribeJob | ReadSeals | ReadDetail,
+        call: Forwarded,
         reply: Any,
         deadline: Deadline | None = None,
     ) -> Any:

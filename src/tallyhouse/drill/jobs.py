@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -13,6 +14,7 @@ from tallyhouse.errors import Conflict, JobClosed, Overloaded, TallyhouseError
 
 AHEAD_S = 3.0  # a periodic job's inputs are submitted this long before their starts
 RESUME_S = 1.0  # and it is told its schedule at most this long before it or the drill begins
+FEED_S = 0.25  # a driver tops up all its jobs together, this often
 RETRY_S = 0.1
 AT_ONCE = 32  # submissions of one job
 
@@ -79,16 +81,16 @@ class JobRun:
             await self._top_up(handle, self._job.first + AHEAD_S)
 
     async def feed(self, handle: aio.Job, clock: Clock, begin: float) -> None:
-        """Start a periodic job, and keep it in inputs. Calls are staggered, so that they make no burst.
+        """Start a periodic job, and keep it in inputs. Starts are staggered, so that they make no burst.
 
-        Its schedule is set before `begin`, since a call that the load holds up would shift it.
+        Its schedule is set before `begin`, while the trip to its leader is at its quickest.
         """
         stagger = self._job.number * 0.618 % 1 / 2
         with self.noting_errors():
             await clock.until(begin - RESUME_S * (1 - stagger))
             await handle.resume(start_at=clock.unix(self._job.first))
             while (start := self._start_of(self._submitted + 1)) < self._job.closes:
-                await clock.until(start - AHEAD_S + stagger)
+                await clock.until(math.ceil((start - AHEAD_S) / FEED_S) * FEED_S)
                 await self._top_up(handle, max(start, clock.now() + AHEAD_S))
 
     async def close(self, handle: aio.Job, clock: Clock) -> None:

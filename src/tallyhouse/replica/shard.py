@@ -34,6 +34,7 @@ from tallyhouse.wire.calls import (
     CreateJob,
     DescribeJob,
     ListJobs,
+    ReadClock,
     ReadDetail,
     ReadSeals,
     Recall,
@@ -164,6 +165,8 @@ class ShardApp(App):
             case DescribeJob():
                 await self._barrier()
                 return self._info(self.service.machine.jobs.find(call.job))
+            case ReadClock():
+                return self.service.clock.read(monotonic())
             case ListJobs():
                 await self._barrier()
                 return [

@@ -74,7 +74,8 @@ class Jobs(dict[int, Job]):
         spec = changed_spec(job.spec, call)
         standing = job.input if call.input is None else call.input
         self._check_spec(spec, standing)
-        start = None if call.start_in is None else clock + _delay(call.start_in)
+        start_in = call.start_in if call.start_at is None else call.start_at - clock
+        start = None if start_in is None else clock + _delay(start_in)
         self._hold(standing or b"", instead_of=job.input or b"")
         if start is not None:
             job.next_start = start

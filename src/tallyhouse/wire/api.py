@@ -15,6 +15,7 @@ from tallyhouse.wire.calls import (
     Call,
     ChangeJob,
     DescribeJob,
+    ReadClock,
     ReadDetail,
     ReadSeals,
     ReplicaStatus,
@@ -26,6 +27,7 @@ IDLE_BEAT_S = 1.0
 SILENT_S = 0.15
 
 Role = Literal["worker", "reader", "submitter", "admin"]
+Forwarded = Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ReadClock
 
 
 class OpenJob(Call, kw_only=True):
@@ -45,7 +47,7 @@ class Forward(Call, kw_only=True):
     """The reply of the job's shard, as wire.calls describes it. To delete a job, send DeleteJob."""
 
     shard: int
-    call: Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail
+    call: Forwarded
     local: bool = False  # ReadSeals and ReadDetail: try this node's own replica before the leader
 
 

@@ -45,6 +45,7 @@ class ChangeJob(JobCall, kw_only=True):
     spec: dict[str, Any] = {}  # JobSpec fields to change, as builtins; not aggregate or handler
     state: Literal["running", "paused", "closed", "deleted"] | None = None
     start_in: float | None = None  # seconds to the next periodic start
+    start_at: float | None = None  # or its time on the shard's clock, which no delay on the way can shift
 
 
 class DescribeJob(JobCall, kw_only=True):
@@ -73,6 +74,10 @@ class ReadDetail(JobCall, kw_only=True):
     round: int
     names: bool = True
     values: bool = False
+
+
+class ReadClock(Call, kw_only=True):
+    """float: the shard's clock as the call arrives."""
 
 
 class ListJobs(Call, kw_only=True):
@@ -108,6 +113,15 @@ class AbandonGaps(Call, kw_only=True):
 
 
 ShardCall = (
-    CreateJob | Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ListJobs | Recall | AbandonGaps
+    CreateJob
+    | Submit
+    | ChangeJob
+    | DescribeJob
+    | ReadSeals
+    | ReadDetail
+    | ListJobs
+    | Recall
+    | AbandonGaps
+    | ReadClock
 )
 ReplicaCall = ReplicaState | ForceRecover

@@ -19,6 +19,7 @@ from tallyhouse.wire.frames import PROTOCOL, Splitter, check_protocol, decode, f
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
 GREET_S = 3.0
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
+GATHER_BYTES = 4096  # a larger frame is written at once
 CALLS = 20_000  # being answered for one peer
 
 log = logging.getLogger(__name__)
@@ -77,6 +78,7 @@ class Link(asyncio.Protocol):
             self.greeting = greeting
         self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
         self._serial = 0
+        self._unsent: list[bytes] = []
         self._asked: dict[int, asyncio.Future[Raw]] = {}
         self._answering: dict[int, asyncio.Task[None]] = {}
 
@@ -112,6 +114,7 @@ class Link(asyncio.Protocol):
         """End the link, telling the peer the error if one is given."""
         if self.ended.done():
             return
+        self._flush()
         if error is not None:
             self._transport.write(frame(CLOSE, encode((type(error).__name__, str(error)))))
         if error is None or not self.open:  # or else a reset could overtake the reason, so the peer closes
@@ -209,7 +212,17 @@ class Link(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
             self.sent = monotonic()
-            self._transport.write(frame(kind, encode(message)))
+            self._unsent.append(frame(kind, encode(message)))
+            if kind == NOTICE or len(self._unsent[-1]) > GATHER_BYTES:
+                self._flush()
+            elif len(self._unsent) == 1:
+                asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        """The calls and replies of one turn of the loop share a write, and so wake the peer once."""
+        frames, self._unsent = self._unsent, []
+        if frames and not self._transport.is_closing():
+            self._transport.write(b"".join(frames))
 
     def _settle(self) -> None:
         self._timer.cancel()
