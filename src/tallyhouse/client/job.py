@@ -22,7 +22,16 @@ from tallyhouse.model.contributors import Contributor, contributors_of, kept_val
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
-from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadClock, ReadDetail, ReadSeals, Seals, Submit
+from tallyhouse.wire.calls import (
+    ChangeJob,
+    DescribeJob,
+    ReadClock,
+    ReadDetail,
+    ReadSeals,
+    Seals,
+    Submit,
+    new_request,
+)
 
 POLL_S = 20.0
 PAGE = 256
@@ -167,7 +176,7 @@ class Job:
     async def _submit(self, input: bytes, key: str | None, after: int | None) -> "Round":
         if key is not None:
             check_name("a key", key)
-        call = Submit(job=self.id, input=input, request=os.urandom(16), key=key, after=after)
+        call = Submit(job=self.id, input=input, request=new_request(), key=key, after=after)
         return Round(self, await self._forward(call, int), key)
 
     async def _ask(self, key: str, input: bytes) -> "Seal":

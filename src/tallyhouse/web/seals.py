@@ -1,7 +1,6 @@
 """Operations on rounds: submitting them, and reading their seals one by one, in pages or as a stream."""
 
 import contextlib
-import os
 import re
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -20,7 +19,7 @@ from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import PAGE
 from tallyhouse.wire.api import Forward
-from tallyhouse.wire.calls import ReadDetail, ReadSeals, Seals, Submit
+from tallyhouse.wire.calls import ReadDetail, ReadSeals, Seals, Submit, new_request
 from tallyhouse.wire.link import decoder
 
 KEEP_ALIVE_S = 10.0
@@ -32,7 +31,7 @@ T = TypeVar("T")
 @on_job
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key. With `wait`, also wait for its seal."""
-    call = Submit(job=job.id, input=x.body.input, request=os.urandom(16), key=x.body.key, after=x.body.after)
+    call = Submit(job=job.id, input=x.body.input, request=new_request(), key=x.body.key, after=x.body.after)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
 
     def render(page: Seals) -> bytes:

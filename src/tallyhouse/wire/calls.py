@@ -1,5 +1,7 @@
 """Calls that a replica answers. Each docstring names the reply. All are safe to repeat."""
 
+import os
+import time
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -31,9 +33,14 @@ class Submit(JobCall, kw_only=True):
     """int: the round's number. A key that is already there gives its round, or Conflict for another input."""
 
     input: bytes
-    request: bytes  # random, and the same in each retry
+    request: bytes  # unique, and the same in each retry
     key: str | None = None
     after: int | None = None  # Conflict unless this is the job's highest round so far
+
+
+def new_request() -> bytes:
+    """An id for a Submit. A shard need not look in its history for one that sorts after all before it."""
+    return time.time_ns().to_bytes(8) + os.urandom(12)
 
 
 class ChangeJob(JobCall, kw_only=True):
