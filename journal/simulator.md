@@ -93,4 +93,5 @@ Seeds 0 to 19,999 at `e9d0d1c` had ten failures, and none was a wrong answer.
   batches every 80 ms, and the check wanted all five fully applied at one instant. Each must now have been fully applied
   within the last 100 ms, and at the end of a run all must have applied the same last entry.
 - In 8879 a node had no live count. It had stopped hearing a dead node, and needed another replica to confirm that. The
-  only other one had regained its majority 0.4 s before, and said nothing while its own count was unknown.
+  only other one had regained its majority 0.4 s before, and said nothing while its own count was unknown. It now says
+  how many gateways it hears, which is enough.

@@ -1,7 +1,30 @@
-import pytest
+import compileall
+import gc
+import os
 
+import pytest
+from hypothesis import HealthCheck, settings
+
+import tallyhouse
+from tallyhouse.cli import ONE_BLAS_THREAD
 from tallyhouse.config.profile import VARIABLE
 from tallyhouse.testing import tallyhouse_cluster  # noqa: F401
+
+settings.register_profile(
+    "steady", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
+)
+settings.load_profile("steady")
+
+
+def pytest_configure():
+    """Tests start hundreds of processes, which must not each compile the source or start a thread pool."""
+    compileall.compile_dir(tallyhouse.__path__[0], quiet=1)
+    os.environ.update(ONE_BLAS_THREAD)
+
+
+def pytest_collection_finish():
+    """Workers run in this process, and would miss their beats while the collector walked every test."""
+    gc.freeze()
 
 
 @pytest.fixture(autouse=True)

@@ -4,7 +4,7 @@ from tests.fuzz.mutate import SCALE, damaged, seeded
 from tests.fuzz.parsers import TARGETS
 
 
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")  # other tests' garbage is collected here too
 @pytest.mark.parametrize("name", TARGETS)
 def test_damaged_bytes_never_get_past_a_parsers_own_errors(name):
     target, seeds = TARGETS[name]

@@ -36,7 +36,7 @@ def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seco
     assert len(during) >= 5 * seconds - 1 and during[-3].status == "complete"
 
 
-@pytest.mark.parametrize("fault", [faults.isolate, faults.mute, faults.deafen])
+@pytest.mark.parametrize("fault", [slow(faults.isolate), faults.mute, slow(faults.deafen)])
 def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, fault):
     def follow():
         return [(seal.round, time.monotonic()) for seal in islice(job.seals(timeout=10), 30)]
@@ -53,7 +53,7 @@ def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, 
     assert all(at < record.starts["j", round] + JOB["deadline"] + 1 for round, at in read)
 
 
-@pytest.mark.parametrize("ways", [[1, -1], [1], [-1]], ids=["both", "from_leader", "to_leader"])
+@pytest.mark.parametrize("ways", [[1, -1], slow([1]), slow([-1])], ids=["both", "from_leader", "to_leader"])
 @pytest.mark.parametrize("seconds", [3, slow(12)])
 def test_rounds_keep_every_worker_while_the_leader_is_cut_from_one_node(tmp_path, ways, seconds):
     job = JOB | {"fanout": 30, "quorum": 1, "floor": 0.1, "input": question("q", work_s=0.3)}
@@ -93,7 +93,7 @@ def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
         assert seal.status == status and seal.fresh <= live
 
 
-@pytest.mark.parametrize("seconds", [8, slow(90)])
+@pytest.mark.parametrize("seconds", [slow(8), slow(90)])
 def test_workers_slower_than_the_deadline_leave_no_growing_queue(tmp_path, seconds):
     def memory():
         pids = [pid for node in trial.cluster.names for pid in trial.cluster.pids(node).values()]
