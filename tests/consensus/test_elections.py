@@ -157,7 +157,7 @@ def test_beats_go_on_while_a_snapshot_is_sent():
     group.c.start()
     restores = group.c.service.restores
     took_s = group.until(lambda: group.c.service.restores > restores)
-    assert took_s > 1 and len(beats) >= took_s / 0.031
+    assert took_s > 1 and len(beats) >= took_s / (SMALL.beat_s + 0.001)
     group.settle()
 
 

@@ -259,3 +259,15 @@ def test_a_worker_with_hundreds_of_results_gets_every_outcome():
     bench.answer(200)
     assert {task.outcome for task in tasks} == {200}
     assert not bench.gateway.roster.unanswered.any()
+
+
+def test_results_wait_for_the_shard_s_tick_but_no_longer_than_a_beat():
+    bench = Bench(2)
+    for (slot, task), wait_s in zip(bench.ask(1, 2).items(), (0.03, 60), strict=True):
+        bench.rows = []
+        bench.update(tick=bench.now + wait_s)
+        bench.workers[slot].finish(task, of_value(1), bench.now)
+        bench.run(0.02)
+        assert not bench.rows
+        bench.run(0.02)
+        assert bench.rows

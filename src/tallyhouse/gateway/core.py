@@ -49,11 +49,13 @@ class Gateway:
         self._supply: dict[Need, tuple[int, int]] = {}
         self._judged = self._kept = self._counted = -math.inf
 
-    @property
-    def gather_s(self) -> float:
-        """How long to leave between steps, so that each handles a batch: as long as the shards can afford."""
-        pace = min((lane.pace for lane in self.lanes.values() if lane.holdings.open), default=0.0)
-        return max(pace * 0.6, min(JUDGE_S, 1e-6 * len(self.roster.hellos)))
+    def next_step(self, last: float) -> float:
+        """Each step should handle a batch. They are as far apart as the shards afford, and on their ticks."""
+        lanes = self.lanes.values()
+        pace = min((lane.pace for lane in lanes if lane.holdings.open), default=0.0)
+        gather = max(pace * 0.6, min(JUDGE_S, 1e-6 * len(self.roster.hellos)))
+        tick = min((lane.tick for lane in lanes if lane.session and lane.tick is not None), default=math.inf)
+        return tick if tick < last + 1.5 * gather else last + gather
 
     @property
     def wake_at(self) -> float:

@@ -15,7 +15,16 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
 from tallyhouse.wire.columns import Column, among, true_at
-from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, RETELL_S, Report, Sealed, Update
+from tallyhouse.wire.mesh import (
+    IDLE_BEAT_S,
+    LEAD_BEAT_S,
+    RETELL_S,
+    TICK_S,
+    TICK_SLACK_S,
+    Report,
+    Sealed,
+    Update,
+)
 
 FRESH_ROWS = 8192  # in one report
 LATE_ROWS = 1536  # in one report, behind those
@@ -33,6 +42,7 @@ class Lane:
         self.session: tuple[int, int] | None = None
         self.needs: list[Need] = []
         self.pace = 0.0
+        self.tick: float | None = None  # the leader wants nothing until then, on our clock
         self.clock = ShardClock(0.0)
         self.holdings = Holdings(roster)
         self._roster, self._mail = roster, mail
@@ -54,6 +64,8 @@ class Lane:
     @property
     def report_by(self) -> float:
         """The leader must hear from us by then, with news or without."""
+        if self.session and self.tick is not None:
+            return self.tick - TICK_SLACK_S
         return (
             self._reported + (LEAD_BEAT_S if self.holdings.open else IDLE_BEAT_S)
             if self.session
@@ -89,6 +101,7 @@ class Lane:
             return False
         self.pace = update.pace
         self.clock.heard(update.session[0], update.clock, now)
+        self.tick = None if update.tick is None else min(update.tick - self.clock.offset, now + LEAD_BEAT_S)
         if update.needs is not None:
             self.needs = update.needs
         if update.outcomes:
@@ -122,10 +135,13 @@ class Lane:
 
     def report(self, supply: dict[Need, tuple[int, int]], taking: bool, now: float) -> Report | None:
         self._upkeep(now)
-        if self.session is None:
+        due = now >= self.report_by
+        if self.session is None or (self.tick is not None and not due):
             return None
         report = Report(self.session, now, open=taking)
         batch = self._next_batch()
+        if self.tick is not None:  # the outcomes will name the next, but may come after our next step
+            self.tick = None if batch is None or self._fresh or self._late else self.tick + TICK_S
         if batch is not None:
             self._flight.append(batch)
             report.results, report.blobs, report.names = (
@@ -138,7 +154,7 @@ class Lane:
         counts = [(need, *supply.get(need, (0, 0))) for need in self.needs]
         if counts != self._supply:
             report.supply = self._supply = counts
-        if batch is None and not report.claims and report.supply is None and now < self.report_by:
+        if batch is None and not report.claims and report.supply is None and not due:
             return None
         self._reported = now
         return report

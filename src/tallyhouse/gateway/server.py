@@ -43,7 +43,7 @@ class Server:
         loop, epoll = asyncio.get_running_loop(), self.sockets.epoll.fileno()
         while True:
             began, reads = self._step()
-            pause = began + self.core.gather_s - monotonic()
+            pause = self.core.next_step(began) - monotonic()
             await asyncio.sleep(pause if pause >= 0.001 else 0)
             idle = self.core.wake_at - monotonic()
             if self._wake.is_set() or reads > BUSY_READS or (idle <= 0 and pause >= 0.001):

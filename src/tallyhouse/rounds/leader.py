@@ -17,6 +17,7 @@ from tallyhouse.rounds.entry import FORMAT, CheckedSubmit, Command, Entry, Open
 from tallyhouse.rounds.gateways import Name, Session
 from tallyhouse.rounds.machine import Answer, Machine
 from tallyhouse.rounds.offers import REFILL_S, Deal, Offers
+from tallyhouse.rounds.pace import Pacer
 from tallyhouse.rounds.schedule import Schedule, starts
 from tallyhouse.rounds.seats import Seating, Seats
 from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
@@ -26,7 +27,6 @@ from tallyhouse.rounds.verdicts import Routes, decide
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update, round_key
 
-PACE_S = 0.024  # between entries on a busy shard; a quiet one logs sooner
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
@@ -61,14 +61,14 @@ class Leader:
         self.offers = Offers(self.seats, self.sessions, surroundings, rng)
         self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
         self._schedule = Schedule(machine.jobs)
-        self._slowest_pace = math.inf
+        self._pacer = Pacer(machine, surroundings, clock)
         self._review_jobs()
         self._reports: deque[tuple[Session, Report]] = deque()
         self._commands: deque[tuple[Command, Reply]] = deque()
         self._barriers: list[Reply] = []
         self._routes: Routes = {}
         self._pending = _Pending()
-        self._next_entry, self._next_look = clock, 0.0
+        self._next_look = 0.0
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
         for round_ in machine.open.values():
             self.seats.inherit(round_, machine.sheets[round_.key].cells, clock)
@@ -79,6 +79,7 @@ class Leader:
         session = self.sessions[name]
         if not self.sessions.hear(session, report, clock):
             return session.silent
+        self._pacer.heard(session.number, clock)
         if report.results:
             self._reports.append((session, report))
         if report.results or report.claims or self.sessions.takeover_ends:
@@ -106,15 +107,15 @@ class Leader:
 
     def updates(self, clock: float) -> list[tuple[Name, Update]]:
         ready = [(s.name, s.update) for s in self.sessions if s.update is not None]
-        pace = self._pace(clock) if ready else 0.0
+        pace = self._pacer.pace(clock) if ready else 0.0
         for name, update in ready:
-            update.clock, update.pace = clock, pace
+            update.clock, update.pace, update.tick = clock, pace, self._pacer.tick
             self.sessions[name].update = None
         return ready
 
     @property
     def wake_at(self) -> float:
-        return max(self._next_entry, self._next_look)
+        return max(self._pacer.next_entry, self._next_look)
 
     @property
     def refusal(self) -> str:
@@ -134,10 +135,11 @@ class Leader:
         retiring = self._machine.retiring
         busy = pending.outcomes or pending.replies or entry.seals or entry.opens or entry.skips or entry.mixed
         if not busy and not (retiring and retiring[0][0] + 1 < clock):
-            self._next_entry = clock + self._pace(clock) / 2
+            self._pacer.found_nothing(clock)
             return None
         self._pending = pending
-        self._next_entry = clock + self._pace(clock)
+        behind = self._reports or self.sessions.takeover_ends
+        self._pacer.proposed([] if behind else [session.number for session, _ in pending.outcomes], clock)
         return entry
 
     def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
@@ -187,23 +189,11 @@ class Leader:
         for index, reply in enumerate(pending.replies):
             reply(answers[index] if index < len(answers) else None)
 
-    def _pace(self, clock: float) -> float:
-        """Batches gather for longer when many rounds share them, and when those can afford the wait."""
-        count = len(self.seats.open)
-        if not count:
-            return 0.0
-        oldest = next(iter(self.seats.open.values())).round
-        _, usual = (self._machine.jobs[oldest.key >> 32].recent or [("", 0.0)])[-1]
-        affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
-        return min(
-            self._slowest_pace, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable)
-        )
-
     def _review_jobs(self) -> None:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
         specs += [round_.spec for round_ in self._machine.open.values()]
         self.sessions.needs = list(dict.fromkeys(spec.need for spec in specs))
-        self._slowest_pace = min((min(s.deadline, s.every or math.inf) / 10 for s in specs), default=math.inf)
+        self._pacer.suit(specs)
 
     def _admit(self, entry: Entry, pending: _Pending) -> None:
         taken, size = [], 0

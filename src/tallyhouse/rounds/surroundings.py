@@ -11,4 +11,5 @@ class Surroundings:
     is_gone: Callable[[Name], bool]  # whether a silent gateway is beyond the other replicas' reach too
     blocked: str = ""  # why no round may open
     stretch: float = 1.0  # of the time between entries
+    phase: float = 0.0  # the time of one tick on the shard's clock
     place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards

@@ -22,6 +22,8 @@ LEAD_SILENT_S = 0.2  # after which the other is given up
 IDLE_BEAT_S = 0.2  # the same two, where no round waits on it
 IDLE_SILENT_S = 0.6
 ECHO_S = 0.1  # a leader is answered at least this often, to show that the link works both ways
+TICK_S = 0.032  # between a busy shard's entries: see rounds.pace
+TICK_SLACK_S = 0.002  # ticks this close are served together
 HURRY_S = 0.05  # for a leader's hurry to reach the workers
 CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists
@@ -95,6 +97,7 @@ class Update(Notice):
     clock: float = 0.0  # the shard's, as this is sent
     pace: float = 0.0  # seconds between the leader's entries; results may gather for about as long
     hurry: list[tuple[int, bytes]] = []  # rounds that are slower than usual, and their unanswered seats
+    tick: float | None = None  # when to send the next report, with news or without; the leader waits for it
 
 
 class Report(Notice):

@@ -118,7 +118,7 @@ def old_disk_is_trusted(judge, store, replay, stored):
 @bug(Shard, "lead", "kill")
 def slow_takeover(lead, shard, term, now):
     lead(shard, term, now)
-    shard.leader._next_entry += 1.5 * (term > 1)
+    shard.leader._pacer.next_entry += 1.5 * (term > 1)
 
 
 @bug(Detector, "judge", "worker_deaths")

@@ -1,0 +1,58 @@
+"""When a leader may log its next entry. Each costs all three replicas about as much whatever it holds.
+
+Left to themselves, results wait twice: for a gateway's next report, then for the next entry. So a busy
+shard names a tick at which gateways report, and logs as soon as they have. All shards pick the same ticks,
+so that one look at a gateway's sockets serves them all.
+"""
+
+import math
+from collections.abc import Iterable
+
+from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.machine import Machine
+from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S
+
+PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner
+STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
+
+
+class Pacer:
+    def __init__(self, machine: Machine, surroundings: Surroundings, clock: float) -> None:
+        self.next_entry = clock
+        self.tick: float | None = None
+        self._machine, self._surroundings = machine, surroundings
+        self._slowest = math.inf
+        self._awaited: set[int] = set()
+
+    def suit(self, specs: list[JobSpec]) -> None:
+        self._slowest = min((min(s.deadline, s.every or math.inf) / 10 for s in specs), default=math.inf)
+
+    def pace(self, clock: float) -> float:
+        """Batches gather for longer when many rounds share them, and when those can afford the wait."""
+        count = len(self._machine.open)
+        if not count:
+            return 0.0
+        oldest = next(iter(self._machine.open.values()))
+        _, usual = (self._machine.jobs[oldest.key >> 32].recent or [("", 0.0)])[-1]
+        affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
+        return min(self._slowest, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
+
+    def found_nothing(self, clock: float) -> None:
+        self.next_entry, self.tick = clock + self.pace(clock) / 2, None
+
+    def proposed(self, reporters: Iterable[int], clock: float) -> None:
+        """The reporters are the sessions to wait for at the next tick. With none, there is no tick."""
+        pace, self._awaited = self.pace(clock), set(reporters)
+        if self._awaited and pace == PACE_S and self._slowest >= TICK_S:
+            soonest = clock + TICK_S / 4
+            self.tick = soonest + (self._surroundings.phase - soonest) % TICK_S
+            self.next_entry = self.tick + STRAGGLER_S
+        else:
+            self.next_entry, self.tick = clock + pace, None
+
+    def heard(self, session: int, clock: float) -> None:
+        if self.tick is not None and clock >= self.tick - 2 * TICK_SLACK_S:
+            self._awaited.discard(session)
+            if not self._awaited:
+                self.next_entry = min(self.next_entry, clock)

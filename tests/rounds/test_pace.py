@@ -1,0 +1,40 @@
+import pytest
+
+from tallyhouse.rounds.pace import PACE_S, STRAGGLER_S, Pacer
+from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.wire.mesh import TICK_S
+from tests.rounds.bench import Bench
+
+
+def pacer_of(rounds, phase=0.0, **fields):
+    bench = Bench(**fields)
+    for _ in range(rounds):
+        bench.submit()
+    pacer = Pacer(bench.shard.machine, Surroundings(lambda name: True, phase=phase), 0.0)
+    pacer.suit([bench.spec])
+    return pacer
+
+
+def test_a_busy_shard_logs_once_every_gateway_has_reported_at_the_tick():
+    pacer = pacer_of(5)
+    pacer.proposed([1, 2], 1.0)
+    pacer.heard(1, 1.001)
+    pacer.heard(2, pacer.tick)
+    assert pacer.next_entry == pacer.tick + STRAGGLER_S
+    pacer.heard(1, pacer.tick + 0.003)
+    assert pacer.next_entry == pacer.tick + 0.003
+
+
+def test_shards_with_different_clocks_pick_the_same_ticks():
+    first, second = pacer_of(5), pacer_of(5, phase=7.011)
+    first.proposed([1], 1.0)
+    second.proposed([1], 1.004 + 7.011)
+    assert 1.0 < first.tick < 1.0 + 1.25 * TICK_S
+    assert second.tick - 7.011 == pytest.approx(first.tick)
+
+
+@pytest.mark.parametrize(("rounds", "deadline", "reporters"), [(1, 2, [1]), (5, 0.3, [1]), (5, 2, [])])
+def test_a_quiet_or_hasty_shard_has_no_tick(rounds, deadline, reporters):
+    pacer = pacer_of(rounds, deadline=deadline)
+    pacer.proposed(reporters, 1.0)
+    assert pacer.tick is None and pacer.next_entry <= 1.0 + PACE_S
