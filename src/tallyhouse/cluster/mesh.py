@@ -51,7 +51,6 @@ class Mesh(Handler):
         self.on_opened: Callable[[int, Link], None] = lambda group, link: None
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
         self._role, self._index = role, index
-        self._silent_s = IDLE_SILENT_S if role == "gateway" else LEAD_SILENT_S
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
@@ -68,7 +67,9 @@ class Mesh(Handler):
                 if now - ticked > (LEAD_SILENT_S / 2 if self._role == "front" else PROBE_S):
                     awake = now  # after a stall of our own, silence proves nothing
                 ticked = now
-                for link in [link for link in self._calls if now - max(link.heard, awake) > self._silent_s]:
+                for link in [
+                    link for link in self._calls if now - max(link.heard, awake) > self._silent_s(link)
+                ]:
                     self._abandon(link)
                 for _, link in self._leaders.values() if self._role == "gateway" else ():
                     if link.greeting.group != CATALOG and now - max(link.heard, awake) > DEAF_S:
@@ -92,11 +93,11 @@ class Mesh(Handler):
     def leader(self, group: int) -> Link | None:
         """The link to the group's leader, if it has been heard lately."""
         _, link = self._leaders.get(group, (0, None))
-        return link if link and monotonic() - link.heard < self._silent_s else None
+        return link if link and monotonic() - link.heard < self._silent_s(link) else None
 
     def is_led(self) -> bool:
         """Whether any group's leader is in touch, if only through a follower."""
-        return monotonic() - self._relayed_at < self._silent_s or any(map(self.leader, self._leaders))
+        return monotonic() - self._relayed_at < IDLE_SILENT_S or any(map(self.leader, self._leaders))
 
     async def call(self, group: int, call: Any, reply: Any = Raw, patience: float = 0.15) -> Any:
         """Ask the group's leader, once. Unavailable if none appears in time, or it is lost meanwhile."""
@@ -148,6 +149,10 @@ class Mesh(Handler):
                     self._abandon(old)
                 self._leaders[group] = message.term, link
                 self._elected.set()
+
+    def _silent_s(self, link: Link) -> float:
+        idle = self._role == "gateway" or link.greeting.group == CATALOG
+        return IDLE_SILENT_S if idle else LEAD_SILENT_S
 
     def _depose(self, group: int, link: Link) -> None:
         self._abandon(link)

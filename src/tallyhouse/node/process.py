@@ -14,12 +14,12 @@ import uvloop
 
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.node.garbage import collect_steadily
 from tallyhouse.node.logs import log_as
 
 Main = Callable[[NodeConfig, asyncio.Event], Awaitable[None]]
 
 TITLE = "th-"  # begins each child's name in ps and top
-GC_THRESHOLDS = 50_000, 20, 100  # a collection stalls the loop, and little here makes cycles
 SWITCH_S = 0.001  # the longest that a disk thread may keep the interpreter from the loop
 MAP_BYTES = 16 << 20
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_THP_DISABLE = 1, 15, 41
@@ -64,7 +64,6 @@ def _tie_to(parent: int, name: str) -> None:
 def _tune() -> None:
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    gc.set_threshold(*GC_THRESHOLDS)
     sys.setswitchinterval(SWITCH_S)
     # Touching fresh memory is slow on virtual machines, so what is freed is kept for the next batch.
     libc = ctypes.CDLL(None)
@@ -78,4 +77,5 @@ async def _run(config: NodeConfig, main: Main) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches everyone; the supervisor orders the stop
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
+    collect_steadily()
     await main(config, stop)

@@ -138,11 +138,12 @@ class Server(Handler):
         self.app.flush()
 
     def _is_due(self, link: Link, now: float) -> bool:
-        """Readers wait behind a front, so it must miss a leader quickly. A gateway need not."""
-        if link.greeting.role == "front":
+        """Readers wait behind a front, so it must miss a shard's leader quickly. Others need not."""
+        role = link.greeting.role
+        if role == "front" and self.group != CATALOG:
             return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
         changed = (now - link.heard > UNHEARD_S) != (link in self._unheard)
-        return link.greeting.role == "gateway" and (changed or now - link.sent > IDLE_BEAT_S)
+        return role in ("gateway", "front") and (changed or now - link.sent > IDLE_BEAT_S)
 
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index

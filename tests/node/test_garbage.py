@@ -1,0 +1,32 @@
+import asyncio
+import gc
+import sys
+import weakref
+
+from tallyhouse.node import garbage
+
+
+class Cycle:
+    def __init__(self):
+        self.itself = self
+
+
+def test_young_cycles_go_soon_and_old_ones_once_the_heap_has_grown(monkeypatch):
+    async def run():
+        garbage.collect_steadily()
+        young, kept = weakref.ref(Cycle()), Cycle()
+        await asyncio.sleep(0.05)
+        assert young() is None
+        old = weakref.ref(kept)
+        del kept
+        await asyncio.sleep(0.05)
+        assert old()
+        ballast = [object() for _ in range(2 * sys.getallocatedblocks())]
+        await asyncio.sleep(0.05)
+        assert ballast and old() is None
+
+    monkeypatch.setattr(garbage, "YOUNG_S", 0.01)
+    try:
+        asyncio.run(run())
+    finally:
+        gc.enable()
