@@ -4,6 +4,7 @@ import itertools
 from random import Random
 
 import numpy as np
+from msgspec.msgpack import encode
 
 from tallyhouse import values
 from tallyhouse.aggregates import Sum
@@ -83,8 +84,8 @@ class Bench:
         """The outcome for each seat. Seat n is worker 100 + n's, unless a worker is given."""
         return self.deliver(*self.rows(origin, seats, value, worker))
 
-    def deliver(self, rows, blobs):
-        self._report(results=rows.tobytes(), blobs=blobs)
+    def deliver(self, rows, blobs, cut=0):
+        self._report(results=rows.tobytes(), blobs=encode(blobs)[: -cut or None])
         self.run(0.03)
         return np.frombuffer(self._outcomes.pop(), "<u4").tolist()
 

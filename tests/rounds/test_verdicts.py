@@ -169,6 +169,16 @@ def test_a_row_without_its_value_is_malformed(kind, word):
     assert bench.deliver(rows, blobs) == [Code.MALFORMED]
 
 
+@pytest.mark.parametrize("size", [3, 300, 70_000])
+def test_blobs_are_read_as_far_as_their_array_is_whole(size):
+    bench = Bench(aggregate=Collect(), fanout=20, workers=20)
+    bench.submit()
+    rows, blobs = bench.rows(1, range(17), "x" * size)
+    assert bench.deliver(rows, blobs, cut=1) == [1] * 16 + [Code.MALFORMED]
+    [seal] = bench.seals
+    assert [each.item for each in Collect().read(seal.result, seal.names)] == ["x" * size] * 16
+
+
 def test_a_cut_run_is_refused():
     bench = Bench()
     bench.submit()

@@ -1,6 +1,7 @@
 """The weighted mean of vectors."""
 
 import math
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,27 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
     def footprint(self) -> Footprint:
         return Footprint(32 + 8 * self.dim)
 
+    def check(self, blob: bytes) -> str | None:
+        vector = self._plain(blob)
+        if vector is None or len(blob) > self.max_value_bytes:
+            return super().check(blob)
+        return None if np.isfinite(vector).all() else "not_finite"
+
+    def _plain(self, blob: bytes) -> NDArray[Any] | None:
+        """The usual value, an array of floats of the right length, read in place."""
+        head, dtype = self._heads.get(len(blob), (None, None))
+        return np.frombuffer(blob, dtype, offset=len(head)) if head and blob.startswith(head) else None
+
+    @cached_property
+    def _heads(self) -> dict[int, tuple[bytes, np.dtype[Any]]]:
+        """What comes before such an array's numbers, by the length of the whole."""
+        samples = [(encode(zeros), zeros) for zeros in (np.zeros(self.dim, "<f4"), np.zeros(self.dim, "<f8"))]
+        return {len(blob): (blob[: -zeros.nbytes], zeros.dtype) for blob, zeros in samples}
+
+    def _read(self, blob: bytes) -> tuple[Any, Any]:
+        vector = self._plain(blob)
+        return _parts(decode(blob)) if vector is None else (vector, 1.0)
+
     def _judge(self, value: object) -> str | None:
         vector, weight = _parts(value)
         if type(vector) is list and {int, float}.issuperset(map(type, vector)):
@@ -41,7 +63,7 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
         return judge_number(weight, (math.ulp(0.0), LARGEST))
 
     def combine(self, values: Values, missing: int) -> bytes:
-        vectors, given = zip(*(_parts(decode(blob)) for blob in values.blobs), strict=True)
+        vectors, given = zip(*map(self._read, values.blobs), strict=True)
         # Scaling the weights by a power of two changes no digit, and keeps their total in range.
         weights = np.array(given, np.float64)
         weights = np.ldexp(weights, 1 - math.frexp(weights.max())[1])

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 import numpy as np
+from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.gateway.holdings import Holdings
@@ -144,11 +145,8 @@ class Lane:
             self.tick = None if batch is None or self._fresh or self._late else self.tick + TICK_S
         if batch is not None:
             self._flight.append(batch)
-            report.results, report.blobs, report.names = (
-                batch[0].tobytes(),
-                batch[1],
-                self._names(batch[0], now),
-            )
+            report.results, report.names = batch[0].tobytes(), self._names(batch[0], now)
+            report.blobs = encode(batch[1]) if batch[1] else b""
         if self.holdings.has_claims:
             report.claims, report.zones = self.holdings.take_claims(), list(self._roster.zones)
         counts = [(need, *supply.get(need, (0, 0))) for need in self.needs]

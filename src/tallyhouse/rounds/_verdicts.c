@@ -4,6 +4,7 @@
 #include <math.h>
 
 #define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
+#define GOOD_BLOBS 8
 
 typedef struct PACKED {
     uint64_t origin, worker, word;
@@ -12,8 +13,19 @@ typedef struct PACKED {
 } Result; /* wire.mesh.RESULT */
 
 typedef struct {
+    const char *data; /* NULL if there is none */
+    uint32_t size;
+} Blob;
+
+/* Blobs that one origin's judge has passed. Votes repeat a few, which then need no object each. */
+typedef struct {
+    Blob blobs[GOOD_BLOBS];
+    size_t count;
+} Good;
+
+typedef struct {
     const Result *result;
-    PyObject *blob;    /* or NULL */
+    Blob blob;
     uint32_t *outcome; /* in the reply to its gateway */
     bool is_new;       /* not decided by an earlier entry, and ours to decide */
 } Item;
@@ -35,11 +47,25 @@ static uint32_t as_outcome(PyObject *answer) {
 }
 
 static size_t blob_bytes(const Item *item) {
-    return item->result->kind == KIND_BLOB && item->blob ? PyBytes_GET_SIZE(item->blob) : 0;
+    return item->result->kind == KIND_BLOB ? item->blob.size : 0;
+}
+
+static uint32_t judge(const Sheet *sheet, Blob blob, Good *good) {
+    for (const Blob *known = good->blobs; known < good->blobs + good->count; known++)
+        if (known->size == blob.size && !memcmp(known->data, blob.data, blob.size))
+            return 0;
+    OWNED value = PyBytes_FromStringAndSize(blob.data, blob.size);
+    if (!value)
+        return MALFORMED;
+    bool passed = PySet_GET_SIZE(sheet->passed) && PySet_Contains(sheet->passed, value);
+    uint32_t fault = passed ? 0 : as_outcome(PyObject_CallOneArg(sheet->judge, value));
+    if (!fault && good->count < GOOD_BLOBS)
+        good->blobs[good->count++] = blob;
+    return fault;
 }
 
 /* Why the value fails its seat, or 0. */
-static uint32_t fault_of(const Sheet *sheet, const Item *item) {
+static uint32_t fault_of(const Sheet *sheet, const Item *item, Good *good) {
     const Result *result = item->result;
     if (result->kind == KIND_FLOAT || result->kind == KIND_INT) {
         union { uint64_t bits; int64_t whole; double real; } word = {result->word};
@@ -48,13 +74,11 @@ static uint32_t fault_of(const Sheet *sheet, const Item *item) {
             return 0;
         return isnan(sheet->low) ? WRONG_TYPE : isfinite(number) ? OUT_OF_RANGE : NOT_FINITE;
     }
-    if (!item->blob)
+    if (!item->blob.data)
         return MALFORMED;
     if (result->kind != KIND_BLOB)
         return result->kind == KIND_ERROR ? HANDLER_ERROR : ABSTAINED;
-    if (PySet_GET_SIZE(sheet->passed) && PySet_Contains(sheet->passed, item->blob))
-        return 0;
-    return as_outcome(PyObject_CallOneArg(sheet->judge, item->blob));
+    return judge(sheet, item->blob, good);
 }
 
 /* What this worker was told about this seat before, or 0. */
@@ -70,6 +94,7 @@ static uint32_t told_before(const Sheet *sheet, const Result *result) {
 
 /* A resend gets its first outcome, whatever it would get now. A seat counts once, and is logged once an entry. */
 static void check_seats(Batch *batch, const Sheet *sheet, uint32_t goes, Item *items, size_t count) {
+    Good good = {0};
     uint8_t seen[MAX_SEATS / 8 + 1];
     memset(seen, 0, sheet->fanout / 8 + 1);
     for (Item *item = items; item < items + count; item++)
@@ -87,7 +112,7 @@ static void check_seats(Batch *batch, const Sheet *sheet, uint32_t goes, Item *i
         } else {
             seen[seat / 8] |= 1 << seat % 8;
             item->is_new = true;
-            if (!(outcome = fault_of(sheet, item)))
+            if (!(outcome = fault_of(sheet, item, &good)))
                 outcome = goes;
             if ((is_receipt(outcome) || outcome == WAIT) && is_receipt(cells_of(sheet)[seat].outcome))
                 outcome = SEAT_TAKEN;
@@ -176,7 +201,7 @@ static void write_run(Batch *batch, Item *items, size_t count, uint8_t arrival_b
     Row *rows = (Row *)(run + 1);
     for (Item *item = items; item < items + count; item++) {
         const Result *result = item->result;
-        uint64_t word = item->blob ? blob_bytes(item) : result->word;
+        uint64_t word = item->blob.data ? blob_bytes(item) : result->word;
         if (item->is_new && *item->outcome == run->outcome)
             rows[run->count++] = (Row){result->worker, kept ? word : 0, result->seat, kept ? result->kind : 0};
     }
@@ -185,8 +210,8 @@ static void write_run(Batch *batch, Item *items, size_t count, uint8_t arrival_b
         if (!item->is_new || *item->outcome != run->outcome)
             continue;
         item->is_new = false;
-        if (kept && item->blob) {
-            memcpy(blobs + run->blob_bytes, PyBytes_AS_STRING(item->blob), blob_bytes(item));
+        if (kept && item->blob.data) {
+            memcpy(blobs + run->blob_bytes, item->blob.data, blob_bytes(item));
             run->blob_bytes += blob_bytes(item);
         }
     }
@@ -196,8 +221,9 @@ static void write_run(Batch *batch, Item *items, size_t count, uint8_t arrival_b
 static void note_errors(Batch *batch, const Item *items, size_t count) {
     int left = ERRORS_LOOKED_AT;
     for (const Item *item = items; item < items + count && left && !PyErr_Occurred(); item++)
-        if (is_logged(item) && item->result->kind > KIND_BLOB && item->blob && PyBytes_GET_SIZE(item->blob)) {
-            append_new(batch->errors, Py_BuildValue("(KO)", (unsigned long long)item->result->origin, item->blob));
+        if (is_logged(item) && item->result->kind > KIND_BLOB && item->blob.size) {
+            unsigned long long key = item->result->origin;
+            append_new(batch->errors, Py_BuildValue("(Ky#)", key, item->blob.data, (Py_ssize_t)item->blob.size));
             left--;
         }
 }
@@ -235,30 +261,54 @@ static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t cou
     Py_DECREF(sheet);
 }
 
-/* Lists the reports' results, and makes room for their outcomes. With no `items`, it only counts them. */
-static Py_ssize_t list_items(PyObject *reports, Item *items, PyObject *replies) {
-    Py_ssize_t count = 0;
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
-        PyObject *results, *blobs, *reply;
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(reports, i), "SO!", &results, &PyTuple_Type, &blobs))
-            return -1;
-        Py_ssize_t rows = PyBytes_GET_SIZE(results) / sizeof(Result);
-        if (items && append_new(replies, reply = PyBytes_FromStringAndSize(NULL, rows * sizeof(uint32_t))) < 0)
-            return -1;
-        for (Py_ssize_t k = 0; items && k < rows; k++) {
-            const Result *result = (Result *)PyBytes_AS_STRING(results) + k;
-            bool has_blob = result->kind >= KIND_BLOB && result->word < (size_t)PyTuple_GET_SIZE(blobs);
-            PyObject *blob = has_blob ? PyTuple_GET_ITEM(blobs, result->word) : NULL;
-            uint32_t *outcome = (uint32_t *)PyBytes_AS_STRING(reply) + k;
-            items[count + k] = (Item){result, blob && PyBytes_CheckExact(blob) ? blob : NULL, outcome};
-        }
-        count += rows;
+/* The items of a MessagePack array of binaries, as far as it is well formed. */
+static void list_blobs(const uint8_t *at, const uint8_t *end, Buffer *blobs) {
+    blobs->size = 0;
+    if (at == end)
+        return;
+    Py_ssize_t head = *at == 0xDC ? 3 : *at == 0xDD ? 5 : 1;
+    for (at += Py_MIN(head, end - at); at < end && *at >= 0xC4 && *at <= 0xC6;) {
+        Py_ssize_t width = 1 << (*at++ - 0xC4), size = 0;
+        if (end - at < width)
+            return;
+        while (width--)
+            size = size << 8 | *at++;
+        if (end - at < size)
+            return;
+        append(blobs, &(Blob){(const char *)at, size}, sizeof(Blob));
+        at += size;
     }
-    return count;
+}
+
+/* Lists the reports' results, and makes room for their outcomes. */
+static int list_items(PyObject *reports, Buffer *items, PyObject *replies) {
+    BUFFER(blobs);
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
+        PyObject *results, *array, *reply;
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(reports, i), "SS", &results, &array))
+            return -1;
+        size_t rows = PyBytes_GET_SIZE(results) / sizeof(Result);
+        if (append_new(replies, reply = PyBytes_FromStringAndSize(NULL, rows * sizeof(uint32_t))) < 0)
+            return -1;
+        const uint8_t *start = (uint8_t *)PyBytes_AS_STRING(array);
+        list_blobs(start, start + PyBytes_GET_SIZE(array), &blobs);
+        Item *item = (Item *)reserve(items, rows * sizeof(Item));
+        items->size += rows * sizeof(Item);
+        for (size_t k = 0; k < rows; k++) {
+            const Result *result = (Result *)PyBytes_AS_STRING(results) + k;
+            bool has_blob = result->kind >= KIND_BLOB && result->word < blobs.size / sizeof(Blob);
+            Blob blob = has_blob ? ((Blob *)blobs.data)[result->word] : (Blob){0};
+            item[k] = (Item){result, blob, (uint32_t *)PyBytes_AS_STRING(reply) + k};
+        }
+    }
+    return 0;
 }
 
 /* Origins go from the newest down. So a round takes its fresh results first, and then all its late ones. */
-static PyObject *decide_all(Batch *batch, const Item *listed, Item *items, Sorted *order, size_t count) {
+static PyObject *decide_all(Batch *batch, const Item *listed, size_t count) {
+    BUFFER(room);
+    Item *items = (Item *)reserve(&room, count * (sizeof(Item) + 2 * sizeof(Sorted)));
+    Sorted *order = (Sorted *)(items + count);
     size_t most_bytes = count * (sizeof(Run) + sizeof(Row));
     for (size_t i = 0; i < count; i++) {
         order[i] = (Sorted){~listed[i].result->origin, i};
@@ -289,18 +339,11 @@ static PyObject *decide(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!O!O!Od", &PyDict_Type, &batch.sheets, &PyTuple_Type, &reports, &PyDict_Type,
                           &batch.known, &batch.route, &batch.clock))
         return NULL;
-    Py_ssize_t count = list_items(reports, NULL, NULL);
-    if (count < 0)
-        return NULL;
+    BUFFER(items);
     PyObject *replies = PyList_New(0);
     batch.errors = PyList_New(0), batch.spares = PyList_New(0);
-    Item *items = PyMem_New(Item, 2 * count);
-    Sorted *order = PyMem_New(Sorted, 2 * count);
-    if (!replies || !batch.errors || !batch.spares || !items || !order)
-        PyErr_NoMemory();
-    else if (list_items(reports, items, replies) >= 0)
-        runs = decide_all(&batch, items, items + count, order, count);
-    PyMem_Free(items), PyMem_Free(order);
+    if (replies && batch.errors && batch.spares && list_items(reports, &items, replies) == 0)
+        runs = decide_all(&batch, (Item *)items.data, items.size / sizeof(Item));
     return Py_BuildValue("(NNNN)", replies, runs, batch.errors, batch.spares);
 }
 

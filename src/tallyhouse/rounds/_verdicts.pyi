@@ -6,7 +6,7 @@ from tallyhouse.rounds._sheet import Sheet
 
 def decide(
     sheets: dict[int, Sheet],
-    reports: tuple[tuple[bytes, tuple[bytes, ...]], ...],
+    reports: tuple[tuple[bytes, bytes], ...],
     known: dict[int, dict[int, int]],
     route: Callable[[int], int],
     clock: float,

@@ -201,7 +201,7 @@ class Leader:
             session, report = self._reports.popleft()
             if not session.silent:
                 taken.append((session, report))
-                size += len(report.results) * 8 + sum(map(len, report.blobs))
+                size += len(report.results) * 8 + len(report.blobs)
                 entry.names |= report.names
         if not taken:
             return

@@ -33,7 +33,7 @@ def decide(machine: Machine, reports: list[Report], known: Routes, clock: float)
 
     if len(known) > len(machine.jobs):  # some are of jobs that have been forgotten
         known.clear()
-    batches = tuple([(report.results, tuple(report.blobs)) for report in reports])
+    batches = tuple([(report.results, report.blobs) for report in reports])
     outcomes, runs, failures, spares = _verdicts.decide(machine.sheets, batches, known, route, clock)
     errors: dict[int, list[str]] = {}
     for key, blob in failures:

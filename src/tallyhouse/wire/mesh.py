@@ -106,7 +106,7 @@ class Report(Notice):
     session: tuple[int, int]  # the term, and a number that rises within it
     stamp: float  # the gateway's own clock
     results: bytes = b""
-    blobs: list[bytes] = []
+    blobs: bytes = b""  # a MessagePack array of them, if any, which the leader reads in place
     names: dict[int, str] = {}  # of workers that the shard may not know
     claims: bytes = b""
     zones: list[str] = []  # what the claims' zone numbers mean

@@ -16,6 +16,7 @@ from tallyhouse.gateway import server as gateway_server
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
+from tallyhouse.rounds.pace import PACE_S, Pacer
 from tallyhouse.wire import link
 from tallyhouse.wire.spans import Spans
 from tests.sim.replica import SimReplica
@@ -186,6 +187,10 @@ def _host(data, marks, cluster, group, me, nodes, service, send, after_step):
     return here().machine.hosts[group].boot(service, send, after_step)
 
 
+def _busy_pace(pacer, clock):
+    return min(PACE_S, pacer._slowest) if pacer._machine.open else 0.0
+
+
 def _stand_ins(module):
     def seeded():
         return random.Random(here().random.random())
@@ -203,8 +208,8 @@ def _stand_ins(module):
 
 
 @contextmanager
-def simulated():
-    """While this lasts, the product's shells run only inside a Process."""
+def simulated(ticking=False):
+    """While this lasts, the product's shells run only inside a Process. `ticking` makes shards act busy."""
     serials = itertools.count()
 
     def serial(thing):  # in place of its address, which differs from run to run
@@ -223,6 +228,8 @@ def simulated():
         (log, "handlers", [_Failures()]),
         (log, "propagate", False),
     ]
+    if ticking:
+        changes.append((Pacer, "pace", _busy_pace))
     for name, module in sys.modules.items():
         if name.startswith(SHELLS):
             changes += [(module, *change) for change in _stand_ins(module)]

@@ -110,7 +110,10 @@ class World:
 
 def simulate(seed, verbose=False, only=()):
     """Returns what was seen. Raises Broken, or whatever the product raised. `only` names kinds of fault."""
-    with simulated(), tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder:
+    with (
+        simulated(ticking=seed % 4 == 3),
+        tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
+    ):
         world = World(seed, Path(folder), verbose)
         try:
             world.run(only)
