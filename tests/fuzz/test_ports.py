@@ -195,8 +195,11 @@ def test_a_crowd_of_slow_and_oversize_strangers_is_cut_off(victim):
 def test_strangers_past_the_limit_push_out_the_oldest(victim):
     for offset in FRONT_PORT, WORKER_PORT, REPLICA_PORT + 1:
         with contextlib.ExitStack() as stack:
-            peers = []
-            for _ in range(limits.STRANGERS + 1):
-                peers.append(stack.enter_context(Peer(victim, offset)))
-                time.sleep(0.02 * (len(peers) % 256 == 0))  # a full accept queue would cost a second
-            assert b"too many connections" in peers[0].ask(b"", link.CLOSE, wire.REJECT)[2]
+            # All must be in before the oldest's time to greet is up, so nothing else is done meanwhile.
+            address = victim.cluster.config("a").listen(offset)
+            crowd = [stack.enter_context(socket.socket()) for _ in range(limits.STRANGERS)]
+            oldest = stack.enter_context(Peer(victim, offset))
+            for number, stranger in enumerate(crowd, 1):
+                stranger.connect(address)
+                time.sleep(0.02 * (number % 256 == 0))  # a full accept queue would cost a second
+            assert b"too many connections" in oldest.ask(b"", link.CLOSE, wire.REJECT)[2]
