@@ -1,13 +1,18 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 
-.PHONY: decay demo sim test lint pin
+.PHONY: backup-drill decay demo lint model pin promises sim soak test test-slow
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
 
 test: lint
-	$(BIN)/pytest -q -n auto --maxprocesses 8 -m "not slow"
+	$(PYTEST) -m "not slow"
+
+# The long drills, and variants of the shorter ones.
+test-slow: .venv/.dev
+	$(PYTEST) -m slow
 
 # Whole clusters on a fake clock, network and disk: see docs/simulator.md.
 SEEDS ?= 0 1999
@@ -23,15 +28,24 @@ lint: .venv/.dev
 decay: .venv/.dev
 	$(BIN)/python -m tests.operations.decay
 
+# 20 minutes of the full load with faults, then a table of what drifted: 32 cores, 65 GB of memory, 40 GB of disk.
+soak: .venv/.runtime
+	mkdir -p out/soak
+	$(BIN)/tallyhouse drill scenarios/soak.toml --report out/soak/report.json --rounds out/soak/rounds.csv --usage out/soak/usage.csv; drill=$$?; \
+	$(BIN)/python tools/quarters.py out/soak/rounds.csv out/soak/usage.csv && exit $$drill
+
+# Backs up calm.toml's cluster under load, restores it, and compares every seal and contributor list on every node.
+SCALE ?= 1
+backup-drill: .venv/.dev
+	$(BIN)/python -m tests.operations.backup_under_load --scale $(SCALE)
+
 # Checks every promise through 40 mixed faults, then 200 aimed at a sealing leader: 6 cores, 15 minutes.
-.PHONY: promises
 promises: .venv/.dev
 	rm -rf out/promises
 	$(BIN)/python -m tests.promises chaos out/promises/chaos --faults 40; chaos=$$?; \
 	$(BIN)/python -m tests.promises failover out/promises/failover --faults 200 && exit $$chaos
 
 # Checks the recovery rules exhaustively. It needs spin and gcc, 4 cores, 12 GB and about 3 minutes.
-.PHONY: model
 model:
 	$(PYTHON) models/check.py
 

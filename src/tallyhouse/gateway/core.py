@@ -89,10 +89,6 @@ class Gateway:
     def step(self, now: float) -> list[tuple[int, Report]]:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
         self._hear(now)
-        if now - self._kept >= UPKEEP_S:
-            self._kept = now
-            self.door.upkeep(now)
-            self._intake.held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
         self._settle_liveness(now)
         self._greet(now)
         needs = sum(len(lane.needs) for lane in self.lanes.values())
@@ -105,12 +101,22 @@ class Gateway:
 
     def send(self, now: float) -> None:
         """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
+        self._upkeep(now)
         self._dispatch.run(now)
         self.mail.flush(now)
 
     def census(self, now: float) -> Census:
         counters = {**self.door.counters, "tasks": self._dispatch.tasks}
         return self.roster.census(self.door.in_transit(now), counters, now)
+
+    def _upkeep(self, now: float) -> None:
+        """After the reports, which rounds are waiting for."""
+        if now - self._kept >= UPKEEP_S:
+            self._kept = now
+            self.door.upkeep(now)
+            self._intake.held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
+        for lane in self.lanes.values():
+            lane.upkeep(now)
 
     def _greet(self, now: float) -> None:
         """Last in a step, so that nothing of a slot's earlier worker is left when a new one takes it."""

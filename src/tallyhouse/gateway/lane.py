@@ -135,7 +135,6 @@ class Lane:
         return _take(self._retired, RECALL_ROWS) if self._retired else None
 
     def report(self, supply: dict[Need, tuple[int, int]], taking: bool, now: float) -> Report | None:
-        self._upkeep(now)
         due = now >= self.report_by
         if self.session is None or (self.tick is not None and not due):
             return None
@@ -157,26 +156,7 @@ class Lane:
         self._reported = now
         return report
 
-    def _next_batch(self) -> Batch | None:
-        room = FLIGHT_ROWS - sum(len(rows) for rows, _ in self._flight)
-        if room <= 0 or len(self._flight) >= FLIGHT_REPORTS:
-            return None
-        if sum(len(rows) for rows, _ in self._fresh) > LATE_ROWS:
-            batch = join_results(self._fresh)
-            fresh, late = split_results(
-                batch, among(batch[0]["key"], np.array(sorted(self.holdings.open), "u8"))
-            )
-            self._fresh[:] = [fresh]
-            self._late.append(late)
-        parts = [_take(self._fresh, FRESH_ROWS)] if self._fresh else []
-        if self._late and room > FLIGHT_ROWS // 2 and len(self._flight) < FLIGHT_REPORTS // 2:
-            parts.append(_take(self._late, LATE_ROWS))
-        if not parts:
-            return None
-        batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
-        return batch if len(batch[0]) else None
-
-    def _upkeep(self, now: float) -> None:
+    def upkeep(self, now: float) -> None:
         if now - self._retried >= RETRY_S:
             self._retried = now
             self._late += self._waiting
@@ -196,6 +176,25 @@ class Lane:
             self._tidied = now
             self._follow_seals(now)
             self.holdings.tidy()
+
+    def _next_batch(self) -> Batch | None:
+        room = FLIGHT_ROWS - sum(len(rows) for rows, _ in self._flight)
+        if room <= 0 or len(self._flight) >= FLIGHT_REPORTS:
+            return None
+        if sum(len(rows) for rows, _ in self._fresh) > LATE_ROWS:
+            batch = join_results(self._fresh)
+            fresh, late = split_results(
+                batch, among(batch[0]["key"], np.array(sorted(self.holdings.open), "u8"))
+            )
+            self._fresh[:] = [fresh]
+            self._late.append(late)
+        parts = [_take(self._fresh, FRESH_ROWS)] if self._fresh else []
+        if self._late and room > FLIGHT_ROWS // 2 and len(self._flight) < FLIGHT_REPORTS // 2:
+            parts.append(_take(self._late, LATE_ROWS))
+        if not parts:
+            return None
+        batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
+        return batch if len(batch[0]) else None
 
     def _follow_seals(self, now: float) -> None:
         """Cancel tasks that no round would take, and note who let a round down."""
