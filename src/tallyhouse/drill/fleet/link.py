@@ -50,7 +50,8 @@ class Link:
         try:
             line.write(data)
         except OSError:
-            self.hang_up(now)
+            self._read()  # the node may have said why, or where to go
+            self.loop.inbox.append((self, line, b"", now))
             return
         self.site.frames_sent += bool(data)
         if line.unsent or self._events != select.EPOLLIN:
