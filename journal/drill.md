@@ -25,6 +25,67 @@ Pinning was tried because 44 to 74 processes were runnable while a third or more
 run shared the machine with heavy work, so it does not show how pinning does on a quiet machine. It does show
 that a pinned drill cannot move out of a neighbour's way, so nothing is pinned.
 
+## Making it cheaper
+
+That fleet took 13 to 18 cores, lagged 200 ms in `uneven.toml`, and did not fit the machine with TLS. My aim was 8
+cores. The runs below are `calm.toml` at half size, 10 s timed, on 18 cores of a machine that was busy with other work.
+They are minutes apart, so the first two, which ran back to back, are the only fair pair.
+
+| Step | Fleet cores | Lag p99, ms | Answer p50, ms |
+| --- | --- | --- | --- |
+| Before | 8.8 | 47 | 880 |
+| Held results get no timer; offers are decoded once in a process | 8.0 | 17 | 858 |
+| Prefetching, huge pages and a 3 ms turn, at a load average of 91 | 7.7 | 231 | 890 |
+| Running tasks and the record in C | 6.1, 5.6 | 15, 17 | 863, 854 |
+| Sockets are read at once and digested later | 4.5 | 8 | 849 |
+
+The last step saves no work. The host was faster by then: the cluster fell from 3.7 cores to 3.0 with it.
+
+- **No timer for a held result.** The core is pure, so it can be told of a finished task just before it is next
+  asked anything, with the true time. A test shows that the same frames go at the same times.
+- **Prefetching.** On this host a load that depends on the last takes 220 to 330 ns from 4 MB up, and independent loads
+  take 4 to 19 ns. So C code walks the objects of 16 workers breadth first before Python touches them.
+- **Reading first.** A gateway sends tasks in bursts, and a task's start counts from its frame's arrival. Digesting a
+  burst took 12 to 28 ms, which went straight into answer times. At half size `uneven.toml` now lags 26 ms.
+
+One process with 2,500 workers, no sockets and a fake clock, in µs of CPU a task. Each column ran at one time.
+
+| | In Python | With the C part |
+| --- | --- | --- |
+| Plain | 22.2 | 16.2 |
+| Prefetching | 16.2 | 13.2 |
+| Prefetching and huge pages | 12.3 | 8.5 |
+
+I expected prefetching to remove most of the cost, and it removed a fifth to a quarter. With 100 workers, which fit the
+cache, a task still takes 7.4 µs. What is left is flat: a third is the kernel's, and an eighth is the prefetching.
+
+| Also tried, side by side | Fleet cores | Kept |
+| --- | --- | --- |
+| Huge pages through glibc's allocator, against none (TLS, a tenth of the size) | 1.38 to 1.46 against 1.51 to 1.60 | Yes. Without prefetching it had gained nothing. |
+| Python's own allocator on huge arenas, in the same runs | 1.33 to 1.43 | No: 3%, for an allocator hook |
+| A batch's writes all together at its end | 1.51, 1.67 against 1.58, 1.66 | No |
+
+TLS 1.2 and ChaCha20 were within a tenth of TLS 1.3: about 10 µs to send a small record on a cold connection, against 3.4 plain.
+
+Two mistakes showed only under load. The lag figure used to count the time since a poll had last come back short, which
+gave 11 s for a fleet whose answers were 1.2 s. And at first a turn digested 64 reads however long its timers had taken,
+so during a crowd of handshakes reads waited 900 ms, and workers left nodes that they took for silent.
+
+**The aim was missed.** At full size, in the 12 processes that 18 cores allow, it took 10.8 cores and lagged 198 ms.
+
+## A flood of TLS reconnects
+
+`reconnect-flood.toml` with `--tls`, on those 18 cores. No run broke a promise.
+
+| Scale | Fleet and cluster cores | Answer p99, ms | Lag p99, ms | What happened |
+| --- | --- | --- | --- | --- |
+| 0.4 | 7.0, 6.9 | 1,015 | 75 | All were back within 7 s |
+| 0.5 | 7.7, 7.0 | 1,059 | 108 | The same, with no election. 70,475 late results in one second. |
+| 0.6 | 8.2, 8.5 | 2,211 | 728 | The cores ran out, and most rounds were short for the remaining 10 s |
+
+In the last run the overload fed itself: starved gateways said that they reached no leader, thousands of connected
+workers were dropped, and balancing moved 100 to 700 more a second while others still queued for handshakes.
+
 ## The audit
 
 - Jobs are independent, so the process that reads a job also audits it. The storm's 36 million contributions

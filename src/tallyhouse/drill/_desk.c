@@ -65,6 +65,7 @@ static double call_for_time(PyObject *function, PyObject *task, double moment) {
     return result ? PyFloat_AsDouble(result) : -1;
 }
 
+/* Returns a borrowed None, or NULL. */
 static PyObject *start_one(Desk *desk, PyObject *task, double factor, PyObject *held_until) {
     OWNED ticket = PyObject_GetAttr(task, TICKET);
     REQUIRE(ticket && PyBytes_Check(ticket) && PyBytes_GET_SIZE(ticket) >= 12);
@@ -79,8 +80,11 @@ static PyObject *start_one(Desk *desk, PyObject *task, double factor, PyObject *
     if (right < 0) return NULL;
 
     Py_ssize_t size = PyByteArray_GET_SIZE(desk->rows);
-    Row row = {PyLong_AsLong(PyTuple_GET_ITEM(question, 0)), 0, 0, desk->worker,
-               PyFloat_AS_DOUBLE(starts) - desk->epoch, NAN, NAN, NAN, 0, (fails ? FAILED : 0) | (right ? 0 : WRONG_INPUT)};
+    Row row = {
+        .job = PyLong_AsLong(PyTuple_GET_ITEM(question, 0)), .worker = desk->worker,
+        .arrived = PyFloat_AS_DOUBLE(starts) - desk->epoch, .finished = NAN, .sent = NAN, .answered = NAN,
+        .flags = (fails ? FAILED : 0) | (right ? 0 : WRONG_INPUT),
+    };
     memcpy(&row.origin, PyBytes_AS_STRING(ticket) + 4, 4);
     memcpy(&row.seat, PyBytes_AS_STRING(ticket) + 8, 4);
     OWNED note = PyLong_FromSsize_t(size / sizeof(Row));

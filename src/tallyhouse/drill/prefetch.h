@@ -36,15 +36,14 @@ static int is_among(PyObject *object, PyObject *types) {
 }
 
 static void fetch_body(PyObject *object) {
+    fetch(object, Py_TYPE(object)->tp_basicsize);
     if (PyList_CheckExact(object))
         fetch(((PyListObject *)object)->ob_item, 8 * Py_MIN(PyList_GET_SIZE(object) + 1, MOST_ITEMS));
     else if (PyDict_CheckExact(object))
         fetch(((PyDictObject *)object)->ma_keys,
               DICT_ITEM_BYTES * Py_MIN(PyDict_GET_SIZE(object) + 8, MOST_ITEMS));
     else if (Py_IS_TYPE(object, &DeskType))
-        fetch(object, sizeof(Desk)), fetch(((Desk *)object)->entries, sizeof(Entry) * Py_MIN(((Desk *)object)->count, MOST_ITEMS));
-    else
-        fetch(object, Py_TYPE(object)->tp_basicsize);
+        fetch(((Desk *)object)->entries, sizeof(Entry) * Py_MIN(((Desk *)object)->count, MOST_ITEMS));
 }
 
 static void push_contents(Queue *queue, PyObject *object) {
@@ -60,7 +59,8 @@ static void push_contents(Queue *queue, PyObject *object) {
         }
     } else if (Py_IS_TYPE(object, &DeskType)) {
         Desk *desk = (Desk *)object;
-        for (Py_ssize_t at = desk->count - 1; at >= 0 && desk->entries[at].finishes <= queue->now; at--) {
+        for (Py_ssize_t at = desk->count - 1; at >= Py_MAX(0, desk->count - MOST_ITEMS); at--) {
+            if (desk->entries[at].finishes > queue->now) break;
             push(queue, desk->entries[at].task);
             push(queue, desk->entries[at].answer);
             fetch(PyByteArray_AS_STRING(desk->rows) + desk->entries[at].row * sizeof(Row), sizeof(Row));

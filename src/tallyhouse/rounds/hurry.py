@@ -1,4 +1,7 @@
-"""Lets workers hold results once a round has usually sealed, and calls that off for a round that has not."""
+"""When workers may hold results: before a round can have its quorum, and once it has usually sealed.
+
+A round that is still open by then hurries them.
+"""
 
 import math
 import statistics
@@ -8,6 +11,8 @@ from tallyhouse.rounds.sessions import Sessions
 from tallyhouse.rounds.state import Job
 from tallyhouse.wire.columns import true_at
 from tallyhouse.wire.mesh import HURRY_S
+
+TRANSIT_S = 0.03  # of a result, from its worker to the log
 
 
 class Hurry:
@@ -42,6 +47,16 @@ class Hurry:
             self._at[round_.key] = at if at + HURRY_S < round_.due else math.inf
             seating.rest_until(self._at[round_.key])
         return self._at[round_.key]
+
+
+def hold_s(job: Job) -> float:
+    """How long after its start a round is sure not to have its quorum, going by the job's last rounds."""
+    if len(job.recent) < 3:
+        return 0.0
+    spec = job.spec
+    times = [took - spec.grace if status == "complete" else spec.deadline / 2 for status, took in job.recent]
+    soonest = min(*times, 0.97 * spec.deadline)
+    return max(0.0, soonest - (statistics.median(times) - soonest) - TRANSIT_S)
 
 
 def _usual_s(job: Job) -> float:

@@ -6,8 +6,7 @@ import numpy as np
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.gateways import Session, deal, preferred
-from tallyhouse.rounds.hurry import Hurry
-from tallyhouse.rounds.schedule import hold_s
+from tallyhouse.rounds.hurry import Hurry, hold_s
 from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats, spare_seats
 from tallyhouse.rounds.sessions import Sessions
 from tallyhouse.rounds.state import Job

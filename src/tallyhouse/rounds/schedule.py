@@ -2,7 +2,6 @@
 
 import heapq
 import math
-import statistics
 from collections.abc import Iterator
 
 from tallyhouse import limits
@@ -74,13 +73,3 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
 def _ahead(every: float) -> float:
     """Short, next to the period, since a new standing input misses a round that has opened."""
     return min(AHEAD_S, every / 10)
-
-
-def hold_s(job: Job) -> float:
-    """How long after its start a round is sure not to have its quorum, going by the job's last rounds."""
-    if len(job.recent) < 3:
-        return 0.0
-    spec = job.spec
-    times = [took - spec.grace if status == "complete" else spec.deadline / 2 for status, took in job.recent]
-    soonest = min(*times, spec.deadline)
-    return max(0.0, 0.97 * soonest - (statistics.median(times) - soonest) - 0.03)
