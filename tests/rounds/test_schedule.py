@@ -3,6 +3,7 @@ from itertools import pairwise
 import pytest
 
 from tallyhouse.errors import Conflict, JobClosed
+from tallyhouse.wire.calls import ChangeJob
 from tests.rounds.bench import Bench
 
 
@@ -65,3 +66,13 @@ def test_a_closed_job_takes_no_input():
     bench = Bench()
     bench.change(state="closed")
     assert isinstance(bench.submit(), JobClosed)
+
+
+def test_a_submitted_round_opens_in_the_entry_that_takes_it_unless_its_job_has_just_changed():
+    bench = Bench()
+    bench.run(0.2)
+    before = len(bench.entries)
+    bench.submit()
+    assert (len(bench.entries) - before, len(bench.asks)) == (1, 1)
+    bench.shard.leader.command(ChangeJob(job=1, client=b"other", serial=1, state="paused"), lambda _: None)
+    assert (bench.submit(), bench.follower.machine.jobs[1].opened) == (2, 1)

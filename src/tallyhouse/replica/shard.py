@@ -250,9 +250,7 @@ class ShardApp(App):
         group, blocked = self.replica.group, self._disk_refusal()
         self.replica.host.set_cramped(bool(blocked))
         self._surroundings.blocked = blocked
-        self._surroundings.phase = (
-            self.service.clock.read(monotonic()) - time.time()
-        )  # only speed rests on it
+        self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
 
     def _send_clock(self, leader: Leader) -> None:

@@ -27,6 +27,7 @@ class Skip(Struct, array_like=True):
 class CheckedSubmit(Struct, tag=True):
     call: Submit
     checked: int  # history had no round with its key, up to this one
+    opening: Open | None = None  # used if its round is the next, which saves an entry
 
 
 Command = CreateJob | CheckedSubmit | ChangeJob

@@ -4,9 +4,10 @@ One entry is in flight at a time, and each is composed from fully applied state.
 and nothing that is decided here leaves the process before it is committed.
 """
 
+import itertools
 import math
 import random
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -21,11 +22,11 @@ from tallyhouse.rounds.pace import Pacer
 from tallyhouse.rounds.schedule import Schedule, starts
 from tallyhouse.rounds.seats import Seating, Seats
 from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
-from tallyhouse.rounds.state import load_of
+from tallyhouse.rounds.state import Job, load_of
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.rounds.verdicts import Routes, decide
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update, round_key
+from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update
 
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_COMMANDS = 2000
@@ -150,8 +151,9 @@ class Leader:
         for sealed in pending.sealed:
             self.seats.remove(sealed.key)
             self._schedule.review(jobs[sealed.key >> 32])
-        opened = Counter(opening.job for opening in entry.opens)
-        keys = [round_key(j, jobs[j].opened + k) for j, count in opened.items() for k in range(1 - count, 1)]
+        new = len(self._machine.open) - len(self.seats.open)
+        keys = list(itertools.islice(reversed(self._machine.open), new))[::-1]
+        opened = {key >> 32 for key in keys}
         for key in keys:
             round_ = self._machine.open[key]
             seating = self.seats.add(round_, max(clock, round_.started) + REFILL_S)
@@ -241,7 +243,7 @@ class Leader:
             return
         clock = entry.clock
         for job in list(self._schedule.due(clock)):
-            if clock < self._supply_due and self.offers.awaits_supply(job.spec):
+            if self._awaits_supply(job, clock):
                 self._schedule.review(job, not_before=clock + REFILL_S / 4)
                 continue
             skip, times = starts(job, clock, bool(self.refusal))
@@ -251,10 +253,25 @@ class Leader:
                 self._schedule.review(job, not_before=clock + 0.5)
         self._next_look = min(self._next_look, self._schedule.next_at)
 
+    def _awaits_supply(self, job: Job, clock: float) -> bool:
+        return clock < self._supply_due and self.offers.awaits_supply(job.spec)
+
+    def _opening(self, job: Job | None, clock: float) -> Open | None:
+        """For a round that may open in the entry that submits it."""
+        if job is None or job.spec.every is not None or job.state != "running":
+            return None
+        if self.refusal or self.sessions.too_few_heard() or self._awaits_supply(job, clock):
+            return None
+        return Open(job.id, clock, *self.offers.supply(job.spec))
+
     def _take_commands(self, entry: Entry, pending: _Pending) -> None:
-        size = 0
+        size, changed = 0, set()
         while self._commands and size < ENTRY_BYTES and len(entry.commands) < ENTRY_COMMANDS:
             command, reply = self._commands.popleft()
+            if not isinstance(command, CheckedSubmit):
+                changed.add(command.job)
+            elif command.call.job not in changed:
+                command.opening = self._opening(self._machine.jobs.get(command.call.job), entry.clock)
             entry.commands.append(command)
             pending.replies.append(reply)
             size += len((command.call if isinstance(command, CheckedSubmit) else command).input or b"")

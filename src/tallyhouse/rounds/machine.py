@@ -120,10 +120,17 @@ class Machine:
         self.admit(round_, Image(), bytes(job.spec.fanout * CELL.itemsize))
         job.unreported_skips = 0
 
+    def _submit(self, command: CheckedSubmit) -> int:
+        number = self.jobs.submit(command, self.clock)
+        job = self.jobs[command.call.job]
+        if command.opening and number == job.opened + 1 and job.room:
+            self._open(command.opening)
+        return number
+
     def _command(self, command: Command) -> Answer:
         try:
             if isinstance(command, CheckedSubmit):
-                return self.jobs.submit(command, self.clock)
+                return self._submit(command)
             if isinstance(command, CreateJob):
                 job = self.jobs.create(command, self.clock)
             else:

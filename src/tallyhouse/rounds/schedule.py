@@ -4,7 +4,6 @@ import heapq
 import math
 from collections.abc import Iterator
 
-from tallyhouse import limits
 from tallyhouse.rounds.entry import Skip
 from tallyhouse.rounds.jobs import Jobs
 from tallyhouse.rounds.state import Job
@@ -54,7 +53,7 @@ class Schedule:
 def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[float]]:
     """The starts to pass over, then the scheduled start of each round to open now."""
     spec = job.spec
-    room = 0 if blocked else limits.OPEN_ROUNDS + 1 - (job.opened - job.sealed)
+    room = 0 if blocked else job.room
     if job.input is None:
         room = min(room, len(job.queue))
     if spec.every is None:

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.msgpack import encode
 
+from tallyhouse import limits
 from tallyhouse.model.job import JobInfo, JobSpec
 
 ERROR_SAMPLES = 3  # of one round
@@ -48,6 +49,11 @@ class Job(Struct, array_like=True):
     @property
     def has_input(self) -> bool:
         return bool(self.queue) or (self.input is not None and self.spec.every is not None)
+
+    @property
+    def room(self) -> int:
+        """How many more rounds it may have open."""
+        return limits.OPEN_ROUNDS + 1 - (self.opened - self.sealed)
 
     @property
     def load(self) -> float:
