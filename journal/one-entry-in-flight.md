@@ -22,8 +22,8 @@ anyway, so the wait is hidden until a round trip passes about 24 ms. Beyond that
 
 ## What followed from it
 
-- The leader's decisions are a pure read of applied state. The log holds only new outcomes, and followers scatter
-  them into two columns.
+- The leader's decisions are a pure read of applied state. The log holds only new outcomes, and followers copy
+  them to each round's sheet.
 - The entry that completes a quorum carries the seal, since the leader already knows those rows' outcomes.
 - Seals, opens, commands and results share entries. Separate entries would have been about 750 a second at full
   load instead of 125, each with its own sync on three nodes.

@@ -1,6 +1,6 @@
 import pytest
 
-from tallyhouse.rounds.pace import PACE_S, STRAGGLER_S, Pacer
+from tallyhouse.rounds.pace import MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.mesh import TICK_S
 from tests.rounds.bench import Bench
@@ -23,6 +23,17 @@ def test_a_busy_shard_logs_once_every_gateway_has_reported_at_the_tick():
     assert pacer.next_entry == pacer.tick + STRAGGLER_S
     pacer.heard(1, pacer.tick + 0.003)
     assert pacer.next_entry == pacer.tick + 0.003
+
+
+def test_ticks_stop_for_a_while_when_reports_keep_missing_them():
+    pacer = pacer_of(5)
+    pacer.proposed([1], 1.0)
+    for _ in range(MISSES):
+        assert pacer.tick
+        pacer.proposed([1], pacer.next_entry)
+    assert pacer.tick is None
+    pacer.proposed([1], pacer.next_entry + RESPITE_S)
+    assert pacer.tick
 
 
 def test_shards_with_different_clocks_pick_the_same_ticks():

@@ -15,6 +15,8 @@ from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S
 
 PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
+MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
+RESPITE_S = 1.0  # so there are none for this long
 
 
 class Pacer:
@@ -24,6 +26,7 @@ class Pacer:
         self._machine, self._surroundings = machine, surroundings
         self._slowest = math.inf
         self._awaited: set[int] = set()
+        self._misses, self._respite_ends = 0, -math.inf
 
     def suit(self, specs: list[JobSpec]) -> None:
         self._slowest = min((min(s.deadline, s.every or math.inf) / 10 for s in specs), default=math.inf)
@@ -44,7 +47,10 @@ class Pacer:
     def proposed(self, reporters: Iterable[int], clock: float) -> None:
         """The reporters are the sessions to wait for at the next tick. With none, there is no tick."""
         pace, self._awaited = self.pace(clock), set(reporters)
-        if self._awaited and pace == PACE_S and self._slowest >= TICK_S:
+        self._misses = self._misses + 1 if self.tick is not None and clock >= self.tick + STRAGGLER_S else 0
+        if self._misses >= MISSES:
+            self._respite_ends = clock + RESPITE_S
+        if self._awaited and pace == PACE_S and self._slowest >= TICK_S and clock >= self._respite_ends:
             soonest = clock + TICK_S / 4
             self.tick = soonest + (self._surroundings.phase - soonest) % TICK_S
             self.next_entry = self.tick + STRAGGLER_S
