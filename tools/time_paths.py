@@ -6,6 +6,7 @@ and prints a Markdown table. Times are medians, and a command's include starting
 
 import asyncio
 import contextlib
+import faulthandler
 import http.client
 import itertools
 import json
@@ -31,6 +32,8 @@ FANOUT = 10
 CROWD = 1000
 ITEMS = 1000
 IDLE_S = 3
+RENEW_S = 30
+STUCK_S = 120  # without a row, after which it prints where each thread is
 SETTLE_S = 3  # for a crowd to be evened out over the nodes
 SMALL, LARGE = "x" * 100, "x" * (2**20 - 16)
 
@@ -77,8 +80,9 @@ class Bench:
         return self.client.job(next(keys), handler=handler, fanout=fanout, **settings)
 
     def http(self, job: th.Job, path: str, body: object = None) -> Any:
-        if not hasattr(self._thread, "connection"):
+        if time.monotonic() > getattr(self._thread, "renew_at", 0):  # before the node closes it for idleness
             self._thread.connection = http.client.HTTPConnection(*self._address)
+            self._thread.renew_at = time.monotonic() + RENEW_S
         method, data = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
         self._thread.connection.request(method, f"/v1/jobs/{job.name}/{path}", data, self._headers)
         response = self._thread.connection.getresponse()
@@ -124,6 +128,7 @@ def rate(count: int, work: Callable[[], object]) -> str:
 
 def row(what: str, python: str, http: str = "", command: str = "") -> None:
     print(f"| {what} | {python} | {http} | {command} |", flush=True)
+    faulthandler.dump_traceback_later(STUCK_S)
 
 
 def time_start() -> None:
