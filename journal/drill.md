@@ -102,3 +102,13 @@ load took 12 s for 5 million a driver, which would be 4 minutes: half reading li
 So a driver now audits four jobs at once on threads, and unpacks equal copies of a list once. On jobs of 600 rounds
 the NumPy half went from 1.27 to 0.72 µs a contribution. The records are 40 bytes a task, so 24 GB on disk, and a little
 over twice that in memory while the fleet sorts them.
+
+**Jobs that ran out of inputs.** `quick-rounds.toml` broke promise 3 in two runs of three, with seals a steady 1.6 s late. The
+driver pipelines submits with `after=`, and one that overtook another was refused and waited 100 ms. Users' pipelined submits
+were reordered too, by look-ups that met a [false gap in history](client.md). A run on 14 cores had 1,568 refusals. On 8 cores
+the stock of 3 s ran dry: 16 inputs came up to 0.48 s after their starts, with 31 violations. A job with no input lets its starts pass,
+so all its later rounds are late by the drill's count. `resume`, my other suspect, took under 9 ms.
+
+Now the shard keeps submits in order and the driver retries at once. Four runs on 18 cores passed, with p99 of 53, 72, 80 and 80 ms. One on
+8 cores broke no promise, though only 44% of its rounds were complete. It still takes 13.7 cores, of which the fronts have 0.6: the rest
+is what 25 replicas and 10 gateways spend on each entry.

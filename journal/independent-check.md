@@ -101,7 +101,7 @@ does not replace the others.
 | --- | --- | --- |
 | 3 | In the starved minute every shard of the aimed runs fell 0.3 to 0.9 s behind its schedule, and stayed behind. The next 240 s of faults added 20 to 60 ms. The shift came out of the readers' second. | By reading: `ShardClock.heard` takes a new term's first reading outright, however long it was queued. A replica that then wins an election makes that lag the shard's. |
 | 5 | Late work was judged by that lagging clock. Against the starts that workers saw, all 2,298 findings go, and one other appears: a `too_old` in the starved minute. | The same shift. For keyed rounds, the harness assumes one offset for the whole run. |
-| 3 | Control: one call of one reader hung for 1.32 s of a node's 1.5 s freeze, and two seals came 1.33 and 1.08 s past their deadlines. Other readers had them on time, as did this reader for another job of that shard. It ended before the thaw. Another node had restarted 1.2 s earlier. | Not found. The wait is about eight times a call's first patience in `client/connection.py`, which doubles and also grows with a slow handshake. |
+| 3 | Control: one call of one reader hung for 1.32 s of a node's 1.5 s freeze, and two seals came 1.33 and 1.08 s past their deadlines. Other readers had them on time, as did this reader for another job of that shard. It ended before the thaw. Another node had restarted 1.2 s earlier. | A false gap in the leader's history made it wait for the frozen peer. It was reproduced and fixed: see [the client's entry](client.md). In 24 aimed freezes afterwards, the latest seal came 276 ms past its deadline. |
 | 3, 4, 6 | In the starved minute seals were up to 18.9 s late, starts were skipped, and counts were low or unknown. | Starvation. The meter starts after the jobs do, which may be why it did not excuse the earliest. |
 | 3, 6 | Later, against the starts that workers saw: 41 late seals, and one unknown count as a stopped node returned. Nine of the seals were in the mixed run, at most 1.12 s past their deadlines, and those examined came while a node was deafened. The aimed runs' worst was 1.53 s. | All were excused as starved. Deafening leaves little of the second, and needs a run alone. |
 
