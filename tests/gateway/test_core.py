@@ -11,10 +11,10 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
-from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Sealed, Update, round_key
+from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Ask, Sealed, Update, round_key
 from tallyhouse.wire.spans import Spans
 from tallyhouse.worker.results import NO_WORD, of_value, pack_row
-from tests.gateway.bench import SHARD, Bench
+from tests.gateway.bench import NEED, SHARD, Bench
 
 
 def test_a_result_gets_its_receipt_only_from_the_shard():
@@ -271,3 +271,21 @@ def test_results_wait_for_the_shard_s_tick_but_no_longer_than_a_beat():
         assert not bench.rows
         bench.run(0.02)
         assert bench.rows
+
+
+def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
+    bench, key = Bench(), round_key(1, 1)
+    times = [bench.now + later for later in (0.15, 2, 0, 30, 0, 2)]
+    bench.update(opened=[key], asks=[Ask(key, np.arange(2, dtype="<u4").tobytes(), NEED, "job", b"", *times)])
+    bench.session = 2, 1
+    bench.update(start=[key], needs=[NEED])
+    bench.run(0.01)
+    assert bench.claims == [(0, OWED), (1, OWED)]
+
+
+def test_no_worker_is_moved_to_even_out_while_a_crowd_is_joining():
+    bench = Bench(60)
+    for moved in False, True:  # nobody joins after the first count
+        bench.gateway.door.balance({"a": 600, "b": 0})
+        bench.run(1)
+        assert any(core.hangup for core in bench.workers.values()) == moved

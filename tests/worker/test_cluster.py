@@ -45,12 +45,15 @@ def fleet(profile, count, handler, isolate=False):
     return workers
 
 
+HUGE = "x" * 10_000_000
+
+
 def misbehave(task):
     match task.input:
         case "lock":
             raise RuntimeError(threading.Lock())
         case "huge":
-            raise ValueError("x" * 10_000_000)
+            raise ValueError(HUGE)
         case "exit":
             sys.exit(3)
         case "unencodable":

@@ -80,6 +80,8 @@ class Gateway:
         if lane.update(update, now):
             if update.needs is not None:
                 self._counted = -math.inf
+            if update.start is not None:
+                self._dispatch.declare(shard)
             self._dispatch.add(shard, lane.holdings, update.asks, -lane.clock.offset)
 
     def lose(self, shard: int) -> None:

@@ -45,6 +45,12 @@ class Dispatch:
     def add(self, shard: int, holdings: Holdings, asks: list[Ask], zero: float) -> None:
         self._queue += [_Asked(shard, holdings, ask, zero) for ask in asks]
 
+    def declare(self, shard: int) -> None:
+        """Claim the seats that wait here, or a new leader would have them offered a second time."""
+        for item in self._queue:
+            if item.shard == shard:
+                item.holdings.promise(item.ask.key, np.frombuffer(item.ask.seats, "<u4"))
+
     def run(self, now: float) -> None:
         if now < self.wake_at:
             return

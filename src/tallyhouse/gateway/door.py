@@ -24,6 +24,7 @@ UNEVEN = 1.05  # a node with more than this times its share of workers gives som
 UNEVEN_LEAST = 20
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
 EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
+RUSH_SHARE = 0.02  # of its workers; while more join between two counts, moves would only lengthen the queue
 PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut short
 
 _hello = Decoder(Hello)
@@ -56,6 +57,7 @@ class Door:
         self._transit: deque[tuple[float, int]] = deque()  # when each moved worker was last heard, and its id
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
+        self._joins = 0
         self._rate = self._owed = self._looked = 0.0
 
     def connect(self, slot: int, now: float) -> None:
@@ -99,6 +101,7 @@ class Door:
         self._tickets.seed(slot, worker)
         self.between_frames[slot] = not self.splitters[slot].rest
         self._welcome(slot, now)
+        self._joins += 1
         self.counters["reconnected" if hello.identity else "joined"] += 1
 
     def reject(self, slot: int, error: TallyhouseError) -> None:
@@ -145,7 +148,8 @@ class Door:
         emptiest = min(crowd.values())
         uneven = own > mean and own - emptiest > max(UNEVEN_LEAST, (UNEVEN - 1) * 2 * mean)
         live = int(np.count_nonzero(self._roster.live))
-        self._rate = min(BALANCE_SHARE, (own - mean) / own / 2) * live if uneven else 0.0
+        rush, self._joins = self._joins > max(UNEVEN_LEAST, RUSH_SHARE * live), 0
+        self._rate = min(BALANCE_SHARE, (own - mean) / own / 2) * live if uneven and not rush else 0.0
 
     def close_up(self, reason: str, at_once: bool) -> None:
         """Send every worker elsewhere. An empty reason opens the door again."""

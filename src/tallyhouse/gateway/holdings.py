@@ -36,6 +36,10 @@ class Holdings:
     def vacant(self, key: int, seats: Column) -> None:
         self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), VACANT)
 
+    def promise(self, key: int, seats: Column) -> None:
+        """For seats that are about to be offered."""
+        self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), OWED)
+
     def release(self, keys: Column, seats: Column, slots: Column) -> None:
         held, _ = self.find(keys, seats)
         all_keys, all_seats, all_slots = self._rows()

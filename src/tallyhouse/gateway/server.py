@@ -22,7 +22,7 @@ from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Crowd, Update
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
-ADRIFT_S = 0.7  # without any leader, after which workers are sent elsewhere
+ADRIFT_LOOKS = 4  # censuses in a row with no leader, after which workers are sent elsewhere
 
 
 class Server:
@@ -35,7 +35,7 @@ class Server:
         self.sockets = Sockets(config.listen(WORKER_PORT), config.server_tls, SLOTS, door.connect, door.close)
         self.stopping = False
         self._sessions: dict[int, Link] = {}  # where each shard's session came from
-        self._led = monotonic()
+        self._unled = 0  # looks, not seconds: after our own stall, the links have yet to be read
         self._wake = asyncio.Event()
         self._view(self.mesh.view)
 
@@ -63,7 +63,7 @@ class Server:
             for (group, _), link in self.mesh.links.items():
                 if group == CATALOG:
                     link.send(census)
-            self.mind_door(now)
+            self.mind_door()
 
     async def recall(self) -> None:
         """Results too old for a shard's memory get their outcomes from its history."""
@@ -72,16 +72,15 @@ class Server:
             await asyncio.gather(*(self._recall(shard, lane) for shard, lane in lanes))
             await asyncio.sleep(0.01 if lanes else IDLE_BEAT_S)
 
-    def mind_door(self, now: float) -> None:
-        if self.mesh.is_led():
-            self._led = now
+    def mind_door(self) -> None:
+        self._unled = 0 if self.mesh.is_led() else self._unled + 1
         name, door = self._config.name, self.core.door
         node = self.mesh.view.nodes.get(name)
         if self.stopping or (node and node.leaving):
             door.close_up(f"node {name} is shutting down", at_once=False)
         else:
             door.close_up(
-                f"node {name} reaches no leader" if now - self._led > ADRIFT_S else "", at_once=True
+                f"node {name} reaches no leader" if self._unled >= ADRIFT_LOOKS else "", at_once=True
             )
 
     def _step(self) -> tuple[float, int]:
@@ -145,5 +144,5 @@ async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
         await stop.wait()
         server.stopping = True
         server.sockets.stop_listening()
-        server.mind_door(monotonic())
+        server.mind_door()
         await linger(lambda: server.core.roster.hellos, 2 * EMPTY_S)
