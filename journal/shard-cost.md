@@ -6,8 +6,9 @@ At full load the replicas took 3.3 of the cluster's 8.6 cores, and the whole clu
 only 167,000 results, 83 seals and 42 entries a second. Half of its time was the interpreter's and a fifth NumPy's.
 
 All figures are cores, from the scheduler's own count over 6 s. The load is a third of `calm.toml` or `uneven.toml`
-(without its faults) on a cluster of one shard, which gives that shard its full load. The host is shared and drifts
-by 30%, and gateways changed between rows, so small differences mean nothing. The 6 s end before any round retires.
+(without its faults) on a cluster of one shard. That is a calm shard's full load, and 141,000 uneven results a
+second, which is more than a third of them. The host is shared and drifts by 30%,
+and gateways changed between rows, so small differences mean nothing. The 6 s end before any round retires.
 
 | After | Calm leader | Calm follower | Uneven leader | Uneven follower |
 | --- | --- | --- | --- | --- |
@@ -15,7 +16,7 @@ by 30%, and gateways changed between rows, so small differences mean nothing. Th
 | Results in C | 0.52 | 0.13 | | |
 | Fewer trips to the history thread, sums in C, remembered routes | 0.38 to 0.43 | 0.11 to 0.125 | 0.63 | 0.14, 0.17 |
 | Ticks | 0.31, 0.31, 0.39 | 0.10 to 0.12 | | |
-| Blobs read in place | | | ULEADER | UFOLLOWER |
+| Blobs read in place | | | 0.54 | 0.16, 0.17 |
 
 The aim was 0.22 and 0.06. It was missed: three shards come to about 1.6 cores, not 1.1.
 
