@@ -71,7 +71,8 @@ Two mistakes showed only under load. The lag figure used to count the time since
 gave 11 s for a fleet whose answers were 1.2 s. And at first a turn digested 64 reads however long its timers had taken,
 so during a crowd of handshakes reads waited 900 ms, and workers left nodes that they took for silent.
 
-**The aim was missed.** At full size, in the 12 processes that 18 cores allow, it took 10.8 cores and lagged 198 ms.
+**The aim was missed.** At full size, in the 12 processes that 18 cores allow, `calm.toml` took 10.8 cores and lagged
+198 ms, and `uneven.toml` took 8.9 and lagged 128 ms. Both ran at a load average near 48.
 
 ## A flood of TLS reconnects
 

@@ -7,7 +7,7 @@ quorum decide its answer time, so the rest can share frames. The risk is that a 
 
 ## Options
 
-- **Held** (as built). A task says how long its round is sure to lack a quorum, going by the job's last rounds.
+- **Held** (as first built). A task says how long its round is sure to lack a quorum, going by the job's last rounds.
   Results done before then, or after the deadline, ride on the next frame: a heartbeat at the latest. A worker that is
   idle, nearly full or draining holds nothing.
 - **At once** (commit `00f4db5`). Every result is sent when it is done.
@@ -34,6 +34,45 @@ quorum decide its answer time, so the rest can share frames. The risk is that a 
 
 Held. It saves a third of the gateways' CPU, and its cost is receipts 100 to 200 ms later at p99. Answers were no later.
 They were in fact earlier, but sending at once also loads the synthetic fleet, whose lag is part of answer times.
+
+## The lull after the seal
+
+A tenth of all results finish after their round has sealed, and each was still sent at once. Beats alone are 4 frames
+a second, and workers sent 5.1. A longer beat would slow the detector, so 4 is the floor.
+
+Now a task also says when its round has usually sealed: the slowest of the job's last eight rounds, plus that one's
+distance from their median. Results after that wait for a beat. If the round is still open 50 ms earlier, its leader
+names the unanswered seats, and their workers get a HURRY. In a model that is one calm round in forty.
+
+The three variants ran side by side. The second column is the first 25 rounds after all work became 1.4 times slower,
+at a tenth of the size. The storm is `storm.toml` at a fifth.
+
+| | Sudden slowdown: p50, p99 in ms | Storm: frames in | Storm: p50, p99, p999 in ms |
+| --- | --- | --- | --- |
+| No lull | 1,175, 1,263 | 5.05 | 852, 918, 958 |
+| A lull alone | 1,295, 1,351 | | |
+| A lull and HURRY (as built) | 1,178, 1,258 | 4.66 | 853, 917, 946 |
+
+HURRY cost 1.3 more frames out a worker-second during that slowdown, and 0.03 over the storm. At that size the gateways'
+CPU was the same with the lull and without (1.19 and 1.17 cores), so the measured gain is in packets.
+
+I did not build two other ways. Telling workers of each seal is exact, but the news would ride on frames that come 600 ms
+apart, and miss about half the results. A gateway could hurry a slow round by itself, but it does not know who has
+answered, so it would write ten times as many frames, and just when a leader is slow.
+
+## How tight the hold can be
+
+From a model of `calm.toml`, with the lull at 950 ms. It gives 5.12 frames for the old rules, where drills measured 5.0 to 5.1.
+
+| The hold ends 30 ms before | Mean, ms | Frames in | Rounds delayed | Mean delay, ms |
+| --- | --- | --- | --- | --- |
+| 97% of the soonest recent seal, less its distance from the median (the old rule) | 714 | 4.67 | 0.2% | 0.0 |
+| 97% of the soonest | 749 | 4.57 | 1.4% | 0.1 |
+| The soonest | 773 | 4.48 | 10% | 1.2 |
+| The median | 808 | 4.41 | 50% | 10.2 |
+
+I dropped the 97% and kept the distance, which protects jobs whose rounds vary. That ends the hold at about 740 ms. What
+remains above 4 is inherent: a result that is done shortly before the quorum has to be sent before the next beat.
 
 ## Method, for all four trade-offs
 
