@@ -72,7 +72,8 @@ gave 11 s for a fleet whose answers were 1.2 s. And at first a turn digested 64 
 so during a crowd of handshakes reads waited 900 ms, and workers left nodes that they took for silent.
 
 **The aim was missed.** At full size, in the 12 processes that 18 cores allow, `calm.toml` took 10.8 cores and lagged
-198 ms, and `uneven.toml` took 8.9 and lagged 128 ms. Both ran at a load average near 48.
+198 ms, and `uneven.toml` took 8.9 and lagged 128 ms. Both ran at a load average near 48. At 0.7 of the size,
+which leaves those processes room, `calm.toml` took 6.7 cores and lagged 11 ms, with 4.57 frames in a worker-second.
 
 ## A flood of TLS reconnects
 
