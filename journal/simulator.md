@@ -58,7 +58,7 @@ Four others were loosened too far, and are now exact instead:
 | A frozen worker reckons a deadline late, so a start looked shifted | No check while any worker was frozen or cut off | The fake network tells when each task left its gateway. No worker's fault excuses anything |
 | For the same reason, a refusal as too old looked early | The same | The same |
 | A frame that a cut held back is a sign of life when it arrives | Any worker whose path had been cut might count, dead or not | Only a worker whose bytes arrived in the last 2 s may count. This also checks, for the first time, that a cut-off worker leaves |
-| A repeated submit was told `JobClosed` | The error was ignored | It fails the run |
+| A repeated submit was told `JobClosed` | The error was ignored | It is allowed only if the close dropped that input from the queue (seed 7020) |
 
 ## Planted bugs
 

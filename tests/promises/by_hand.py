@@ -3,12 +3,12 @@
 import socket
 import struct
 import tomllib
-from time import monotonic
+from time import monotonic, sleep
 
 import msgspec
 
 HEADER = struct.Struct("<IHH")
-HELLO, BEAT, NUMBERS, WELCOME, TASKS, OUTCOMES = 1, 2, 3, 16, 18, 19
+HELLO, BEAT, NUMBERS, WELCOME, REJECT, TASKS, OUTCOMES = 1, 2, 3, 16, 17, 18, 19
 INT = 2
 WORKER_PORT = 2
 WAIT_S = 10
@@ -20,6 +20,15 @@ class ByHand:
         self._identity, self._socket, self._tickets = b"", None, {}
 
     def connect(self, node):
+        """A gateway that has only just started turns workers away until it has reached a leader."""
+        limit = monotonic() + WAIT_S
+        while (reply := self._greet(node)).get("error") == "Unavailable" and monotonic() < limit:
+            sleep(0.05)
+        assert "identity" in reply, reply
+        self._identity = reply["identity"]
+        self._send(BEAT)
+
+    def _greet(self, node):
         self.close()
         host, _, port = self._profile["nodes"][node].rpartition(":")
         self._socket, self._buffer = socket.create_connection((host, int(port) + WORKER_PORT), 0.1), b""
@@ -30,8 +39,7 @@ class ByHand:
             "identity": self._identity,
         }
         self._send(HELLO, msgspec.msgpack.encode(hello | {"handlers": [[self._handler, None]]}))
-        self._identity = msgspec.msgpack.decode(self._next(WELCOME, beat=False))["identity"]
-        self._send(BEAT)
+        return msgspec.msgpack.decode(self._next(WELCOME, REJECT, beat=False))
 
     def close(self):
         if self._socket:
@@ -54,7 +62,7 @@ class ByHand:
     def _send(self, kind, payload=b""):
         self._socket.sendall(HEADER.pack(len(payload), kind, 0) + payload)
 
-    def _next(self, wanted, beat=True):
+    def _next(self, *wanted, beat=True):
         limit = monotonic() + WAIT_S
         while monotonic() < limit:
             size, kind, _ = HEADER.unpack_from(self._buffer.ljust(HEADER.size))
@@ -62,7 +70,7 @@ class ByHand:
                 payload, self._buffer = self._buffer[HEADER.size : end], self._buffer[end:]
                 if kind == TASKS:
                     self._tickets[int.from_bytes(payload[4:8], "little")] = payload[:22]
-                if kind == wanted:
+                if kind in wanted:
                     return payload
                 continue
             if beat:

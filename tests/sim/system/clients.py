@@ -6,7 +6,7 @@ from contextlib import suppress
 from msgspec.msgpack import decode
 
 from tallyhouse import values
-from tallyhouse.errors import Expired, NotFound, Unavailable
+from tallyhouse.errors import Expired, JobClosed, NotFound, Unavailable
 from tallyhouse.front.live import count_live
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import CountLive
@@ -101,8 +101,10 @@ class Clients:
     async def _submit_again(self, node, call, rounds):
         await asyncio.sleep(self.random.uniform(0, 1.5))
         if self.world.clock.now < self.plan.ended_at:
-            with suppress(NotFound):  # it may have been deleted since
+            try:
                 rounds.append(decode(await self._call(call, node)))
+            except (NotFound, JobClosed):
+                self.seen.dropped.append((self.plan.id, rounds[0]))
 
     async def _follow(self, node):
         after, ended = 0, False

@@ -83,6 +83,9 @@ def _results(seen):
 
 
 def _inputs(seen):
+    for job, number in seen.dropped:  # closing a job drops only the inputs that are still queued
+        if not seen.jobs[job].deleted and number <= seen.jobs[job].rounds:
+            yield f"a repeated submit was refused, though its round {job, number} had opened"
     submitted = {}
     for (job, key, request, value), rounds in seen.submits.items():
         if (

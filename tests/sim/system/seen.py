@@ -55,6 +55,7 @@ class Seen:
     steady_clocks: bool
     jobs: dict[int, Plan] = field(default_factory=dict)
     submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds
+    dropped: list = field(default_factory=list)  # rounds whose repeated submit found the job ended
     offers: dict = field(default_factory=_lists)  # by round: (input, deadline)
     held: dict = field(default_factory=_lists)  # by round: a seat and a Span, for each worker's task
     sent: dict[Work, Sent] = field(default_factory=dict)

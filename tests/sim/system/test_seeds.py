@@ -16,6 +16,7 @@ FOUND_BUGS = [
     16574,
     1791,  # five replicas that apply in batches had never all caught up at one instant
     15496,
+    7020,  # a repeated submit is rightly refused if its job closed while its input was queued
     8879,  # a node gave no live count, as its one witness had only just regained a majority
 ]
 RARE = {"late_work_joins_another_question", "followers_never_relay"}  # bugs that take many seeds to catch
