@@ -18,6 +18,7 @@ OPEN_ROUNDS = 256  # of one job; further inputs queue
 QUEUED_INPUTS = 10_000  # of one job
 QUEUED_BYTES = 64 * MIB  # standing and queued inputs of one shard
 JOBS = 20_000  # of one shard
+ROUND_SEATS = 800  # besides its own, a round counts as this many seats of a shard's load
 WAIT_S = 30.0  # that one read may wait for a seal
 HELLO_BYTES = 64 << 10  # the first frame, read before the token is checked
 STRANGERS = 2048  # connections to one process that have shown no token; one more pushes out the oldest

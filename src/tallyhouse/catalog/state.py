@@ -17,12 +17,11 @@ from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, Remove
 
 TOKENS = 10_000
 LAST_JOB = 0xFEFFFFFF  # a higher id would start its records' keys as a drop order does
-ROUND_SEATS = 50  # a round costs about as much as this many seats, whatever its fan-out
 
 
 def weight_of(spec: JobSpec) -> int:
     """Seats an hour: a whole number, so that sums are the same on every replica."""
-    return math.ceil(3600 * (spec.fanout + ROUND_SEATS) / (spec.every or spec.deadline))
+    return math.ceil(3600 * (spec.fanout + limits.ROUND_SEATS) / (spec.every or spec.deadline))
 
 
 class Stored(Struct):

@@ -9,7 +9,7 @@ from typing import Any
 
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Overloaded
-from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
@@ -26,7 +26,7 @@ from tallyhouse.rounds.jobs import changed_spec, repeated
 from tallyhouse.rounds.leader import Leader
 from tallyhouse.rounds.machine import Answer
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.rounds.state import Job, load_of
+from tallyhouse.rounds.state import Job
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
 from tallyhouse.wire.calls import (
@@ -203,19 +203,14 @@ class ShardApp(App):
         return await self._commit(CheckedSubmit(call, checked))
 
     async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
-        job = self.service.machine.jobs.get(call.job)
+        job, shards = self.service.machine.jobs.get(call.job), len(self.replica.mesh.view.groups) - 1
         if isinstance(call, CreateJob) and job is None:
-            self._check_room(call.spec, 0.0)
+            self._leader().check_room(call.spec, None, shards)
         elif isinstance(call, ChangeJob) and job is not None and call.spec:
-            self._check_room(changed_spec(job.spec, call), job.load)
+            self._leader().check_room(changed_spec(job.spec, call), job.spec, shards)
         answer = await self._commit(call)
         assert isinstance(answer, Job)
         return self._info(answer)
-
-    def _check_room(self, spec: JobSpec, instead_of: float) -> None:
-        if load_of(spec) > instead_of:
-            shards = len(self.replica.mesh.view.groups) - 1
-            self._leader().check_capacity(load_of(spec) - instead_of, shards)
 
     async def _barrier(self) -> None:
         await self._commit(None)

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Overloaded
+from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds import capacity, sealing
 from tallyhouse.rounds.entry import FORMAT, CheckedSubmit, Command, Entry, Open
 from tallyhouse.rounds.gateways import Name, Session
@@ -22,7 +23,7 @@ from tallyhouse.rounds.pace import Pacer
 from tallyhouse.rounds.schedule import Schedule, starts
 from tallyhouse.rounds.seats import Seating, Seats
 from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
-from tallyhouse.rounds.state import Job, load_of
+from tallyhouse.rounds.state import Job
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.rounds.verdicts import Routes, decide
 from tallyhouse.wire.calls import CreateJob
@@ -87,10 +88,10 @@ class Leader:
             self._next_look = 0.0
         return False
 
-    def check_capacity(self, more: float, shards: int) -> None:
-        waiting = sum(load_of(c.spec) for c, _ in self._commands if isinstance(c, CreateJob))
-        load = sum(job.load for job in self._machine.jobs.values()) + waiting
-        capacity.check_load(load, more, len(self.sessions), shards)
+    def check_room(self, new: JobSpec, old: JobSpec | None, shards: int) -> None:
+        jobs = [job.spec for job in self._machine.jobs.values() if not job.ended]
+        jobs += [command.spec for command, _ in self._commands if isinstance(command, CreateJob)]
+        capacity.check_room(jobs, new, old, len(self.sessions), shards)
 
     def command(self, command: Command | None, reply: Reply) -> None:
         """Replies once it is applied. None only waits for an entry, which proves that we still lead."""

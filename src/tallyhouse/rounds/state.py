@@ -119,8 +119,9 @@ class Round(Struct, array_like=True):
         return list(dict.fromkeys(self.errors + more))[:ERROR_SAMPLES]
 
 
-def load_of(spec: JobSpec) -> float:
-    return spec.fanout / (spec.every or math.inf)
+def load_of(spec: JobSpec, extra: int = 0) -> float:
+    """Seats a second, with some more for each round."""
+    return (spec.fanout + extra) / (spec.every or math.inf)
 
 
 def short_hash(*parts: object) -> bytes:
