@@ -36,7 +36,7 @@ The rounds that seal meanwhile have a lower quorum than they should, though neve
 
 **A count could miss one gateway of a node.** After the bridge healed, TCP resumed one gateway's link later than
 its sibling's. The catalog heard the node, and so took its count for whole. A census now says how many gateways
-its node has, and the later runs did not show it there. One low count after another heal is unexplained.
+its node has. A later low count had another likely cause, in [live-count.md](live-count.md#where-it-is-merged).
 
 **Reconnecting over TLS was too slow.** See [scaling-out.md](scaling-out.md#what-broke).
 
