@@ -24,6 +24,7 @@ The audit was told nothing of the slow disks or the clocks, so it made no allowa
 | Power, partitions | 2c8920b | 4 cores | 44 | 11 of promise 4 in the bridge. 33 of promise 3, because the faults were applied up to 5.4 s behind their plan and outlasted what the audit had been told. |
 | Power, partitions | e5d040d | 4 cores | | Too little time was allowed for joining. |
 | Power, partitions | c1cea71 | 4 cores | 11 | 10 of promise 4; those listed were in the bridge. 1 of promise 6, from a node just after it rejoined: 2,247 when at least 2,585 were live. |
+| Power, partitions | 214e68d with c78707c's change | 4 cores | 0 | One node was 10 ms from the others. |
 
 No run lost a receipt, counted anything twice, or showed two versions of a seal.
 

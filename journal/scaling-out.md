@@ -25,6 +25,14 @@ replicas goes silent and loses power in the flood, and another is frozen later.
 | calm 0.1 | ef9b027 | 3 | 0 | 953 | 4.3 | 3 of 11 fleet machines silent for 10 s. |
 | grow 0.25 | ca1057b | 3, 6, 3 | | | | Not audited: two parts had too little time to join. |
 | grow 0.25 | c1cea71 | 3, 6, 3 | 18 | 1,378 | 7.0 | No round late or incomplete. 17 of promise 4 and 1 of promise 6; those listed came about a minute after the shrink began. The cause was not found. Cores are the first three nodes'. |
+| calm 0.25 | before c78707c | 3 of 4 cores | | | | Not audited: the launch script stopped the nodes too soon. |
+| grow 0.2 | before c78707c | 3, 6, 3 of 4 cores | 0 | 1,807 | 4.2 | Every round complete. Three nodes were short of CPU for six shards, and the worst answer was 468 ms past its deadline. |
+| storm 0.2 | before c78707c | 5 of 4 cores, 3 sites | 0 | 1,129 | 6.8 | A site of two nodes cut off. Failover 506 ms. |
+| storm 1 | 4ef6a6f | 3 | 37,017 | 10,540 | 16.7 | The tunnels were full from the start. |
+| storm 0.6 | 4ef6a6f | 3 | 2,407 | 8,285 | 8.3 | They were full in the warm-up, and whenever a node was away. |
+| storm 1 | dde2683 | 9, 9 shards | 0 | 944 | 13.5 | Failover 229 ms. It met every bound but those on CPU and memory. |
+
+"Before c78707c" is that commit's change to the live count on an earlier main, before the inner loops moved to C.
 
 Two sizes were not run. `storm-tenfold.toml` needs about 200 larger machines, and requests for a few such were
 refused or only partly met. For the fleet on 1,000 machines, 795 small ones did start, but that took 23 minutes
@@ -44,10 +52,12 @@ In the one job examined, its schedule had been shifted by about 0.6 s, as below,
 for a connection that had gone. Now handshakes that have begun go first, a gateway accepts only what it has time
 for, and it closes any connection that has gone or has queued for 0.6 s.
 
-**At about 11,000 workers a node: the test network.** Each machine's traffic passes through one thread of a
-tunnel. It was 98% busy at about 65,000 packets a second each way, from idle workers' beats and their
-acknowledgements, and it dropped packets. So three of these machines cannot hold 40,000 workers, whatever runs on
-them. The product's share in this is that it needs four beats a second from each worker.
+**At 5,000 to 8,000 workers a node: the test network.** Each machine's traffic passes through one thread of a
+tunnel, whose cost is for each packet, so a larger MTU does not help. It was full at 60,000 to 105,000 packets a second,
+by the host's speed, and then dropped up to 12,000 a second. Beats are 250 ms apart and Linux delays an acknowledgement
+by about 40 ms, so each frame either way draws a bare one. With 4,440 workers a node, 4.6 frames in and 2.1 out for each
+worker-second made 33,000 packets each way. The first ten seconds made 52,000, since a job holds no results back
+until it has three rounds behind it. Only rarer beats would halve this, and they would slow detection.
 
 **A saturated fleet looked like a slow cluster.** Tasks reached workers 2 to 3 s late while the fleet's timers
 were only 62 ms behind. The wrong guess was a backlog between gateways and leaders; the fleet's own CPU, 52 s in
@@ -59,16 +69,21 @@ found by reading, before the first such run. Arcs now end where others start.
 
 **At 167,000 results a second a shard: the leader**, on these processors and with 12 gateways. Seven shards in
 place of three took p99 from 2,810 to 1,435 ms. An overloaded preferred node also took its shard back every 5 s
-and lost it again. That return has no backoff.
+and lost it again. That return now backs off.
 
-**A start time is only as good as its call's transit.** `resume(start_at=...)` travels as a delay, since clocks
-may differ. Three calls that a stalled connection held for 2 s shifted their jobs by 2 s, which the audit counts
-as late in every round. That accounts for the timed part's late seals at 7 shards; the others were in the warm-up. The drill now
-sets schedules before the load starts, which was not enough there.
+**A start time was only as good as its call's transit.** `resume(start_at=...)` travelled as a delay, so a call that
+a full network held up shifted its job for good, by up to 6 s. The audit counts that as late in every round, and counts
+the job's late work as past its window. It now travels as a time on the shard's clock.
 
-**A stalled gateway lowers quorums.** The machines lost up to 1.6 cores to their hosts, and dropped packets in
-bursts. After 200 ms without a gateway, a leader calls its seats silent, and after 0.6 s the count drops its
-workers. The audit knows of no fault then, and reports promises 4 and 6. The rounds keep their floor.
+**A stalled gateway lowered quorums and the count.** The machines lost up to 1.6 cores to their hosts, and dropped
+packets in bursts. Most of the earlier runs' violations of promises 4 and 6 are put down to this, though those runs
+logged no stalls. Three changes followed, and they were not tried one at a time:
+
+- A leader waits 1 s for a gateway whose node it still hears ([partial-partitions.md](partial-partitions.md)).
+- A census counts for 1.4 s, where it had counted for 0.6 s ([live-count.md](live-count.md)).
+- A gateway that hears nobody blames its own network ([detector.md](detector.md)).
+
+The next run of each kind had none. In the growing run, gateways stalled for up to 0.34 s after the shrink.
 
 ## At a hundred times the load
 
