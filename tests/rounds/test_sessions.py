@@ -45,3 +45,17 @@ def test_a_new_route_keeps_the_seats_and_offers_again_those_that_never_arrived()
     bench.claim(1, range(9))
     bench.run(0.1)
     assert not bench.seals and [ask.seats for ask in bench.asks] == [(9).to_bytes(4, "little")]
+
+
+@pytest.mark.parametrize(("slow_s", "owed"), [(0.3, 0), (0.7, 5)])
+def test_an_overdue_round_waits_half_a_second_for_a_new_leader_to_hear_who_is_gone(slow_s, owed):
+    bench = Bench(floor=0.6)
+    bench.submit()
+    bench.send(1, range(5))
+    bench.run(1.85)
+    bench.mute = True
+    bench.elect(2)
+    bench.run(slow_s)
+    bench.mute = False
+    bench.run(0.1)
+    assert [(seal.fresh, seal.owed) for seal in bench.seals] == [(5, owed)]

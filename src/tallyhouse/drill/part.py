@@ -27,7 +27,7 @@ from tallyhouse.drill.watch import Watch, holders
 from tallyhouse.errors import TallyhouseError, Unavailable
 
 # What one process carries with room to spare.
-FLEET_SEATS_PER_S, FLEET_WORKERS, FLEET_MOST_WORKERS = 25_000, 2000, 8000
+FLEET_SEATS_PER_S, FLEET_WORKERS, FLEET_MOST_WORKERS = 25_000, 1500, 8000
 TLS_COST = 2  # a crowd of handshakes comes on top of the usual load
 DRIVER_SEATS_PER_S, DRIVER_SEALS_PER_S = 85_000, 100
 PROBE_BEFORE_S, PROBE_AFTER_S = 0.2, 2.0  # a node fault

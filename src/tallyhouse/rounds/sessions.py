@@ -10,6 +10,7 @@ from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Repo
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
+OVERDUE_S = 0.5  # of the promised second past a deadline, that such a wait may use
 MOST_PATIENCE_S = 1.0  # with a silent gateway; the live count has dropped its workers by then
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 
@@ -72,9 +73,9 @@ class Sessions:
         """Rounds that opened now would go to a few gateways, or to none."""
         return bool(self.takeover_ends) and 2 * sum(s.stamp is not None for s in self) <= len(self)
 
-    def expects_claims(self, clock: float) -> bool:
-        """Even an overdue round waits this long: its results and its seats' holders are about to be known."""
-        return bool(self.takeover_ends) and clock < self._led_at + TAKEOVER_S
+    def expects_claims(self, due: float, clock: float) -> bool:
+        """Even an overdue round waits a little: until then, seats of the long dead would count as owed."""
+        return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
 
     def judge(self, clock: float) -> None:
         stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
