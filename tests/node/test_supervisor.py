@@ -14,6 +14,7 @@ import pytest
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.init import init_node
 from tallyhouse.errors import Unavailable
+from tallyhouse.front.router import Router
 from tallyhouse.model.view import CATALOG
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
@@ -110,7 +111,7 @@ def test_replicas_follow_the_view_as_a_node_joins_and_leaves(cluster):
     async def ask(call):
         mesh = Mesh(cluster.config("a"), "front")
         following = asyncio.create_task(mesh.run())
-        await mesh.call(CATALOG, call, patience=5)
+        await Router(mesh).leader(CATALOG, call)  # which asks again if the leader changes meanwhile
         following.cancel()
 
     def settled(nodes, groups):

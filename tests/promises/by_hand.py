@@ -20,7 +20,7 @@ class ByHand:
         self._identity, self._socket, self._tickets = b"", None, {}
 
     def connect(self, node):
-        """A gateway that has only just started turns workers away until it has reached a leader."""
+        """A gateway turns workers away while it reaches no leader, as it may in a new cluster."""
         limit = monotonic() + WAIT_S
         while (reply := self._greet(node)).get("error") == "Unavailable" and monotonic() < limit:
             sleep(0.05)
