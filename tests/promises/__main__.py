@@ -11,10 +11,10 @@ from threading import Timer
 from tests.promises import faults, report
 from tests.promises.fleet import question
 from tests.promises.record import Record, read_folder
-from tests.promises.trial import Trial, mixed_jobs
+from tests.promises.trial import Trial, mixed_jobs, steady_jobs
 
 FLEETS = [20] * 6
-SHARDS = 3
+SHARDS = 4  # one of them for the steady jobs
 CALM_S = 3
 
 
@@ -22,7 +22,8 @@ def chaos(folder, count, only=()):
     """Every kind of fault in turn, mostly on a leader, while workers freeze, die and are replaced."""
     kinds = [getattr(faults, name) for name in only] or faults.ALL
     deck = [kind for _ in range(math.ceil(count / len(kinds))) for kind in random.sample(kinds, len(kinds))]
-    with Trial(folder, mixed_jobs(80, 0.1), FLEETS, shards=SHARDS, gateways=2, proxies=True) as trial:
+    jobs = mixed_jobs(80, 0.1) | steady_jobs(80)
+    with Trial(folder, jobs, FLEETS, shards=SHARDS, gateways=2, proxies=True) as trial:
         for fault in deck[:count]:
             time.sleep(CALM_S)
             fleet, action = random.choice(trial.fleets), random.choice(["freeze", "kill", None, None])
@@ -42,15 +43,13 @@ def chaos(folder, count, only=()):
 
 def failover(folder, count, only=()):
     """Kills and freezes a shard's leader, or its whole node, just as it seals a round."""
-    targets = {
-        f"target-{n}": {"aggregate": "sum", "fanout": 40, "every": 0.25, "deadline": 0.25, "late": "carry"}
-        | {"close": "deadline", "input": question("q", work_s=0.3)}
-        for n in range(2 * SHARDS)
-    }
+    target = {"aggregate": "sum", "fanout": 40, "late": "carry", "close": "deadline"}
+    quick = target | {"every": 0.25, "deadline": 0.25, "input": question("q", work_s=0.3)}
+    steady = target | {"every": 0.5, "deadline": 0.5, "input": question("q", work_s=0.6), "apart": True}
+    targets = {f"target-{n}": steady if n < 2 else quick for n in range(2 * SHARDS)}
+    jobs = targets | mixed_jobs(60, 0.1) | steady_jobs(60)
     kinds = only or ("kill", "freeze", "kill_process", "freeze_process")
-    with Trial(
-        folder, targets | mixed_jobs(60, 0.1), FLEETS, shards=SHARDS, gateways=2, probes=True
-    ) as trial:
+    with Trial(folder, jobs, FLEETS, shards=SHARDS, gateways=2, probes=True) as trial:
         time.sleep(CALM_S)
         for n in range(count):
             name, kind = random.choice(list(targets)), kinds[n % len(kinds)]

@@ -76,6 +76,14 @@ def _starts_are_not_shifted(record, name, job, seals):
             yield Finding(3, "schedule shifted", f"{name} by {shift:.3f} s", at, starved)
 
 
+def tasks_wait_for_their_start(record):
+    """They are sent ahead of it."""
+    for (name, round), tasks in record.tasks.items():
+        began, at = record.starts.get((name, round), math.nan), min(task[2] for task in tasks)
+        if record.jobs[name].every and at < began - SHIFT_S and not record.outage_in(at, began):
+            yield Finding(3, "task run early", f"{name} {round}: by {began - at:.3f} s", at)
+
+
 def status_adds_up(record):
     for (name, round), seal in record.seals.items():
         job = record.jobs[name]
@@ -184,4 +192,4 @@ def live_count(record):
             yield Finding(6, rule, detail, at, record.starved(asked - COUNT_S, at, CLOCK_S))
 
 
-CHECKS = (on_time, schedule_holds, status_adds_up, seats_are_true, live_count)
+CHECKS = (on_time, schedule_holds, tasks_wait_for_their_start, status_adds_up, seats_are_true, live_count)

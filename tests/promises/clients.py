@@ -44,7 +44,7 @@ class Clients:
 
     async def run(self, finish):
         self.admin = await self.connect()
-        jobs = [await self.create(name, **plan) for name, plan in self.plan["jobs"].items()]
+        jobs = await self.create_all(self.plan["jobs"])
         nodes = self.plan["nodes"]
         readers = {name: await self.connect() for name in ROAMING}
         readers |= {node: await self.connect(node=node, timeout=None) for node in nodes}
@@ -75,7 +75,19 @@ class Clients:
 
         return asyncio.create_task(noting_errors())
 
-    async def create(self, name, aggregate, input, **settings):
+    async def create_all(self, plans):
+        """A job goes to the lightest shard, so a heavy one keeps a shard free for those marked `apart`."""
+        apart = [name for name, plan in plans.items() if plan.get("apart")]
+        ballast = apart and await self.create("ballast", "sum", {}, fanout=60_000, every=1, deadline=1)
+        jobs = [await self.create(name, **plan) for name, plan in plans.items() if name not in apart]
+        if apart:
+            shard = (await ballast.info()).shard
+            await ballast.delete()
+            jobs += [await self.create(name, **plans[name]) for name in apart]
+            assert [job.name for job in jobs if (await job.info()).shard == shard] == apart
+        return jobs
+
+    async def create(self, name, aggregate, input, apart=False, **settings):
         periodic = "every" in settings
         return await self.admin.job(
             name, handler=HANDLER, aggregate=AGGREGATES[aggregate][0](), paused=periodic,

@@ -173,7 +173,7 @@ def reboot_all(trial, node, seconds):
 
 ALL = (
     *(kill, freeze, terminate, kill_process, kill_process, freeze_process, freeze_process),
-    *(isolate, deafen, mute, cut_link, cut_one_way),
+    *(isolate, deafen, mute, cut_link, cut_link, cut_one_way, cut_one_way),
     *(stall_disk, reboot, empty_disk, damage_disk, old_disk),
     *(cut_all, kill_majority, reboot_all),
 )

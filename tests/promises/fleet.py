@@ -18,12 +18,17 @@ from tests.promises.child import end, obey, spawn, write_line
 
 HANDLER = "answer"
 TOP = 10**9  # good values are from 0 to this
+DRAG_EVERY = 11  # longer than a job remembers, so that the slow round surprises its leader
 BAD = {None: "handler_error", "6": "wrong_type"}  # and the reason that each must be refused with
 
 
-def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0):
-    """An input. Most answer within `work_s`, a share `slow` within `slow_s`, and a share `bad` wrongly."""
-    return {"name": name, "work_s": work_s, "slow": slow, "slow_s": slow_s, "bad": bad, "least_s": least_s}
+def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0, drag_s=0.0):
+    """An input. Most answer within `work_s`, a share `slow` within `slow_s`, and a share `bad` wrongly.
+
+    All take `least_s` longer, and in one round of every DRAG_EVERY also `drag_s`.
+    """
+    times = {"work_s": work_s, "slow_s": slow_s, "least_s": least_s, "drag_s": drag_s}
+    return {"name": name, "slow": slow, "bad": bad} | times
 
 
 class Fleet:
@@ -55,7 +60,8 @@ def _worker(profile, name, write):
         ask, seat = task.input, (name, task.job, task.round, task.seat)
         write("task", *seat, time.monotonic(), task.remaining, ask["name"])
         most_s = ask["slow_s" if random.random() < ask["slow"] else "work_s"]
-        await asyncio.sleep(ask["least_s"] + random.uniform(0, most_s))
+        drag_s = 0 if task.round % DRAG_EVERY else ask["drag_s"]
+        await asyncio.sleep(ask["least_s"] + drag_s + random.uniform(0, most_s))
         # Drawn afresh on each run, so that only the value really sent can explain a seal.
         value = random.choice(list(BAD)) if random.random() < ask["bad"] else random.randrange(TOP)
         write("result", *seat, time.monotonic(), value)

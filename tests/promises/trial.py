@@ -40,6 +40,21 @@ def mixed_jobs(fanout, every):
     }  # fmt: skip
 
 
+def steady_jobs(fanout):
+    """Jobs as a large fleet has them, for a shard of their own: one quick job there would stop its ticks.
+
+    Their tasks are sent well ahead, their results are held, and now and then a round has to hurry them.
+    """
+    even = question("q", least_s=0.5, work_s=0.3, slow=0.1, slow_s=2.5, bad=0.02, drag_s=0.4)
+    steady = {"fanout": fanout, "deadline": 2, "quorum": 0.8, "input": even, "apart": True}
+    kinds = [(1.6, "sum", "carry"), (1.6, "stats", "auto"), (1.6, "histogram", "refuse"), (2, "sum", "carry")]
+    kinds += [(0.8, "stats", "carry"), (0.4, "sum", "carry")]
+    return {
+        f"steady-{n}": steady | {"every": every, "aggregate": aggregate, "late": late}
+        for n, (every, aggregate, late) in enumerate(kinds)
+    }
+
+
 class Trial:
     def __init__(self, folder, jobs, fleets, *, shards=2, gateways=1, proxies=False, probes=False):
         self.folder, self.fleets, self._serials = Path(folder), [], itertools.count()
