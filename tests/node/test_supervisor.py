@@ -14,11 +14,11 @@ import pytest
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.init import init_node
 from tallyhouse.errors import Unavailable
-from tallyhouse.front.router import Router
 from tallyhouse.model.view import CATALOG
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.api import AddNode, RemoveNode
+from tests.sim.system.clients import until_answered
 
 PROCESSES = {"supervisor", "watcher", "front", "gateway-0", "replica-0", "replica-1", "replica-2"}
 
@@ -111,7 +111,8 @@ def test_replicas_follow_the_view_as_a_node_joins_and_leaves(cluster):
     async def ask(call):
         mesh = Mesh(cluster.config("a"), "front")
         following = asyncio.create_task(mesh.run())
-        await Router(mesh).leader(CATALOG, call)  # which asks again if the leader changes meanwhile
+        async with asyncio.timeout(5):  # a new cluster's leader may change meanwhile
+            await until_answered(mesh.call, CATALOG, call)
         following.cancel()
 
     def settled(nodes, groups):
