@@ -93,3 +93,7 @@ sealing 15%, applying and offering 14%, sending 10%, and the kernel a fifth of t
 
 An idle node still uses 0.24 core: 0.10 in two gateways and 0.11 in four replicas' beats. Getting under 0.1 would
 take groups that stop beating while idle.
+
+`make decay` passed on this code. The replicas of two nodes peaked at 864 MB in its third quarter and 869 MB in its
+fourth, with a dip to 841 MB between. I did not find what that 0.6% is. In one process, 900 rounds with contested
+seats, errors and snapshots left under 1 KB more allocated than 300 did.
