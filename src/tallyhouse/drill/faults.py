@@ -118,13 +118,15 @@ class Saboteur:
 
     async def _strike(self, event: keys.NodeEvent, node: str) -> None:
         whole = event.target != "gateway"
-        gateway = None if whole else self._cluster.pids(node).get("gateway-0")
+        # Listing processes can take a second, which the probes on this loop would report as a failover.
+        pids = {} if whole else await asyncio.to_thread(self._cluster.pids, node)
+        gateway = pids.get("gateway-0")
         if not whole and gateway is None:
             self._say(f"{event.do}: node {node} has no gateway running")
             self._held.remove(node)
             return
         start = self._clock.now()
-        async with self._fault(event, node, gateway):
+        async with self._fault(event, node, pids):
             self._say(f"{event.do}: {'' if whole else 'a gateway of '}node {node}, for {event.for_s:g} s")
             await self._clock.until(start + event.for_s)
         self._held.remove(node)
@@ -135,8 +137,8 @@ class Saboteur:
         self._faults.append(Fault(do=event.do, node=known, whole=whole, start=start, end=self._clock.now()))
 
     @contextlib.asynccontextmanager
-    async def _fault(self, event: keys.NodeEvent, node: str, gateway: int | None) -> AsyncIterator[None]:
-        cluster = self._cluster
+    async def _fault(self, event: keys.NodeEvent, node: str, pids: dict[str, int]) -> AsyncIterator[None]:
+        cluster, gateway = self._cluster, pids.get("gateway-0")
         match event:
             case keys.IsolateNode():
                 ports = None if gateway is None else await asyncio.to_thread(_source_ports, gateway)
@@ -155,7 +157,7 @@ class Saboteur:
                 cluster.resume(node)
             case _:
                 # A supervisor would restart a killed gateway at once, so it is stopped for the while.
-                stopped = cluster.pids(node)["supervisor"] if event.do == "kill_node" else gateway
+                stopped = pids["supervisor"] if event.do == "kill_node" else gateway
                 os.kill(stopped, signal.SIGSTOP)
                 if stopped != gateway:
                     os.kill(gateway, signal.SIGKILL)
