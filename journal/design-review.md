@@ -14,7 +14,7 @@ names and fields that nothing reads. No wire or stored format changed.
 | `wire`, `model` and `aggregates` made a cycle, through the encoding of values. | That is `tallyhouse.values`, below all three. |
 | The table of layers had drifted, and lacked the single-file modules. | `tests/test_layers.py` reads the table and checks every import against it. It also keeps clocks, sockets and files out of the cores, and files to 500 lines. |
 | `replica/shard.py` also kept the clock's file and hedged calls to peers. | Those are `anchor.py` and `peers.py`. |
-| Runs of equal values were found in five places, and nine files defined `Column`. | `wire/columns.py` |
+| Runs of equal values were found in five places, and nine files defined `Column`. | `wire/columns.py`. The search for runs has since gone into C. |
 | Four processes started and stopped their loops with the same lines, and two had the same wait at the end. | `cluster/tasks.py` |
 | Written twice: the wait for a commit, the difference of two definitions, a command's connection, a folder's sync. | Once each. The shard's message for a conflict now clips long settings, as the front's did. |
 | Stated twice: the longest wait for a seal, the most groups, the benched workers listed, a row's size, a mebibyte. | Once each. |
@@ -45,3 +45,39 @@ All four were found by reading, none was reproduced, and none was fixed in the r
 - **`key >> 32` is written out** wherever a round's key gives its job. Several are on paths that run for each round.
 - **A `HELD` row carries the time to its deadline**, which no gateway reads. It is part of the protocol.
 - **`drill.records.load_history`** is called only by tests. It is the way to read what `drill --keep` saves.
+
+## A second review, after the move to C
+
+Another model that had written none of it read every C file line by line, the changes to `rounds`, `gateway`, `replica`,
+`storage`, `liveness` and the drill, and each changed test. It found no memory error, leak or wrong answer.
+
+| Check | Result |
+| --- | --- |
+| AddressSanitizer and UBSan, with Python's allocator off: 268 tests, and simulator seeds 0 to 49 | No report |
+| The same, on 20,000 rounds of damaged reports, runs, claims and packed lists, and 1,600 damaged streams from workers | No report. The first kept the heap flat to the byte; the second grew it by 11 bytes a stream, which was not traced. |
+| Floats of random bits, summed in C and as fractions, 20,000 times | Equal |
+| 400 random jobs through the old Python verdicts and the C ones: 69,606 outcomes and 656 seals | 397 jobs were identical. In three a round sealed later, which fits a vacant seat being refilled sooner. |
+| The relay through followers, for a report or an outcome lost within a session, which would pair receipts with the wrong results | Each loss that the reviewer could construct ends the session. |
+
+| Found | Now |
+| --- | --- |
+| `aggregates` and `model` included a header of `wire`, above them. | `native.h` is at the bottom, and `tests/test_layers.py` reads includes too. |
+| Outcome codes, row kinds and the result row each stood twice in C, and nothing held any layout to Python's. | One header each, and `tests/test_native.py`. |
+| The desk grew its capacity inside a macro that evaluates it twice. That was harmless, by luck. | It grows once. |
+| A fleet timer that was overdue when set counted as two shorter lags, so the figure could show half the truth. | One sample, of the whole. Lags elsewhere in the journal predate this. |
+| Two planted bugs were marked slow, which left promise 5's checker unproven in CI. | They run again, for 11 s of CPU. |
+| Dead: `run_edges`, and `growth` for columns. | Removed. |
+
+No rewritten test asks less than before, except where the product changed on purpose: a gateway that hears nobody, and
+a silent gateway's workers in the count. Each of those has new tests.
+
+Left as it is:
+
+- **Twelve cases that start real clusters moved to `make test-slow`**, which CI does not run. Among them are the rolling restart,
+  a frozen or stalled leader, and the promise checker's own test. All twelve passed in the review.
+- **The fleet's lag leaves out the queue for dials and handshakes**, as it always did. A read's wait to be digested counts only when
+  it makes a timer late, which is when it changes what the cluster sees.
+- **The worker's core keeps a cache of decoded offers for the whole process.** Only a process with many workers gains, and that
+  is mostly the drill's. It holds at most 128 lists of 16 KiB, and their decoded copies.
+- **`drill/prefetch.h` reads the interpreter's lists and dicts directly.** It changes nothing and is not in the product's path.
+- **`wire` has two types called `Spans`**: bytes by connection, and ranges of history's numbers. No file uses both.

@@ -7,6 +7,7 @@ from pathlib import Path
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src/tallyhouse"
 MODULES = [path for path in SOURCE.rglob("*.py") if path.parent != SOURCE or not path.stem.startswith("__")]
+FILES = [*MODULES, *SOURCE.rglob("*.[ch]")]
 
 PURE = {"aggregates", "catalog", "consensus", "gateway", "liveness", "model", "rounds", "values"}
 SHELLS = {SOURCE / "gateway/server.py", SOURCE / "gateway/sockets.py"}
@@ -15,10 +16,13 @@ IMPURE = {"asyncio", "datetime", "logging", "os", "pathlib", "secrets", "socket"
 
 
 def package_of(path):
-    return path.relative_to(SOURCE).parts[0].removesuffix(".py")
+    return Path(path.relative_to(SOURCE).parts[0]).stem
 
 
 def imports_of(path):
+    if path.suffix != ".py":
+        yield from (["tallyhouse", name] for name in re.findall(r'#include "\.\./(\w+)', path.read_text()))
+        return
     for node in ast.walk(ast.parse(path.read_text())):
         if isinstance(node, ast.Import):
             yield from (alias.name.split(".") for alias in node.names)
@@ -31,10 +35,10 @@ def test_imports_point_down_the_table():
     table = (ROOT / "docs/architecture.md").read_text().partition("## The source")[2]
     rows = re.findall(r"^\| (`.*?) \|", table, re.MULTILINE)
     depth = {name: at for at, row in enumerate(rows) for name in re.findall(r"`(\w+)`", row)}
-    assert depth.keys() == set(map(package_of, MODULES))
+    assert depth.keys() == set(map(package_of, FILES))
     wrong = [
         f"{path.relative_to(SOURCE)} imports {name[1]}"
-        for path in MODULES
+        for path in FILES
         for name in imports_of(path)
         if name[0] == "tallyhouse"
         and name[1] != package_of(path)
@@ -49,4 +53,4 @@ def test_cores_import_no_clock_socket_or_file():
 
 
 def test_no_file_is_over_500_lines():
-    assert not [path for path in MODULES if path.read_text().count("\n") > 500]
+    assert not [path for path in FILES if path.read_text().count("\n") > 500]

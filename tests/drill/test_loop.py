@@ -1,4 +1,4 @@
-from time import monotonic
+from time import monotonic, sleep
 
 from tallyhouse.drill.fleet.loop import DIGESTED, INBOX_S, Loop
 
@@ -19,7 +19,10 @@ def test_a_burst_of_reads_yields_to_timers_but_an_old_read_does_not():
     assert watcher.digested == 3 * DIGESTED
 
 
-def test_a_timer_that_is_set_too_late_counts_as_lag():
+def test_a_timer_that_is_set_too_late_counts_once_with_all_its_lag():
     loop = Loop(lambda worker, now: None, ())
     loop.waking.at(monotonic() - 5, None)
-    assert max(loop.lag_ms) > 4000
+    sleep(0.05)
+    loop.waking.fire()
+    (lag_ms,) = loop.lag_ms.elements()
+    assert lag_ms >= 5050

@@ -1,6 +1,6 @@
 /* Adds floats without rounding, in one fixed-point number wide enough for them all. */
 
-#include "../wire/native.h"
+#include "../native.h"
 
 /* Each limb stands for 32 bits, from 2^-1074 up, and has 31 to spare so that carries can wait. */
 #define LIMBS 68

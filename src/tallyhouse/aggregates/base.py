@@ -5,7 +5,7 @@ import sys
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,8 +17,6 @@ from tallyhouse.values import decode
 LARGEST = sys.float_info.max
 FINITE = (-LARGEST, LARGEST)
 ENTRY_BYTES = 40  # The most that surrounds one value in a result: its worker, origin, seat and a number.
-
-Size = TypeVar("Size", int, NDArray[np.int64])
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,14 +79,9 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """Blobs that `check` is known to accept, so that the leader need not ask."""
         return set()
 
-    @cached_property
-    def grows(self) -> bool:
-        """Whether `growth` is ever above zero."""
-        return self.footprint.entries > 0
-
-    def growth(self, blob_size: Size) -> Size:
-        """The most bytes that a value adds to the result. A number's size is 0; a column of sizes works."""
-        return blob_size + self.footprint.entries * ENTRY_BYTES if self.grows else blob_size * 0
+    def growth(self, blob_size: int) -> int:
+        """The most bytes that a value adds to the result. A number's size is 0."""
+        return blob_size + self.footprint.entries * ENTRY_BYTES if self.footprint.entries else 0
 
     def check(self, blob: bytes) -> str | None:
         """Why a BLOB row must be refused, or None. Never raises."""

@@ -1,6 +1,6 @@
 /* A synthetic worker's running tasks, and their rows in the record. _desk.pyi describes the methods. */
 
-#include "../wire/native.h"
+#include "../native.h"
 #include <math.h>
 
 #define FAILED 1 /* these two, and Row, are records.py's */
@@ -52,8 +52,10 @@ static int check_input(PyObject *task, PyObject *wanted) {
 }
 
 static void insert(Desk *desk, Entry entry) {
-    if (desk->count == desk->room && !PyMem_Resize(desk->entries, Entry, (desk->room += desk->room / 2 + 12)))
-        Py_FatalError("out of memory");
+    if (desk->count == desk->room) {
+        desk->room = 2 * desk->room + 30;
+        if (!PyMem_Resize(desk->entries, Entry, desk->room)) Py_FatalError("out of memory");
+    }
     Py_ssize_t at = desk->count++;
     for (; at && desk->entries[at - 1].finishes < entry.finishes; at--) desk->entries[at] = desk->entries[at - 1];
     desk->entries[at] = entry;

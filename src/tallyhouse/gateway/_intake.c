@@ -1,12 +1,12 @@
 /* Turns workers' frames into rows for shards. _intake.pyi describes the functions. */
 
-#include "layout.h"
-
-#define FRAME_ROWS 4096
+#include "../wire/mesh.h"
+#include "../wire/spans.h"
+#include "tickets.h"
 
 typedef struct { Row row; uint32_t slot; } Sent;
 
-static int has_blob(uint16_t kind) { return kind >= BLOB && kind <= ABSTAINED; }
+static int has_blob(uint16_t kind) { return kind >= KIND_BLOB && kind <= KIND_ABSTAINED; }
 
 /* These return what is wrong with a frame, and add nothing of such a frame. A blob row's word becomes its index. */
 static const char *take_rows(Buffer *sent, uint32_t slot, const char *data, size_t size, Py_ssize_t first_blob) {
@@ -14,7 +14,7 @@ static const char *take_rows(Buffer *sent, uint32_t slot, const char *data, size
     size_t count = size / sizeof(Row);
     if (size % sizeof(Row) || count > FRAME_ROWS) return "a frame must hold whole rows, and at most 4,096";
     for (size_t at = 0; at < count; at++)
-        if (rows[at].kind < FLOAT || rows[at].kind > RELEASED || has_blob(rows[at].kind) != (first_blob >= 0))
+        if (rows[at].kind < KIND_FLOAT || rows[at].kind > KIND_RELEASED || has_blob(rows[at].kind) != (first_blob >= 0))
             return "a row's kind does not belong in its frame";
     for (size_t at = 0; at < count; at++) {
         Sent one = {rows[at], slot};
@@ -79,7 +79,9 @@ static PyObject *parse(PyObject *module, PyObject *args) {
 }
 
 /* Rows with the same shard and note go together. The shard of a forged ticket is 0. */
-static uint32_t group_of(const Row *row) { return row->ticket.shard << 16 | (row->kind >= HELD ? row->kind : 0); }
+static uint32_t group_of(const Row *row) {
+    return (uint32_t)row->ticket.shard << 16 | (row->kind >= KIND_HELD ? row->kind : 0);
+}
 
 static PyObject *route(PyObject *module, PyObject *args) {
     BORROWED(given); BORROWED(workers); BORROWED(seeds); BORROWED(unanswered);
@@ -121,9 +123,10 @@ static PyObject *route(PyObject *module, PyObject *args) {
                 row.word = PyList_GET_SIZE(blobs);
                 if (!blob || PyList_Append(blobs, blob)) return NULL;
             }
-            AT(unanswered, int32_t, slot) += row.kind < HELD;
+            AT(unanswered, int32_t, slot) += row.kind < KIND_HELD;
             Ticket ticket = row.ticket;
-            Result result = {ticket.origin, ticket.job, AT(workers, uint64_t, slot), row.word, ticket.seat, row.kind, slot};
+            uint64_t origin = (uint64_t)ticket.job << 32 | ticket.origin;
+            Result result = {origin, AT(workers, uint64_t, slot), row.word, ticket.seat, row.kind, slot};
             append(&results, &result, sizeof result);
         }
         OWNED item = Py_BuildValue("IIy#O", group >> 16, group & 0xFFFF, BYTES(results), blobs);

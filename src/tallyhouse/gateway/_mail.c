@@ -1,14 +1,13 @@
 /* Builds the frames for workers. _mail.pyi describes the functions. */
 
-#include "layout.h"
+#include "../model/outcome.h"
+#include "../wire/mesh.h"
+#include "../wire/spans.h"
+#include "tickets.h"
 
 #define BOX_ROWS 64
 #define SHARED_BYTES 4096 /* a larger offer is written from one place, not copied for each worker */
 #define MOST_OFFERS 15    /* so that their msgpack list has a header of one byte */
-#define FIRST_CODE 0xFFFFFF00u /* these four are model/outcome.py's */
-#define LAST_FAILURE (FIRST_CODE + 9)
-#define CANCELLED (FIRST_CODE + 65)
-#define WAIT (FIRST_CODE + 128)
 
 typedef struct { Outcome rows[BOX_ROWS]; } Box;
 
@@ -48,7 +47,7 @@ static PyObject *post(PyObject *module, PyObject *args) {
             empty_box(&data, &AT(boxes, Box, slot), count);
             add_span(&table, slot, start, data.size);
         }
-        AT(boxes, Box, slot).rows[(*count)++] = (Outcome){result.job, result.origin, result.seat, outcome};
+        AT(boxes, Box, slot).rows[(*count)++] = (Outcome){result.origin >> 32, result.origin, result.seat, outcome};
     }
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(redeemed));
 }

@@ -6,9 +6,8 @@
  *   one bit that says whether the group changes, and if so the new group's index;
  *   the id less the group's lowest, in the group's width. */
 
-#include "../wire/native.h"
+#include "../native.h"
 
-#define PACKED __attribute__((packed))
 #define SERIAL_BITS 20 /* as in seal.py */
 #define MOST_ROW_BYTES 24
 #define LEAST_ROW_BITS 3

@@ -5,15 +5,8 @@
 #include <math.h>
 
 enum { UNOFFERED, SILENT, OWED, FRESH, FAILED, STATES = FAILED + LAST_FAILURE - FIRST_CODE + 1 };
-enum { CLAIM_OWED, CLAIM_SILENT, CLAIM_VACANT };
 #define ZONES 256
 #define BLOCK 64
-
-typedef struct PACKED {
-    uint64_t key;
-    uint32_t seat;
-    uint16_t zone, state;
-} Claim; /* wire.mesh.CLAIM */
 
 typedef struct {
     double rests_until, floor, share, spare;

@@ -6,12 +6,6 @@
 #define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
 #define GOOD_BLOBS 8
 
-typedef struct PACKED {
-    uint64_t origin, worker, word;
-    uint32_t seat;
-    uint16_t kind, slot;
-} Result; /* wire.mesh.RESULT */
-
 typedef struct {
     const char *data; /* NULL if there is none */
     uint32_t size;

@@ -1,6 +1,6 @@
 /* Reads and writes many plain sockets in one call. _bulk.pyi describes the functions. */
 
-#include "native.h"
+#include "spans.h"
 
 #include <sys/epoll.h>
 #include <sys/socket.h>

@@ -8,11 +8,6 @@ from numpy.typing import NDArray
 Column = NDArray[Any]
 
 
-def run_edges(values: Column) -> Column:
-    """Where each run of equal values starts, then where the last one ends. There must be a value."""
-    return true_at(np.concatenate(([True], values[1:] != values[:-1], [True])))
-
-
 def among(values: Column, ordered: Column) -> Column:
     """Which of the values are in a sorted column."""
     if not len(ordered):

@@ -19,7 +19,6 @@ FOUND_BUGS = [
     7020,  # a repeated submit is rightly refused if its job closed while its input was queued
     8879,  # a node gave no live count, as its one witness had only just regained a majority
 ]
-RARE = {"late_work_joins_another_question", "followers_never_relay"}  # bugs that take many seeds to catch
 PROMISES = {
     "receipt_before_the_sync": {1},
     "seal_by_a_deposed_leader": {1, 2},
@@ -41,7 +40,7 @@ def test_no_promise_breaks(seed):
     simulate(seed)
 
 
-@pytest.mark.parametrize("name", [pytest.param(n, marks=[pytest.mark.slow] * (n in RARE)) for n in BUGS])
+@pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
     bug = BUGS[name]
     assert any(bug.broken_promise(seed) in PROMISES[name] for seed in range(100))

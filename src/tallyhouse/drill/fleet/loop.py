@@ -26,18 +26,19 @@ Reach = tuple[type, ...]  # the kinds of object through which an action follows 
 class Wheel(Generic[T]):
     """Timers that all run one function, and so cost no object of their own."""
 
-    __slots__ = ("_action", "_reach", "_slots", "_tick", "lag_ms")
+    __slots__ = ("_action", "_overdue", "_reach", "_slots", "_tick", "lag_ms")
 
     def __init__(self, action: Callable[[T, float], None], reach: Reach, lag_ms: Counter[int]) -> None:
         self._action, self._reach, self.lag_ms = action, reach, lag_ms
         self._slots: defaultdict[int, list[T]] = defaultdict(list)
         self._tick = int(monotonic() * 1000)  # the next to fire
+        self._overdue: list[int] = []  # when those were due that were put there for being late already
 
     def at(self, moment: float, item: T) -> None:
         """It is due at the nearest millisecond."""
         tick = int(moment * 1000 + 0.5)
         if tick < self._tick:
-            self.lag_ms[self._tick - tick] += 1
+            self._overdue.append(tick)
             tick = self._tick
         self._slots[tick].append(item)
 
@@ -46,12 +47,16 @@ class Wheel(Generic[T]):
         for tick in range(self._tick, int(now * 1000) + 1):
             self._tick = tick + 1
             if due := self._slots.pop(tick, None):
+                overdue, self._overdue = self._overdue, []
                 for at in range(0, len(due), BATCH):
                     prefetch(batch := due[at : at + BATCH], self._reach, now)
                     for item in batch:
                         action(item, now)
                     now = monotonic()
-                self.lag_ms[int(now * 1000) + 1 - tick] += len(due)
+                fired = int(now * 1000) + 1
+                self.lag_ms[fired - tick] += len(due) - len(overdue)
+                if overdue:
+                    self.lag_ms.update([fired - each for each in overdue])
 
 
 class Loop:

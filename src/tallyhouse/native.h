@@ -1,13 +1,17 @@
-/* What the native modules share: growing buffers, borrowed columns, and spans (see spans.py). */
+/* What the native modules share: growing buffers and borrowed columns.
+ *
+ * tests/test_native.py holds their layouts and constants to Python's. */
 
+#pragma once
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "rows are read and written as they lie in memory");
 
+#define PACKED __attribute__((packed))
+
 typedef struct { char *data; size_t size, room; } Buffer;
-typedef struct { uint32_t slot, start, stop; } Span;
 
 static inline void free_buffer(Buffer *buffer) { PyMem_Free(buffer->data); }
 static inline void free_object(PyObject **object) { Py_XDECREF(*object); }
@@ -36,12 +40,4 @@ static inline char *reserve(Buffer *buffer, size_t size) {
 static inline void append(Buffer *buffer, const void *data, size_t size) {
     memcpy(reserve(buffer, size), data, size);
     buffer->size += size;
-}
-
-static inline void add_span(Buffer *table, size_t slot, size_t start, size_t stop) {
-    if (start < stop) append(table, &(Span){slot, start, stop}, sizeof(Span));
-}
-
-static inline int is_within(Span span, size_t slots, Py_ssize_t bytes) {
-    return span.slot < slots && span.start <= span.stop && span.stop <= bytes;
 }

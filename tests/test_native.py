@@ -1,0 +1,81 @@
+"""Has the compiler check each layout and constant that stands both in C and in Python."""
+
+import re
+import shlex
+import subprocess
+import sysconfig
+
+import numpy as np
+import pytest
+
+from tallyhouse import limits, values
+from tallyhouse.drill import records
+from tallyhouse.gateway import core, dispatch, mail
+from tallyhouse.model import outcome, seal
+from tallyhouse.rounds import seats, sheets
+from tallyhouse.wire import frames, mesh, spans, worker
+from tests.test_layers import SOURCE
+
+
+def equal(owner, names, prefix=""):
+    return [f"{prefix}{name} == {int(getattr(owner, name))}" for name in names.split()]
+
+
+def laid_out(type_, dtype, names=""):
+    """`names` are C's for the fields, where they differ."""
+    facts = [f"sizeof({type_}) == {dtype.itemsize}"]
+    for name, (field, offset) in zip(names.split() or dtype.names, dtype.fields.values(), strict=True):
+        size = f"sizeof((({type_} *)0)->{name})"
+        facts.append(f"offsetof({type_}, {name}) == {offset} && {size} == {field.itemsize}")
+    return facts
+
+
+def packed(layout):
+    return np.dtype(",".join(layout.format.removeprefix("<")))
+
+
+CODES = re.findall(r"#define (\w+)", (SOURCE / "model/outcome.h").read_text())
+FACTS = {
+    "wire/mesh.h": [
+        *equal(values, "FLOAT INT BLOB", "KIND_"),
+        *equal(worker, "ERROR ABSTAINED HELD RELEASED", "KIND_"),
+        *equal(mesh, "OWED SILENT VACANT", "CLAIM_"),
+        *laid_out("Result", mesh.RESULT, "origin worker word seat kind slot"),
+        *laid_out("Claim", mesh.CLAIM),
+    ],
+    "wire/worker.h": [
+        *equal(worker, "BEAT NUMBERS VALUES DRAIN TASKS OUTCOMES FRAME_ROWS"),
+        *laid_out("Header", packed(frames.HEADER), "size kind count"),
+        f"sizeof(Ticket) == {worker.TICKET_BYTES} && sizeof(Row) == {worker.ROW_BYTES}",
+    ],
+    "wire/spans.h": laid_out("Span", packed(spans.SPAN), "slot start stop"),
+    "model/outcome.h": [
+        f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES
+    ],
+    "model/_packing.c": [
+        *equal(seal, "SERIAL_BITS"),
+        *laid_out("Row", seal.CONTRIBUTOR, "first second worker"),
+    ],
+    "gateway/_mail.c": [
+        *laid_out("Given", mail.GIVEN),
+        f"MOST_OFFERS >= {dispatch.STACK}",
+        f"1 << 8 * sizeof(((Result *)0)->slot) >= {core.SLOTS}",
+    ],
+    "rounds/_seats.c": [
+        *equal(seats, "UNOFFERED SILENT OWED FRESH FAILED ZONES"),
+        *laid_out("Terms", packed(seats._TERMS), "rests_until floor share spare"),
+        *laid_out("Cell", sheets.CELL),
+        *laid_out("Person", seal.CONTRIBUTOR, "number seat worker"),
+        f"MAX_SEATS >= {limits.FANOUT}",
+    ],
+    "drill/_desk.c": [*equal(records, "FAILED WRONG_INPUT"), *laid_out("Row", records.TASK)],
+}
+
+
+@pytest.mark.parametrize("name", FACTS)
+def test_c_agrees_with_python(name):
+    lines = [f'#include "{SOURCE / name}"', "#include <stddef.h>"]
+    lines += [f'_Static_assert({fact}, "{fact}");' for fact in FACTS[name]]
+    compiler = shlex.split(sysconfig.get_config_var("CC"))
+    command = [*compiler, "-fsyntax-only", "-I", sysconfig.get_path("include"), "-x", "c", "-"]
+    subprocess.run(command, input="\n".join(lines), text=True, check=True)
