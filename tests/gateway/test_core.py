@@ -6,7 +6,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import Overloaded, ProtocolError, Unauthorized
 from tallyhouse.gateway import door
-from tallyhouse.gateway.roster import REST_S, STRIKES
+from tallyhouse.gateway.roster import REST_S, STRIKES, ZONES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import worker as wire
@@ -289,3 +289,12 @@ def test_no_worker_is_moved_to_even_out_while_a_crowd_is_joining():
         bench.gateway.door.balance({"a": 600, "b": 0})
         bench.run(1)
         assert any(core.hangup for core in bench.workers.values()) == moved
+
+
+def test_a_zone_with_no_workers_left_makes_room_for_a_new_one():
+    bench = Bench(1, zone="kept")
+    for number in range(2 * ZONES):
+        bench.join(2, zone=f"zone-{number}")
+        bench.run(0.05)
+        assert bench.gateway.census(bench.now).zones == {"kept": (1, 0), f"zone-{number}": (1, 0)}
+        bench.gateway.door.close(2)
