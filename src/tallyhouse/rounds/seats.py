@@ -15,7 +15,7 @@ from tallyhouse.wire.columns import Column, true_at
 
 # A seat's states. From FAILED up, each stands for one failure code.
 UNOFFERED, SILENT, OWED, FRESH, FAILED = range(5)
-ZONES = 256  # further zones are reported as unknown
+ZONES = 256  # at one time; further zones are reported as unknown
 FLOOR_MARGIN = 1.03
 
 _TERMS = struct.Struct("<dddd")  # a chart's head: see _seats.c
@@ -90,7 +90,7 @@ class Seats:
         """The last gateway to say that a seat is owed speaks for it from then on."""
         known = self._numbered.get(gateway)
         if known is None or known[0] != zones:
-            known = self._numbered[gateway] = zones, bytes(map(self._zone, zones))
+            known = self._numbered[gateway] = zones, self._number(zones)
         _seats.claim(self._charts, gateway, claims, known[1])
 
     def settle(self, runs: bytes, spares: list[tuple[int, int]]) -> None:
@@ -109,10 +109,21 @@ class Seats:
         by_zone = dict(sorted([(self._zones[zone], row) for zone, row in zones]))
         return by_zone, {Code(code).reason: count for code, count in failures}
 
-    def _zone(self, zone: str) -> int:
-        if zone not in self._zones and len(self._zones) < ZONES:
-            self._zones.append(zone)
-        return self._zones.index(zone) if zone in self._zones else 0
+    def _number(self, zones: list[str]) -> bytes:
+        """When the table is full, a zone that no gateway lists and no open seat has gives up its number."""
+        new, room = [zone for zone in zones if zone not in self._zones], ZONES - len(self._zones)
+        self._zones += new[:room]
+        if new[room:]:
+            listed = [numbers for _, numbers in self._numbered.values()]
+            seated = [seating.chart[-seating.round.spec.fanout :] for seating in self.open.values()]
+            used = b"".join([b"\0", self._look_up(zones), *listed, *seated])
+            free = (number for number in range(ZONES) if number not in used)
+            for zone, number in zip(new[room:], free, strict=False):
+                self._zones[number] = zone
+        return self._look_up(zones)
+
+    def _look_up(self, zones: list[str]) -> bytes:
+        return bytes(self._zones.index(zone) if zone in self._zones else 0 for zone in zones)
 
 
 def spare_seats(spec: JobSpec) -> int:
