@@ -1,12 +1,17 @@
+import gc
+import warnings
+
 import pytest
 
 from tests.fuzz.mutate import SCALE, damaged, seeded
 from tests.fuzz.parsers import TARGETS
 
 
-@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")  # other tests' garbage is collected here too
+@pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("name", TARGETS)
 def test_damaged_bytes_never_get_past_a_parsers_own_errors(name):
+    with warnings.catch_warnings(action="ignore", category=ResourceWarning):
+        gc.collect()  # what earlier tests left open is not the parser's
     target, seeds = TARGETS[name]
     rng = seeded()
     for seed in seeds:

@@ -77,9 +77,9 @@ def test_failures_are_bounded_data_and_the_worker_goes_on(cluster, client, handl
     }
     with serving(*fleet(cluster.profile("worker"), 10, handler, isolate)):
         job = job_for(client, 10, deadline=1)
-        warm_up = client.job("warm-up", handler="h", aggregate=th.Sum(), fanout=10, quorum=1, deadline=30)
-        for pending in [warm_up.submit("fine") for _ in signs]:  # isolated handlers take a while to start
-            pending.result(30)
+        if isolate:  # two cores cannot start 40 processes within the deadline
+            warm_up = client.job("warm-up", handler="h", aggregate=th.Sum(), fanout=10, quorum=1, deadline=30)
+            assert {each.result(30).value for each in [warm_up.submit("fine") for _ in signs]} == {10}
         for fault, pending in [(fault, job.submit(fault)) for fault in signs]:
             seal = pending.result(10)
             assert (seal.status, seal.unchecked_value) == ("short", None)
