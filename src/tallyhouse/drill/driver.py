@@ -136,7 +136,7 @@ class Driver:
             for _ in range(int(NOTE_S / LAG_S)):
                 due = clock.now() + LAG_S
                 await asyncio.sleep(LAG_S)
-                if 0 <= due < self._plan.scenario.duration_s:
+                if self._plan.scenario.is_timed(due):
                     self._lag_ms[max(0, round((clock.now() - due) * 1000))] += 1
             note, self._note = self._note, Note("ready")
             self._post.tell(note)

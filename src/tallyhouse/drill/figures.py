@@ -21,7 +21,7 @@ def make_report(
 ) -> Report:
     """`measured` has the figures that come from watching the cluster."""
     duration_s = plan.scenario.duration_s
-    rounds = [row for row in found.rounds if 0 <= row.start_s < duration_s]
+    rounds = [row for row in found.rounds if plan.scenario.is_timed(row.start_s)]
     coverage = sorted(row.fresh / row.fanout for row in rounds)
     answers_ms = sorted(found.answers_ms)
     worker_s = float(plan.worker_seconds().sum())

@@ -36,6 +36,7 @@ GONE = 1  # unborn, dead, frozen or cut off
 DOUBT = 2  # muted, draining, or in a process that stalled: it may rightly be thought live or not
 
 IDENTITY = np.dtype([("worker", "<u4"), ("id", "<u8")])
+pack_identity = struct.Struct("<IQ").pack
 
 # One question for the live count. The count is UNKNOWN if the node said so, and NO_ANSWER if it said nothing.
 SAMPLE = np.dtype([("node", "<u4"), ("asked", "<f8"), ("got", "<f8"), ("count", "<i8"), ("age", "<f8")])

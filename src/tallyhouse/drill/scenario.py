@@ -1,7 +1,7 @@
 """The scenario file. docs/drills.md describes each key."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -211,6 +211,10 @@ class Scenario(Table, frozen=True):
     cluster: Cluster = Cluster()
     events: list[AnyEvent] = []
     expect: dict[str, Bound] = {}
+
+    def is_timed(self, moment: Any) -> Any:
+        """Whether a moment, or each of a column of them, is in the timed part."""
+        return (moment >= 0) & (moment < self.duration_s)
 
     def timeline(self) -> list[AnyEvent]:
         """Every happening of every event, in order."""

@@ -13,6 +13,7 @@ from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import GATEWAY_BEAT_S, HURRY
 
 LOOK_S = 0.04  # between looks for workers that are due a frame
+DUE_S = GATEWAY_BEAT_S - LOOK_S  # after its last one
 PROMPT_WRITES = 2000  # for outcomes alone, in a burst
 PROMPT_WRITES_PER_S = 250
 
@@ -31,7 +32,7 @@ class Mail:
 
     def send(self, slot: int, data: bytes, now: float) -> None:
         self.writes.append(Spans.of([(slot, data)]))
-        self._due[slot] = now + GATEWAY_BEAT_S - LOOK_S
+        self._due[slot] = now + DUE_S
 
     def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes]], now: float) -> int:
         """Each GIVEN row names one of the offers, each with its shard and key. Returns the frames made."""
@@ -39,7 +40,7 @@ class Mail:
         tickets = self._tickets
         frames = Spans(*_mail.tasks(given, offers, tickets.encrypt, tickets.seeds, self._boxes, self._filled))
         self.writes.append(frames)
-        self._due[given["slot"]] = now + GATEWAY_BEAT_S - LOOK_S
+        self._due[given["slot"]] = now + DUE_S
         return len(frames)
 
     def answer(self, rows: Column, outcomes: Column) -> None:
@@ -85,4 +86,4 @@ class Mail:
     def _collect(self, slots: Column, now: float) -> None:
         if len(slots):
             self.writes.append(Spans(*_mail.collect(slots, self._boxes, self._filled)))
-            self._due[slots] = now + GATEWAY_BEAT_S - LOOK_S
+            self._due[slots] = now + DUE_S

@@ -1,58 +1,22 @@
 """Promises 1 and 5: what workers sent and were told, held against the contributor lists."""
 
 from collections.abc import Callable
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.drill import records
 from tallyhouse.drill.audit.findings import Findings
+from tallyhouse.drill.audit.joins import Mask, find, name_keys, repeats, seat_keys, shared
 from tallyhouse.drill.audit.timing import Schedule
 from tallyhouse.drill.audit.truth import Truth
 from tallyhouse.drill.records import JobHistory
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.model.seal import CONTRIBUTOR
 
-Mask = NDArray[np.bool_]
-Keys = NDArray[np.uint64]
 LATE_WINDOW_S = 30.0
 MEMORY_S = 120.0  # of outcomes, past the window
 CLOCK_S = 0.25  # how far the shard's idea of a moment may be from the drill's
-
-
-def seat_keys(rows: records.Rows) -> Keys:
-    keys: Keys = rows["origin"].astype(np.uint64) << np.uint64(32) | rows["seat"]
-    return keys
-
-
-def _name_keys(origin: NDArray[Any], ids: Keys) -> Keys:
-    """A 64-bit stand-in for each (origin, worker id)."""
-    return ids * np.uint64(0x9E3779B97F4A7C15) + origin.astype(np.uint64) * np.uint64(0xC2B2AE3D27D4EB4F)
-
-
-def _repeats(keys: Keys) -> Mask:
-    """Every place whose key came earlier too."""
-    shared = np.flatnonzero(_shared(keys))  # usually none, and far quicker to find than a stable order
-    order = shared[np.argsort(keys[shared], kind="stable")]
-    again = np.zeros(len(keys), bool)
-    again[order[1:]] = keys[order[1:]] == keys[order[:-1]]
-    return again
-
-
-def _shared(keys: Keys) -> Mask:
-    """Every place whose key is in another place too."""
-    ordered = np.sort(keys)
-    return np.isin(keys, ordered[1:][ordered[1:] == ordered[:-1]])
-
-
-def find(keys: Keys, among: Keys) -> NDArray[np.intp]:
-    """A place in `among` for each key, or -1."""
-    if not len(among):
-        return np.full(len(keys), -1)
-    order = np.argsort(among, kind="stable")
-    places = order[np.minimum(np.searchsorted(among[order], keys), len(among) - 1)]
-    return np.where(among[places] == keys, places, -1)
 
 
 class Ledger:
@@ -71,6 +35,7 @@ class Ledger:
         self.failed = self.tasks["flags"] & records.FAILED != 0
         self.sent = ~np.isnan(self.tasks["sent"])
         self.receipted = (self.outcome > 0) & (self.outcome < FIRST_CODE)
+        self.refused = (self.outcome >= FIRST_CODE) & (self.outcome < Code.UNKNOWN)
         # For each task, the place in `listed` of its seat, and the round that holds its own result or 0.
         self.entry = find(seat_keys(self.tasks), seat_keys(self.listed))
         mine = np.append(self.listed["worker"], np.uint64(0))[self.entry] == truth.ids[self.tasks["worker"]]
@@ -96,17 +61,17 @@ class Ledger:
 
     def check_once(self, found: Findings) -> None:
         listed, outcome, tell = self.listed, self.outcome, self._tell_task(self.tasks)
-        found.broke_where(1, "a seat was counted twice", _repeats(seat_keys(listed)), self._tell_listed)
-        twice = _repeats(_name_keys(listed["origin"], listed["worker"]))
+        again = repeats(seat_keys(listed))
+        found.broke_where(1, "a seat was counted twice", again, self._tell_listed)
+        twice = repeats(name_keys(listed["origin"], listed["worker"]))
         found.broke_where(1, "a worker was counted twice for one origin", twice, self._tell_listed)
         backed = np.zeros(len(listed), bool)
         backed[self.entry[(self.counted_in > 0) & ~self.failed]] = True
-        unbacked = ~backed & ~_repeats(seat_keys(listed))
+        unbacked = ~backed & ~again
         found.broke_where(1, "a seal holds a result that its worker never sent", unbacked, self._tell_listed)
         lost = self.receipted & (self.counted_in != outcome)
         found.broke_where(1, "a receipt names a round that does not hold the result", lost, tell)
-        refused = (outcome >= FIRST_CODE) & (outcome < Code.UNKNOWN)
-        found.broke_where(1, "a refused result is in a seal", refused & (self.counted_in > 0), tell)
+        found.broke_where(1, "a refused result is in a seal", self.refused & (self.counted_in > 0), tell)
         for tasks in (self.tasks, self.resends):
             self._check_answered(tasks, found)
         self._check_resends(found)
@@ -132,7 +97,7 @@ class Ledger:
     def _check_resends(self, found: Findings) -> None:
         resends = self.resends[(self.resends["outcome"] > 0) & (self.resends["outcome"] != Code.UNKNOWN)]
         firsts = self.tasks[self.sent & (self.outcome > 0) & np.isin(self.tasks["worker"], resends["worker"])]
-        keys = [_name_keys(seat_keys(rows), self.truth.ids[rows["worker"]]) for rows in (resends, firsts)]
+        keys = [name_keys(seat_keys(rows), self.truth.ids[rows["worker"]]) for rows in (resends, firsts)]
         differs = np.append(firsts["outcome"], 0)[find(*keys)] != resends["outcome"]
         found.broke_where(1, "a resend got a different outcome", differs, self._tell_task(resends))
         found.tally(resends=len(resends))
@@ -171,10 +136,10 @@ class Ledger:
             Code.JOB_CLOSED: tasks["answered"] >= self.job.closes - CLOCK_S,
             Code.LATE_REFUSED: sealed & (policy == "refuse"),
             Code.OTHER_QUESTION: sealed & (policy == "auto"),
-            Code.SEAT_TAKEN: _shared(seat_keys(tasks)),
-            Code.SECOND_SEAT: _shared(_name_keys(tasks["origin"], self.truth.ids[tasks["worker"]])),
+            Code.SEAT_TAKEN: shared(seat_keys(tasks)),
+            Code.SECOND_SEAT: shared(name_keys(tasks["origin"], self.truth.ids[tasks["worker"]])),
         }
-        unjust: Mask = self.sent & (self.outcome >= FIRST_CODE) & (self.outcome < Code.UNKNOWN)
+        unjust: Mask = self.sent & self.refused
         for code, so in just.items():
             unjust &= ~((self.outcome == code) & so)
         return unjust

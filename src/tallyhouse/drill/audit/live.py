@@ -39,19 +39,15 @@ def audit_live(samples: Rows, nodes: list[str], truth: Truth, found: Findings) -
         6, "the live count was over 2 s old", (stale_s > STALE_S) | (counts["age"] > STALE_S),
         lambda at: f"{tell(counts, at)}, when from {least[at]} to {most[at]} were live",
     )  # fmt: skip
-    in_touch = judged & _timed(samples, truth) & ~_faulted(samples, nodes, truth, cut_off=False)
+    is_timed = truth.plan.scenario.is_timed
+    in_touch = judged & is_timed(samples["asked"]) & ~_faulted(samples, nodes, truth, cut_off=False)
     said = samples["count"][in_touch & (samples["count"] != records.NO_ANSWER)]
-    timed = _timed(counts, truth)
+    timed = is_timed(counts["asked"])
     return LiveFigures(
         float(stale_s[timed].max(initial=0)) * 1000,
         float(np.mean(said == records.UNKNOWN)) if len(said) else None,
         _shortfall(counts[timed], truth),
     )
-
-
-def _timed(samples: Rows, truth: Truth) -> NDArray[np.bool_]:
-    timed: NDArray[np.bool_] = (samples["asked"] >= 0) & (samples["asked"] < truth.plan.scenario.duration_s)
-    return timed
 
 
 def _faulted(samples: Rows, nodes: list[str], truth: Truth, cut_off: bool) -> NDArray[np.bool_]:

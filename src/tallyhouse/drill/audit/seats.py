@@ -4,7 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.drill.audit.findings import Findings
-from tallyhouse.drill.audit.ledger import Ledger, Mask, seat_keys
+from tallyhouse.drill.audit.joins import Mask, seat_keys
+from tallyhouse.drill.audit.ledger import Ledger
 from tallyhouse.drill.audit.truth import STALE_S
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SealRecord

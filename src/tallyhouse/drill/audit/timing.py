@@ -46,7 +46,7 @@ def check_timing(history: JobHistory, seals: list[SealRecord], truth: Truth, fou
         ]
         seal = seals[number - 1] if number <= len(seals) else None
         schedule.start[number] = start
-        schedule.timed[number] = timed = 0 <= start < truth.plan.scenario.duration_s
+        schedule.timed[number] = timed = truth.plan.scenario.is_timed(start)
         if seal:
             schedule.latest[number] = min(times, default=math.inf)
             schedule.earliest[number] = min(start + seal.elapsed, schedule.latest[number])
@@ -84,7 +84,7 @@ def _scheduled_starts(
 
 def _judge_skip(history: JobHistory, start: float, truth: Truth, found: Findings) -> None:
     job = history.job
-    timed = 0 <= start < truth.plan.scenario.duration_s
+    timed = truth.plan.scenario.is_timed(start)
     found.tally(skipped=timed)
     if not truth.in_outage(start - GRACE_S, start + GRACE_S):
         found.broke(

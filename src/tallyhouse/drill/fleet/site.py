@@ -1,6 +1,5 @@
 """What the workers of one fleet process share: the loop, the handler, and the record."""
 
-import struct
 from random import Random
 from time import monotonic
 
@@ -11,8 +10,6 @@ from tallyhouse.drill import records
 from tallyhouse.drill.fleet.answers import Questions, fates
 from tallyhouse.drill.fleet.loop import Action, Loop, Reach
 from tallyhouse.drill.plan import Plan
-
-_pack_identity = struct.Struct("<IQ").pack
 
 
 class Site:
@@ -38,4 +35,4 @@ class Site:
         self.spells += records.pack_spell(worker, kind, place, start, end)
 
     def identify(self, worker: int, id: int) -> None:
-        self.identities += _pack_identity(worker, id)
+        self.identities += records.pack_identity(worker, id)

@@ -7,6 +7,9 @@ const CLOSED = { quorum: "on its quorum", deadline: "at its deadline", decided: 
 
 const pill = (text, kind = text) => el("span", `pill ${kind}`, text);
 const note = (text) => el("p", "dim", text);
+const more = (items, what) => (items.length > ROWS ? [note(`and ${count(items.length - ROWS)} more${what}`)] : []);
+const zoneName = (zone) => el("span", "name", zone || "(none)");
+const shareOf = (job, status) => job[status] / (job.sealed || 1);
 
 export function showTiles(status, jobs, trend) {
   const [{ live, suspect }, lately] = [trend.points.at(-1), trend.lately()];
@@ -39,18 +42,16 @@ export function showWorkers(live, { points }) {
   const zones = Object.entries(live.zones ?? {}).sort(([a], [b]) => a.localeCompare(b));
   const most = zones.reduce((size, [, [heard, silent]]) => Math.max(size, heard + silent), 0);
   const rows = zones.slice(0, ROWS).map(([zone, [heard, silent]]) => [
-    el("span", "name", zone || "(none)"), count(heard), count(silent), bar([["live", heard], ["suspect", silent]], most),
+    zoneName(zone), count(heard), count(silent), bar([["live", heard], ["suspect", silent]], most),
   ]);
-  const more = zones.length > ROWS ? [note(`and ${count(zones.length - ROWS)} more zones`)] : [];
-  $("zones").replaceChildren(table(["Zone", ">Live", ">Suspect", ""], rows), ...more);
+  $("zones").replaceChildren(table(["Zone", ">Live", ">Suspect", ""], rows), ...more(zones, " zones"));
 }
 
 /** Worst first: by the share of short rounds, then of partial ones. */
 export function rank(jobs, filter) {
-  const share = (job, key) => job[key] / (job.sealed || 1);
   return jobs
     .filter((job) => job.name.toLowerCase().includes(filter.toLowerCase()))
-    .sort((a, b) => share(b, "short") - share(a, "short") || share(b, "partial") - share(a, "partial"));
+    .sort((a, b) => shareOf(b, "short") - shareOf(a, "short") || shareOf(b, "partial") - shareOf(a, "partial"));
 }
 
 export function showJobs(ranked, picked) {
@@ -63,15 +64,14 @@ export function showJobs(ranked, picked) {
     state.title = job.blocked;
     const elapsed = job.recent.at(-1)?.[1];
     return [
-      name, state, count(job.sealed), percent(job.short / (job.sealed || 1)),
+      name, state, count(job.sealed), percent(shareOf(job, "short")),
       bar([["short", job.short], ["partial", job.partial]], job.sealed),
       el("span", "dots", ...job.recent.map(([status]) => Object.assign(el("i", status), { title: status }))),
       el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", ` of ${seconds(job.deadline)}`)),
     ];
   });
   const headings = ["Job", "State", ">Rounds", ">Short", "Short and partial", "Last rounds", ">Answer time"];
-  const more = ranked.length > ROWS ? [note(`and ${count(ranked.length - ROWS)} more; filter to find one`)] : [];
-  $("jobs").replaceChildren(ranked.length ? table(headings, rows) : note("No jobs."), ...more);
+  $("jobs").replaceChildren(ranked.length ? table(headings, rows) : note("No jobs."), ...more(ranked, "; filter to find one"));
   if (focused) rows.find(([name]) => name.dataset.job === focused)?.[0].focus({ preventScroll: true });
 }
 
@@ -80,7 +80,7 @@ export function showRound(round) {
   if (typeof round === "string") return $("round").replaceChildren(note(round));
   const seats = Object.entries(round.seats);
   const zones = Object.entries(round.zones).slice(0, ROWS).map(([zone, states]) => [
-    el("span", "name", zone || "(none)"), ...Object.values(states).map(count),
+    zoneName(zone), ...Object.values(states).map(count),
   ]);
   const key = round.key === null ? "" : ` Key: ${round.key}`;
   $("round").replaceChildren(
