@@ -1,15 +1,19 @@
 # Dependencies
 
-The product has no native code of its own, so that `make demo` needs only Python. A library earns its place
-by taking a hot loop out of Python, or by doing a job that is risky to write again. All are permissively
-licensed. `pyproject.toml` gives lower bounds for those who install the package; `requirements.txt` pins the
-versions that `make` and CI use, and `make pin` renews them.
+A library earns its place by taking a hot loop out of Python, or by doing a job that is risky to write again.
+All are permissively licensed. `pyproject.toml` gives lower bounds for those who install the package;
+`requirements.txt` pins the versions that `make` and CI use, and `make pin` renews them.
+
+The product began with no native code of its own, so that `make demo` needed only Python. It now has
+[nine C modules](../docs/architecture.md#native-modules), which [halved its CPU](speed.md#from-8-cores-to-under-4) together
+with other changes. They use only Python's C API and libc, and need a C compiler and Python's headers to build. setuptools
+builds them from `pyproject.toml` alone, and so replaced hatchling. It has a lower bound and is not pinned.
 
 Timings are the best of five runs of a micro-benchmark, on Python 3.11 and one core of a 32-core VM.
 
 | Library | Job | Against the standard library |
 | --- | --- | --- |
-| numpy | Results handled as columns; vectors | Checking and marking 500 seats: 1.4 µs, against 12 µs with lists. |
+| numpy | Gateways' tables of workers; aggregates; the drill's audit | Checking and marking 500 seats: 1.4 µs, against 12 µs with lists. |
 | msgspec | Messages, stored records and settings, checked against their types | 100 small records there and back: 15 µs, against 112 µs for `json`, which checks nothing. |
 | xxhash | Checksums on what is stored | 64 KiB: 0.7 µs, against 16 µs for CRC-32 and 37 µs for SHA-256. |
 | zstandard | Contributor lists and snapshots | 2,000 worker names, 25 KB, at level 1: 6.0 KB in 39 µs, against 7.4 KB in 68 µs for zlib. |
