@@ -26,14 +26,14 @@ verdicts about 0.5 µs more a call (7.35 against 6.94 µs for 4,000 rows), and a
 
 ## Possible bugs
 
-All four were found by reading, none was reproduced, and none was fixed in the review. None breaks a promise.
+None is open. The review found four by reading, none of which broke a promise. Each is now fixed and has a test.
 
-- A worker that is rejected between a gateway's steps, when its token is revoked, is dropped by descriptor after
-  the next poll. If it has hung up and a new connection has that descriptor, the new one gets the refusal and redials.
-- A gateway bounds each worker's half-read frame and unsent bytes, but not their sum over all workers.
-- If the call that closes an idle job is cancelled after its commit and never repeated, a reader learns of the end
-  only when its long poll runs out.
-- A gateway never forgets a zone. After 200 names, workers of a new zone count as having none until it restarts.
+| Bug | Test |
+| --- | --- |
+| A refusal made between a gateway's steps could reach the next connection with that descriptor. | `gateway/test_server.py` |
+| A gateway did not bound the sum of workers' half-read frames, or of their unsent bytes. | `gateway/test_core.py`, `test_sockets.py` |
+| A reader waited out its long poll if the call that closed its job was cancelled. | `replica/test_shard.py` |
+| A gateway never forgot a zone. The third review found that a shard's leader did not either. | `gateway/test_core.py`, `rounds/test_zones.py` |
 
 ## Left as it is
 
@@ -81,3 +81,37 @@ Left as it is:
   is mostly the drill's. It holds at most 128 lists of 16 KiB, and their decoded copies.
 - **`drill/prefetch.h` reads the interpreter's lists and dicts directly.** It changes nothing and is not in the product's path.
 - **`wire` has two types called `Spans`**: bytes by connection, and ranges of history's numbers. No file uses both.
+
+## A third review: changed tests, the drill and the dashboard
+
+A third model that had written none of it read every change to a test or to the audit since `deb3bf3`.
+
+| Change | As strict? |
+| --- | --- |
+| The simulator's settling | Yes. A follower may be 0.1 s behind, but a run must now end with every replica at the same entry. |
+| The simulator's excuses | Stricter. No worker's fault switches a check off, and a refused repeat must have a cause. |
+| Forced ticks in a quarter of seeds | Yes, for each seed. A sweep has a quarter fewer runs without ticks. |
+| `stalled_log` blocks the mark, not a segment | Yes. The same thread blocks before any confirmation. `stall_disk` still blocks the sync itself. |
+| Strangers; `test_plan`; `HUGE`; the backup's keys | Yes: the same crowd, draws and 10 MB error. The backup's test asks more. |
+| Retries in `by_hand.py` and the supervisor's test | Yes. They repeat only `Unavailable`, as callers must, for the 10 s and 5 s that they had. |
+| Beats during a snapshot | Yes. It allows the same 1 ms, on a beat that is now 40 ms. |
+| The audit's search for repeats | Yes. It gives the same mask. |
+| `generator_lag_ms_p99` | Mostly: see the second review. Every frame's wait in its socket now counts, and its wait to be digested may not. |
+| Property tests have fixed seeds and no deadline | No: a run tries no new inputs. All passed with `--hypothesis-profile default`, which undoes both. |
+| The fuzz ignored every `ResourceWarning` | No. It now collects other tests' garbage first, and ignores nothing after that. |
+| A warm-up before handlers fail | No. Only isolated handlers keep it: without it they passed three runs on four cores, and failed both on two, which must fork 40 processes in 1 s. |
+| `quick-rounds.toml` lost its bound of 60 ms on p99 | No. It is back, and is missed: the last runs had 53, 72, 80 and 80 ms. |
+| The stored samples of a shard and a backup were made again | No: format 1 changed under its number. That is harmless only before the first release. |
+
+It also read the drill's fleet and audit, the dashboard's scripts, and most of the Python changed since then. Vulture and
+the search for repeated lines found nothing to remove.
+
+| Found | Now |
+| --- | --- |
+| After 255 zones in one term, a leader's seals showed each new zone as none. | It reuses the numbers of zones that have gone. |
+| Three of the four fixes above had no test. | Each has one, which fails without its fix. |
+| The audit's ledger also held the searches among keys. | `audit/joins.py` |
+| Written more than once: the bounds of the timed part, the mask of refusals, a worker's next beat, three of the dashboard's phrases. | Once each. |
+| Stale: no native code, the size of a fleet process, when workers are moved. | Corrected. |
+
+The audit restates the quorum, the aggregates and the time limits on purpose, so that it shares no mistake with the server.
