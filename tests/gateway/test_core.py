@@ -213,9 +213,26 @@ def test_a_hurry_reaches_only_the_workers_in_its_seats():
     bench = Bench()
     tasks = bench.ask(1, 3, lull_s=0.5)
     assert all(450 < task.offer.lull_ms <= 500 for task in tasks.values())
-    bench.update(hurry=[(round_key(1, 1), tasks[2].seat.to_bytes(4, "little"))])
+    bench.update(hurry=[(round_key(1, 1), tasks[2].seat.to_bytes(4, "little"), tasks[2].starts)])
     bench.run(0.01)
     assert [slot for slot, core in bench.workers.items() if core.hurried == bench.now] == [2]
+
+
+def test_a_worker_is_hurried_once_for_all_the_tasks_that_it_has_started():
+    bench, starts = Bench(1), {}
+
+    def hurry(number):
+        bench.update(hurry=[(round_key(1, number), bytes(4), starts[number])])
+        bench.run(0.01)
+        return bench.workers[1].hurried == bench.now
+
+    for number in 1, 2:
+        starts[number] = bench.ask(number, 1)[1].starts
+    bench.run(0.5)
+    assert hurry(1)
+    starts[3] = bench.ask(3, 1)[1].starts
+    assert not hurry(2)
+    assert hurry(3)
 
 
 def test_a_task_that_may_have_missed_its_hurry_gets_no_lull():
@@ -286,9 +303,20 @@ def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
 def test_no_worker_is_moved_to_even_out_while_a_crowd_is_joining():
     bench = Bench(60)
     for moved in False, True:  # nobody joins after the first count
-        bench.gateway.door.balance({"a": 600, "b": 0})
+        bench.gateway.door.balance({"a": [600], "b": [0]})
         bench.run(1)
         assert any(core.hangup for core in bench.workers.values()) == moved
+
+
+@pytest.mark.parametrize(("gateways", "moves"), [([60, 0], True), ([60, 55], False), ([60], False)])
+def test_a_gateway_sends_its_excess_back_to_its_own_node(monkeypatch, gateways, moves):
+    monkeypatch.setattr("tallyhouse.gateway.door.SIBLINGS_LEAST", 20)
+    bench = Bench(60)
+    for _ in range(2):
+        bench.gateway.door.balance({"a": gateways, "b": [sum(gateways)]})
+        bench.run(1)
+    sent_to = {node for core in bench.workers.values() if core.hangup for node in core.hangup.nodes}
+    assert sent_to == ({"a"} if moves else set())
 
 
 def test_a_zone_with_no_workers_left_makes_room_for_a_new_one():

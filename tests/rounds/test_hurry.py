@@ -32,4 +32,5 @@ def test_a_slow_round_hurries_its_unanswered_seats_once_before_the_lull():
         bench.run(0.005)
     assert bench.now < bench.asks[-1].lull - HURRY_S / 2
     bench.run(0.5)
-    assert bench.hurries == [(round_key(1, 4), np.arange(6, 10, dtype="<u4").tobytes())]
+    seats = np.arange(6, 10, dtype="<u4").tobytes()
+    assert bench.hurries == [(round_key(1, 4), seats, bench.asks[-1].start)]

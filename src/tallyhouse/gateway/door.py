@@ -2,7 +2,8 @@
 
 import random
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from statistics import fmean
 
 import numpy as np
 from msgspec.msgpack import Decoder, encode
@@ -20,8 +21,9 @@ from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
 TRANSIT_S = 0.75
-UNEVEN = 1.05  # a node with more than this times its share of workers gives some up
+UNEVEN = 0.1  # of the mean; a node or gateway that leads the emptiest by more gives some workers up
 UNEVEN_LEAST = 20
+SIBLINGS_LEAST = 500  # between a node's gateways, where only their CPU is at stake
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
 EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
 RUSH_SHARE = 0.02  # of its workers; while more join between two counts, moves would only lengthen the queue
@@ -139,17 +141,18 @@ class Door:
             if hello.token in refusals:
                 self.reject(slot, refusals[hello.token])
 
-    def balance(self, crowd: dict[str, int]) -> None:
-        """Move this node's excess to the nodes that have less than their share."""
+    def balance(self, crowd: dict[str, list[int]]) -> None:
+        """Move this node's excess to emptier nodes, or else this gateway's to the others on its node."""
         if self.shut:
             return
-        mean, own = sum(crowd.values()) / len(crowd), crowd.get(self._node, 0)
-        self._targets = {node: mean - count for node, count in crowd.items() if count < mean}
-        emptiest = min(crowd.values())
-        uneven = own > mean and own - emptiest > max(UNEVEN_LEAST, (UNEVEN - 1) * 2 * mean)
-        live = int(np.count_nonzero(self._roster.live))
+        totals = {node: sum(counts) for node, counts in crowd.items()}
+        mean, live = fmean(totals.values()), int(np.count_nonzero(self._roster.live))
+        self._targets = {node: mean - total for node, total in totals.items() if total < mean}
+        excess = _excess(totals.get(self._node, 0), totals.values(), UNEVEN_LEAST)
+        if not excess and self._node in crowd:  # a gateway that has restarted is dealt only new connections
+            self._targets, excess = {self._node: 1.0}, _excess(live, crowd[self._node], SIBLINGS_LEAST)
         rush, self._joins = self._joins > max(UNEVEN_LEAST, RUSH_SHARE * live), 0
-        self._rate = min(BALANCE_SHARE, (own - mean) / own / 2) * live if uneven and not rush else 0.0
+        self._rate = 0.0 if rush else min(BALANCE_SHARE, excess / 2) * live
 
     def close_up(self, reason: str, at_once: bool) -> None:
         """Send every worker elsewhere. An empty reason opens the door again."""
@@ -202,3 +205,9 @@ class Door:
         worker = int(self._roster.worker[slot])
         welcome = Welcome(identity=self._identities[slot], worker=worker, node=self._node, nodes=self._nodes)
         self._mail.send(slot, frame(WELCOME, encode(welcome)), now)
+
+
+def _excess(own: int, counts: Collection[int], least: int) -> float:
+    """The share of its own workers that is over the mean, if that is worth moving."""
+    mean = fmean(counts)
+    return (own - mean) / own if own > mean and own - min(counts) > max(least, UNEVEN * mean) else 0.0

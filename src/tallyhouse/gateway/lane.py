@@ -54,6 +54,7 @@ class Lane:
         self._retired: list[Batch] = []  # to be looked up in history
         self._woken: set[int] = set()
         self._sealed: list[Sealed] = []
+        self._slow: list[tuple[int, bytes, float]] = []  # rounds to hurry
         self._told = np.full(len(roster.worker), -math.inf)  # when each worker's name was last sent
         self._supply: list[tuple[Need, int, int]] | None = None
         self._reported = self._woke = self._retried = self._tidied = -math.inf
@@ -113,8 +114,7 @@ class Lane:
             self.holdings.open.discard(sealed.key)
             if sealed.cancel or sealed.blame:
                 self._sealed.append(sealed)
-        if update.hurry:
-            self._mail.hurry(self._holders(update.hurry)[2])
+        self._slow += update.hurry
         if self._waiting:
             self._woken.update(update.ended, (key >> 32 for key in update.opened))
         return True
@@ -157,6 +157,8 @@ class Lane:
         return report
 
     def upkeep(self, now: float) -> None:
+        if self._slow:
+            self._hurry(now)
         if now - self._retried >= RETRY_S:
             self._retried = now
             self._late += self._waiting
@@ -195,6 +197,12 @@ class Lane:
             return None
         batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
         return batch if len(batch[0]) else None
+
+    def _hurry(self, now: float) -> None:
+        slow, self._slow = self._slow, []
+        _, _, slots, which = self._holders([(key, seats) for key, seats, _ in slow])
+        starts = np.array([started for _, _, started in slow]) - self.clock.offset
+        self._mail.hurry(slots, starts[which], now)
 
     def _follow_seals(self, now: float) -> None:
         """Cancel tasks that no round would take, and note who let a round down."""

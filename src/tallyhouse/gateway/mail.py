@@ -8,7 +8,7 @@ from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import frame
-from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.mesh import HURRY_S, RESULT
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import GATEWAY_BEAT_S, HURRY
 
@@ -27,6 +27,7 @@ class Mail:
         self.writes: list[Spans] = []  # in order; the owner takes them
         self._roster, self._tickets = roster, tickets
         self._due = np.zeros(slots)  # when each worker must next get a frame
+        self._hurried = np.full(slots, -np.inf)
         self._boxes, self._filled = np.zeros(slots * _mail.BOX_BYTES, "u1"), np.zeros(slots, "u1")
         self._allowance, self._allowed, self._looked = float(PROMPT_WRITES), 0.0, 0.0
 
@@ -64,11 +65,14 @@ class Mail:
         )
         self.answer(rows, np.full(len(rows), Code.CANCELLED, "<u4"))
 
-    def hurry(self, slots: Column) -> None:
-        self.writes.append(Spans.of((slot, _HURRY) for slot in np.unique(slots).tolist()))
+    def hurry(self, slots: Column, starts: Column, now: float) -> None:
+        """One hurry covers all started tasks. A frame for each seat would bury a gateway that is behind."""
+        slots = np.unique(slots[self._hurried[slots] < starts + HURRY_S])
+        self._hurried[slots] = now
+        self.writes.append(Spans.of((slot, _HURRY) for slot in slots.tolist()))
 
     def discard(self, slot: int) -> None:
-        self._filled[slot] = 0
+        self._filled[slot], self._hurried[slot] = 0, -np.inf
 
     def flush(self, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""

@@ -99,11 +99,9 @@ class LiveCount:
         whole = {node for (node, _), census in fresh.items() if siblings[node] >= census.siblings}
         return Count(live, set(censuses), heard, nodes <= whole)
 
-    def by_node(self, now: float) -> dict[str, int]:
-        """Workers on each node that is heard. Empty while the count is unknown."""
-        if now < self._trusted_from:
-            return {}
-        return _by_node(self._fresh(now))
+    def by_node(self, now: float) -> dict[str, list[int]]:
+        """Workers on each gateway that is heard. Empty while the count is unknown."""
+        return {} if now < self._trusted_from else _by_node(self._fresh(now))
 
     def _fresh(self, now: float) -> dict[Gateway, Census]:
         return {key: heard.census for key, heard in self._heard.items() if now - heard.judged <= FRESH_S}
@@ -116,7 +114,7 @@ class LiveCount:
         ids = np.frombuffer(bytearray().join(lists), "<u8")
         ids.sort()
         distinct = len(ids) - int(np.count_nonzero(ids[1:] == ids[:-1]))
-        surplus = sum(_by_node(censuses).values()) - distinct
+        surplus = sum(map(sum, _by_node(censuses).values())) - distinct
         judged = min((heard.judged for heard in self._heard.values()), default=now)
         ends = (heard.judged + (FRESH_S if key in fresh else KEPT_S) for key, heard in self._heard.items())
         self._merged = _Merged(censuses, fresh, distinct, surplus, judged, min([now + CENSUS_S, *ends]))
@@ -134,15 +132,15 @@ def _matching(census: Census, query: CountLive) -> int:
     )
 
 
-def _by_node(censuses: dict[Gateway, Census]) -> dict[str, int]:
-    nodes: Counter[str] = Counter()
+def _by_node(censuses: dict[Gateway, Census]) -> dict[str, list[int]]:
+    nodes: dict[str, list[int]] = {}
     for (node, _), census in censuses.items():
-        nodes[node] += len(census.workers) // 8
-    return dict(nodes)
+        nodes.setdefault(node, []).append(len(census.workers) // 8)
+    return nodes
 
 
 def _add_detail(live: Live, censuses: dict[Gateway, Census]) -> None:
-    live.nodes = _by_node(censuses)
+    live.nodes = {node: sum(counts) for node, counts in _by_node(censuses).items()}
     for census in censuses.values():
         for zone, (heard, suspect) in census.zones.items():
             before = live.zones.get(zone, (0, 0))

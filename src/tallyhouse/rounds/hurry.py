@@ -35,7 +35,7 @@ class Hurry:
         holders = self._seats.gateway(seating)[seats]
         for session in self._sessions:
             if len(theirs := seats[holders == session.number]):
-                session.next_update.hurry.append((key, theirs.tobytes()))
+                session.next_update.hurry.append((key, theirs.tobytes(), seating.round.started))
         return math.inf
 
     def _slow_at(self, job: Job, seating: Seating) -> float:

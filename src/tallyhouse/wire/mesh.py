@@ -96,7 +96,7 @@ class Update(Notice):
     ended: list[int] = []  # jobs; likewise
     clock: float = 0.0  # the shard's, as this is sent
     pace: float = 0.0  # seconds between the leader's entries; results may gather for about as long
-    hurry: list[tuple[int, bytes]] = []  # rounds that are slower than usual, and their unanswered seats
+    hurry: list[tuple[int, bytes, float]] = []  # each slow round's key, unanswered seats and start
     tick: float | None = None  # when to send the next report, with news or without; the leader waits for it
 
 
@@ -129,9 +129,9 @@ class Census(Notice):
 
 
 class Crowd(Notice):
-    """From the catalog's leader to gateways: live workers on each node that is taking them."""
+    """From the catalog's leader to gateways: the nodes that are taking workers."""
 
-    nodes: dict[str, int]
+    nodes: dict[str, list[int]]  # the live workers of each gateway that is heard
 
 
 class Hail(Notice):
