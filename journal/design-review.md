@@ -98,6 +98,7 @@ A third model that had written none of it read every change to a test or to the 
 | The audit's search for repeats | Yes. It gives the same mask. |
 | `generator_lag_ms_p99` | Mostly: see the second review. Every frame's wait in its socket now counts, and its wait to be digested may not. |
 | Property tests have fixed seeds and no deadline | No: a run tries no new inputs. All passed with `--hypothesis-profile default`, which undoes both. |
+| Twelve cases moved to `make test-slow` | No, since CI does not run that. Eight are back. The four in `tests/promises`, among them the checker's own test, are not. |
 | The fuzz ignored every `ResourceWarning` | No. It now collects other tests' garbage first, and ignores nothing after that. |
 | A warm-up before handlers fail | No. Only isolated handlers keep it: without it they passed three runs on four cores, and failed both on two, which must fork 40 processes in 1 s. |
 | `quick-rounds.toml` lost its bound of 60 ms on p99 | No. It is back, and is missed: the last runs had 53, 72, 80 and 80 ms. |

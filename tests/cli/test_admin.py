@@ -123,7 +123,6 @@ def test_a_forced_recovery_goes_on_from_the_last_node(cluster):
 
 
 @pytest.mark.timeout(240)
-@pytest.mark.slow
 def test_three_nodes_grow_to_six_and_shrink_to_the_new_three(tmp_path):
     with (
         LocalCluster(tmp_path, gateways=1) as cluster,

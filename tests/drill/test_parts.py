@@ -41,7 +41,6 @@ coordinator_cores = { max = 8 }
 """
 
 
-@pytest.mark.slow
 def test_three_parts_write_one_report_through_a_fault_from_outside(tmp_path):
     (tmp_path / "s.toml").write_text(SCENARIO)
     ports = free_block()

@@ -41,7 +41,7 @@ def test_with_its_own_disk_b_carries_on_with_c(rig):
     rig.audit()
 
 
-@pytest.mark.parametrize("reboots", [pytest.param(False, marks=pytest.mark.slow), True])
+@pytest.mark.parametrize("reboots", [False, True], ids=["restart", "reboot"])
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_with_another_disk_b_and_c_wait_for_a(rig, disk, reboots):
     image = rig.copy_disk("b") if disk == "old" else None
@@ -62,7 +62,7 @@ def test_with_another_disk_b_and_c_wait_for_a(rig, disk, reboots):
     rig.audit()
 
 
-@pytest.mark.parametrize("snapshots", [pytest.param(False, marks=pytest.mark.slow), True])
+@pytest.mark.parametrize("snapshots", [False, True])
 def test_replacing_every_disk_in_turn_keeps_all_history(rig, snapshots):
     if snapshots:
         rig.cause_snapshots("abc")

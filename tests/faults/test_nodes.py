@@ -44,7 +44,6 @@ def stalled_log(rig, name):
 
 
 @pytest.mark.parametrize("fault", [frozen, stalled_log])
-@pytest.mark.slow
 def test_the_others_keep_sealing_on_time_without_the_leader(rig, fault):
     rig.settle()
     name = rig.leader()

@@ -13,7 +13,6 @@ from tests.worker.hosts import eventually, running
 DEADLINE_S = 2
 
 
-@pytest.mark.slow
 def test_a_rolling_restart_costs_no_round(cluster):
     rng = random.Random(1)
 
