@@ -116,3 +116,8 @@ the search for repeated lines found nothing to remove.
 | Stale: no native code, the size of a fleet process, when workers are moved. | Corrected. |
 
 The audit restates the quorum, the aggregates and the time limits on purpose, so that it shares no mistake with the server.
+
+On four cores beside a soak, 26 of the 27 slow cases passed. `test_a_wave_of_silence_then_nearly_all_then_a_new_fleet[1]`,
+with 1,000 real workers, failed both of its runs: the live count was up to 14% low, and in one run that broke promise 6.
+It also failed one run of two at `3bbb60d`, where promise 4 broke too, and one of two at `deb3bf3`. Starved workers are the likely
+cause, but that was not shown. Seeds 0 to 19,999 of `tests.sim.chaos` passed.
