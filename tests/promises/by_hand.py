@@ -10,6 +10,7 @@ import msgspec
 HEADER = struct.Struct("<IHH")
 HELLO, BEAT, NUMBERS, WELCOME, REJECT, TASKS, OUTCOMES = 1, 2, 3, 16, 17, 18, 19
 INT = 2
+REFUSED = 0xFFFFFF00  # an outcome under this is a receipt
 WORKER_PORT = 2
 WAIT_S = 10
 
@@ -49,6 +50,9 @@ class ByHand:
         while round not in self._tickets:
             self._next(TASKS)
         return self._tickets[round]
+
+    def forget(self, round):
+        del self._tickets[round]
 
     def answer(self, ticket, value):
         self._send(NUMBERS, ticket + struct.pack("<Hq", INT, value))

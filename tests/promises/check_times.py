@@ -13,6 +13,7 @@ GRACE_S = 1.0
 COUNT_S = 2.0
 SETTLE_S = 0.5  # a worker leaves one node, or finds it gone, this long before it reaches the next
 SHIFT_S = 0.1
+HOLD_S = 0.25  # a worker may keep a result for its next frame, which is this far off at most
 RUN = 20  # rounds in a row that must all look late before the schedule is called shifted
 
 
@@ -105,6 +106,44 @@ def status_adds_up(record):
                 yield Finding(4, rule, f"{name} {round}: {seal.status}, {seats}", record.starts[name, round])
 
 
+def closes_at_its_quorum(record):
+    """Deaths only lower the quorum, so a round is due by the time that it has the whole fan-out's."""
+    for (name, round), seal in record.seals.items():
+        job, at = record.jobs[name], record.sealed_at(name, round)
+        most = share(max(job.floor, job.quorum), job.fanout)
+        fresh = [(worker, name, round, seat) for worker, origin, seat in seal.listed if origin == round]
+        sent = sorted((record.results[seat][0], seat[0]) for seat in fresh if seat in record.results)
+        if job.close != "quorum" or len(sent) < most:
+            continue
+        due = max(sent[most - 1][0] + job.grace, record.sealed_at(name, round - 1) if round > 1 else 0)
+        if at > due + HOLD_S + CLOCK_S and all(_undisturbed(record, w, due, at) for _, w in sent[:most]):
+            detail = f"{name} {round}: by {at - due:.3f} s"
+            yield Finding(4, "open past its quorum", detail, at, record.starved(due, at, CLOCK_S))
+
+
+def prompt_results_are_fresh(record):
+    """Neither holding nor a tick may keep a result out of a round that was still open."""
+    taken = {seat[1:] for seat, rounds in record.holders.items() if seat[2] in rounds}
+    seated = {seat[:3] for seat, rounds in record.holders.items() if seat[2] in rounds}
+    for seat, (sent, value) in record.results.items():
+        if seat[1:] in taken or seat[:3] in seated or value in BAD or seat[1:3] not in record.seals:
+            continue
+        at = record.sealed_at(*seat[1:3])
+        if sent < at - HOLD_S - CLOCK_S and _undisturbed(record, seat[0], sent, at):
+            detail = f"{seat}: ready {at - sent:.3f} s before the seal"
+            yield Finding(4, "prompt result not fresh", detail, at, record.starved(sent, at, CLOCK_S))
+
+
+def _undisturbed(record, worker, began, ended):
+    """No node had a fault, and the worker ran on one connection."""
+    began, ended = began - SETTLE_S, ended + SETTLE_S
+    return (
+        not (record.faults_in(began, ended) or record.outage_in(began, ended))
+        and not any(began <= at <= ended for at, _ in record.visits[worker])
+        and any(up <= began and ended <= last for _, up, last, _ in record.spans_of(worker))
+    )
+
+
 def seats_are_true(record):
     for (name, round), seal in record.seals.items():
         began, at = record.starts[name, round], record.sealed_at(name, round)
@@ -192,4 +231,13 @@ def live_count(record):
             yield Finding(6, rule, detail, at, record.starved(asked - COUNT_S, at, CLOCK_S))
 
 
-CHECKS = (on_time, schedule_holds, tasks_wait_for_their_start, status_adds_up, seats_are_true, live_count)
+CHECKS = (
+    on_time,
+    schedule_holds,
+    tasks_wait_for_their_start,
+    status_adds_up,
+    closes_at_its_quorum,
+    prompt_results_are_fresh,
+    seats_are_true,
+    live_count,
+)

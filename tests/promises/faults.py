@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import time
+from contextlib import contextmanager
 
 
 def others(trial, node):
@@ -96,13 +97,21 @@ def cut_all(trial, node, seconds):
     _cut(trial, "cut all", names, ways, seconds, cut_off=True, outage=True)
 
 
-def stall_disk(trial, node, seconds):
-    flag = trial.cluster.folder(node) / "stall"
-    with trial.fault("stall disk", [node], workers=False):
+@contextmanager
+def stalled_disks(trial, nodes):
+    flags = [trial.cluster.folder(node) / "stall" for node in nodes]
+    for flag in flags:
+        flag.with_name("stalled").unlink(missing_ok=True)
         flag.touch()
-        time.sleep(seconds)
+    yield
+    for flag in flags:
         flag.unlink()
-    flag.with_name("stalled").unlink()  # there only if a sync was held up
+    assert all(flag.with_name("stalled").exists() for flag in flags), "no sync was held up"
+
+
+def stall_disk(trial, node, seconds):
+    with trial.fault("stall disk", [node], workers=False), stalled_disks(trial, [node]):
+        time.sleep(seconds)
 
 
 def _forget_marks(trial, node):

@@ -103,6 +103,16 @@ def _(lines):
     first(lines, "job")[2]["first"] += 0.5
 
 
+@plant("open past its quorum")
+def _(lines):
+    seal(lines, "carry", 1)["elapsed"] += 1
+
+
+@plant("prompt result not fresh")
+def _(lines):
+    seal(lines, "patient", 1)["listed"].clear()
+
+
 @plant("seats owed by the dead")
 def _(lines):
     at = first(lines, "job")[2]["first"]
