@@ -21,28 +21,40 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 1. A receipt's round holds it, and no other; a refusal is in no seal; a seat and a worker count once | `counted_once` |
 | 1. Every result of a living worker gets an outcome | `every_result_is_answered` |
 | 1. A resend gets the same outcome through any node, after a seal, a failover and 2 minutes | `test_resends.py`, with a worker written from the protocol page |
+| 1. No receipt while only one disk syncs | `test_disks.py` |
+| 1. A receipt outlives a close; a ticket counts for no other worker, and in no recreated job | `test_lifetimes.py` |
+| 2. Past retention a round is `expired` on every node, and never missing | `test_lifetimes.py` |
 | 2. No gap or repeat; seals in order; the same record and contributors everywhere; never "missing" | `same_for_all` |
 | 2. The result is what was sent (`Sum`, `Stats`, `Histogram`, kept values) | `results_are_what_was_sent` |
 | A key gives one round, which asks that key's input | `one_round_a_key` |
 | 3. In a reader's hands by the deadline plus 1 s, on the reader's clock | `on_time` |
 | 3. No shifted schedule; starts skipped only without a majority, and not replayed | `schedule_holds` |
+| 3. No task runs before its round's start, though it is sent ahead | `tasks_wait_for_their_start` |
 | 4. Floor, quorum and status; seats add up; no early close; a short value raises | `status_adds_up` |
+| 4. Away from faults, a round closes within 0.5 s of its quorum, and holding keeps no result out for longer | `closes_at_its_quorum`, `prompt_results_are_fresh` |
 | 4. Silent, owed, failed and unoffered agree with what the workers saw | `seats_are_true` |
+| 4. A gateway that is cut from the leader alone keeps its seats | `test_faults.py` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
 | 6. The count is within what was true in the last 2 s; `unknown` when cut off, and only then; without a fault, no moved worker leaves it | `live_count` |
 | 7. A restarted replica is in the majority at once, and a rebooted one only when confirmed | `test_majority.py` |
+| 7. A running replica finds rot in its log and history, and keeps its vote; with most disks empty the cluster stops and says so | `test_disks.py` |
 | 7. All of the above through each fault, and every node serves again unaided | `faults.py` |
 | Useless workers are benched and return; death waves; slow fleets leave no growing queue | `test_bench.py`, `test_faults.py` |
 
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
 muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed; all
-rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 43 faults in a real record,
+rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 46 faults in a real record,
 and each must be caught by the expected rule.
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
-a flood of late work, retention, five nodes, TLS, the other aggregates, HTTP, backups, tokens and membership
-changes. Nor are `grace` and `decided`, that a round closes as soon as it has its quorum, the limits, that
-rebalancing ends even, or the stop when most disks are bad. Silence is held to 2 s, where the docs say 1 s.
+a flood of late work, five nodes, TLS, the other aggregates, floats, values that are not numbers, HTTP, backups, tokens,
+forced recovery and membership changes. Nor are `decided`, that `grace` is waited out, which round gets a new input,
+tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
+of a snapshot, or that rebalancing ends even. The load is under 1% of the contract's, so the native loops see only small
+batches. One shard has jobs that allow a tick, but no client can see whether it ticked.
+
+Silence is held to 2 s, where the docs say 1 s. A seal may call as many seats silent as there are workers that were
+moving or on a faulty node, whether or not those had its seats.
 A reader pinned to one node is not held to promise 3, and a worker that is changing nodes during a fault is not
 required to be in the count. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
 
@@ -124,6 +136,64 @@ The simulator's narrowed checks were compared with stricter forms on seeds 0 to 
 Four planted changes to `roster.py` passed all of `test_core.py`: a hung worker is never forgiven; is never probed;
 stays marked as stuck after a good result; or is struck for new tasks with none outstanding. Since `e83bcf4`, one
 missed deadline and three more tasks bench a worker that is merely busy, in 0.2 s in a trial, until its next result.
+
+## The third check, at `c3eaeb7`
+
+**The mixed run passed, and the aimed run failed on promise 4.** Neither had a lost receipt, double count, differing
+seal, wrong result, late seal, skipped start or wrong count. They ran one after the other, once each, on 26 cores of their
+own, with small tests on two others. No process was starved, so nothing was excused.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 19 on processes of workers | 882,807 | 12,645 | 595 ms, as a node was deafened | None |
+| Aimed | 200, of which 199 struck before any reader had the seal | 1,988,447 | 41,051 | 317 ms | 2 living called silent |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 50 and 80 ms | 59 and 80 ms | 44 and 71 ms |
+| Freeze | 153 and 204 ms | 161 and 204 ms | 151 and 177 ms |
+
+The schedule slipped by 20 to 27 ms over the 200 faults, and by 1 ms at most in the mixed run. Of the 16 slow tests, 15
+passed. The resend after 2 minutes was cut off by the time allowed for the run, and passed when run afterwards.
+
+### Seats that were never offered are sealed as silent
+
+Twice, only a shard's leading replica was frozen, 5 ms after a round's nominal start and so just as it opened. The live count
+stayed at 120 of 120. Each round sealed `short` with 17 of its 40 seats silent, and no worker
+ever had a task for those 17.
+
+| Round | Tasks from the old leader | From the new one | Fresh, owed, silent, unoffered |
+| --- | --- | --- | --- |
+| `target-7` 1694 | Seats 0 to 9 | 10 to 22 | 13, 10, 17, 0 |
+| `target-5` 1815 | Seats 0 to 16 | 17 to 22 | 17, 6, 17, 0 |
+
+A third round, `target-4` 944, was also short with 17 silent after a replica was killed. The check allowed it, as enough
+workers had been moving. A fault on a whole node would hide the same thing.
+
+The product is wrong: the docs say that a silent seat's worker died, froze or was cut off, and that unoffered seats go
+to free workers. The old leader seems to have stopped between its asks to one gateway and the next. By reading,
+`Sessions._take_over` marks every planned seat that nobody claims as silent once any gateway knows of the round, even if
+all gateways have reported. Silent seats are then offered again only as far as the floor needs. The quorum's arithmetic
+holds, but a healthy fleet can give a `complete` round on 23 of 40 seats:
+
+    bench = tests.rounds.bench.Bench(fanout=40, workers=120, quorum=0.9)
+    bench.submit(); bench.elect(2); bench.claim(1, range(10)); bench.run(0.3)
+    bench.claim(1, range(10, 23)); bench.send(1, range(23)); bench.run(2)
+    bench.seals[0]    # complete: 23 fresh, 17 silent, 0 unoffered
+
+### Smaller findings
+
+| Whose | What happened | To see it, and the cause |
+| --- | --- | --- |
+| Product or contract | A result sent 3 s after `job.delete()` returned gets a receipt, for a round that nobody can read. It does not enter a job made again under that name. | Submit with a long deadline, delete, then answer. A deleted job's open rounds run on like a closed job's. The contract is silent on deletion, so `test_lifetimes.py`, which first demanded a refusal, takes any outcome there. |
+| Product | A replica that starts on a damaged or empty disk logs nothing about it. Four such faults left no line in any node's log. No page promises one. | `chaos --only damage_disk empty_disk`. Only the scrub and history log damage. |
+| Harness | One damaged disk was recorded as a fault of 14 ms, where a restart takes over 1 s. That excuses less, not more. | Probably the killed node's children still held their ports: `LocalCluster.kill` waits only for the supervisor. |
+
+### Checks that were added
+
+`closes_at_its_quorum` and `prompt_results_are_fresh` were written before the runs and applied to their records afterwards. They
+found nothing, and in the mixed run they also pass with 0.3 s in place of 0.5. The seven cases of `test_disks.py` and
+`test_lifetimes.py` pass.
 
 ## Wrong guesses
 
