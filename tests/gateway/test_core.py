@@ -6,6 +6,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import Overloaded, ProtocolError, Unauthorized
 from tallyhouse.gateway import door
+from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.roster import REST_S, STRIKES, ZONES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
@@ -290,6 +291,25 @@ def test_results_wait_for_the_shard_s_tick_but_no_longer_than_a_beat():
         assert bench.rows
 
 
+def test_a_gateway_that_always_finds_the_next_tick_ahead_still_reports():
+    bench = Bench()
+    for _ in range(5):
+        bench.now += 0.1
+        bench.update(tick=bench.now + 0.02)
+        assert bench.gateway.step(bench.now)
+
+
+def test_a_new_leader_hears_which_open_rounds_the_last_one_never_mentioned():
+    bench, keys = Bench(), [round_key(1, 1), round_key(1, 2)]
+    bench.ask(1, 3)
+    bench.session = 2, 1
+    bench.update(start=keys, needs=[NEED])
+    assert [report.untold for _, report in bench.gateway.step(bench.now)] == [keys[1:]]
+    fresh = Gateway("a", b"secret", lambda token: None, Random(0), slots=64)
+    fresh.update(1, Update((2, 1), start=keys), 0.0)
+    assert [report.untold for _, report in fresh.step(0.0)] == [[]]
+
+
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
     bench, key = Bench(), round_key(1, 1)
     times = [bench.now + later for later in (0.15, 2, 0, 30, 0, 2)]
@@ -310,7 +330,7 @@ def test_no_worker_is_moved_to_even_out_while_a_crowd_is_joining():
 
 @pytest.mark.parametrize(("gateways", "moves"), [([60, 0], True), ([60, 55], False), ([60], False)])
 def test_a_gateway_sends_its_excess_back_to_its_own_node(monkeypatch, gateways, moves):
-    monkeypatch.setattr("tallyhouse.gateway.door.SIBLINGS_LEAST", 20)
+    monkeypatch.setattr(door, "SIBLINGS_LEAST", 20)
     bench = Bench(60)
     for _ in range(2):
         bench.gateway.door.balance({"a": gateways, "b": [sum(gateways)]})

@@ -75,9 +75,9 @@ class Bench:
     def change(self, **fields):
         return self.command(ChangeJob(job=1, client=b"c", serial=next(self._serials), **fields))
 
-    def claim(self, origin, seats, state=OWED):
+    def claim(self, origin, seats, state=OWED, **fields):
         claims = np.array([(round_key(1, origin), seat, 0, state) for seat in seats], CLAIM)
-        self._report(claims=claims.tobytes(), zones=[""])
+        self._report(claims=claims.tobytes(), zones=[""], **fields)
         self.run(0.02)
 
     def send(self, origin, seats, value=1, worker=None):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.wire.mesh import round_key
 from tests.rounds.bench import GATEWAY, Bench
 
 
@@ -59,3 +60,15 @@ def test_an_overdue_round_waits_half_a_second_for_a_new_leader_to_hear_who_is_go
     bench.mute = False
     bench.run(0.1)
     assert [(seal.fresh, seal.owed) for seal in bench.seals] == [(5, owed)]
+
+
+@pytest.mark.parametrize(("untold", "fresh", "silent"), [([round_key(1, 1)], 10, 0), ([], 7, 3)])
+def test_unclaimed_seats_are_offered_again_if_a_gateway_never_heard_of_their_round(untold, fresh, silent):
+    bench = Bench(floor=0.3)
+    bench.submit()
+    bench.asks.clear()
+    bench.elect(2)
+    bench.claim(1, range(7), untold=untold)
+    bench.run(0.3)
+    bench.send(1, range(7 + sum(len(ask.seats) // 4 for ask in bench.asks)))
+    assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(fresh, silent)]

@@ -54,6 +54,7 @@ class Lane:
         self._retired: list[Batch] = []  # to be looked up in history
         self._woken: set[int] = set()
         self._sealed: list[Sealed] = []
+        self._untold: list[int] = []
         self._slow: list[tuple[int, bytes, float]] = []  # rounds to hurry
         self._told = np.full(len(roster.worker), -math.inf)  # when each worker's name was last sent
         self._supply: list[tuple[Need, int, int]] | None = None
@@ -65,14 +66,12 @@ class Lane:
 
     @property
     def report_by(self) -> float:
-        """The leader must hear from us by then, with news or without."""
-        if self.session and self.tick is not None:
-            return self.tick - TICK_SLACK_S
-        return (
-            self._reported + (LEAD_BEAT_S if self.holdings.open else IDLE_BEAT_S)
-            if self.session
-            else math.inf
-        )
+        """The leader must hear from us by then. A gateway that is behind always finds the next tick ahead."""
+        if self.session is None:
+            return math.inf
+        if self.tick is not None:
+            return min(self.tick - TICK_SLACK_S, self._reported + 2 * LEAD_BEAT_S)
+        return self._reported + (LEAD_BEAT_S if self.holdings.open else IDLE_BEAT_S)
 
     @property
     def has_retired(self) -> bool:
@@ -92,6 +91,8 @@ class Lane:
     def update(self, update: Update, now: float) -> bool:
         """Returns whether it is from the current session. A deposed leader's is not."""
         if update.start is not None and (self.session is None or update.session > self.session):
+            if self._reported > -math.inf:  # or else we have only just started, and know of no round
+                self._untold = [key for key in update.start if key not in self.holdings.open]
             self.session, self._supply, self._reported = update.session, None, -math.inf
             for rows, _ in self._flight:
                 self._told[rows["slot"]] = -math.inf
@@ -138,9 +139,10 @@ class Lane:
         due = now >= self.report_by
         if self.session is None or (self.tick is not None and not due):
             return None
-        report = Report(self.session, now, open=taking)
+        report, self._untold = Report(self.session, now, open=taking, untold=self._untold), []
         batch = self._next_batch()
-        if self.tick is not None:  # the outcomes will name the next, but may come after our next step
+        if self.tick is not None and now >= self.tick - TICK_SLACK_S:
+            # The outcomes will name the next, but may come after our next step.
             self.tick = None if batch is None or self._fresh or self._late else self.tick + TICK_S
         if batch is not None:
             self._flight.append(batch)

@@ -23,6 +23,7 @@ class Sessions:
         self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
         self._term, self._seats, self._surroundings = term, seats, surroundings
         self._named: dict[Name, Session] = {}
+        self._untold: set[int] = set()  # rounds that the last leader was lost in the middle of dealing
         self._started = 0
         self._looked = self._busy_since = self._led_at = clock
         self._patience = LEAD_SILENT_S
@@ -63,6 +64,8 @@ class Sessions:
         if session.stamp is None and session.number != session.id[1]:
             self._seats.lose(session.number, UNOFFERED)  # any that it does not claim now were lost on the way
         session.heard, session.stamp, session.open = clock, report.stamp, report.open
+        if self.takeover_ends:
+            self._untold.update(report.untold)
         if report.supply is not None:
             session.supply = {need: (matching, free) for need, matching, free in report.supply}
         if report.claims:
@@ -100,10 +103,10 @@ class Sessions:
             self.takeover_ends = ends if clock < ends else clock + TAKEOVER_STEP_S
             return
         self.takeover_ends = None
-        for seating in self._seats.open.values():
+        for key, seating in self._seats.open.items():
             state, gateway = self._seats.state(seating), self._seats.gateway(seating)
             # If nobody knows of the round, the last leader was lost before it asked anyone.
-            known = gateway.any() or (state > OWED).any()
+            known = key not in self._untold and (gateway.any() or (state > OWED).any())
             unclaimed, dealt = (state == OWED) & (gateway == 0), seating.round.planned if known else 0
             state[unclaimed] = UNOFFERED
             state[:dealt][unclaimed[:dealt]] = SILENT
