@@ -14,7 +14,7 @@ import uvloop
 
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
-from tallyhouse.node.garbage import collect_steadily
+from tallyhouse.node.garbage import collect_steadily, trim_steadily
 from tallyhouse.node.logs import log_as
 
 Main = Callable[[NodeConfig, asyncio.Event], Awaitable[None]]
@@ -78,4 +78,5 @@ async def _run(config: NodeConfig, main: Main) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
     collect_steadily()
+    trim_steadily()
     await main(config, stop)
