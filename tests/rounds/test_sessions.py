@@ -72,3 +72,15 @@ def test_unclaimed_seats_are_offered_again_if_a_gateway_never_heard_of_their_rou
     bench.run(0.3)
     bench.send(1, range(7 + sum(len(ask.seats) // 4 for ask in bench.asks)))
     assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(fresh, silent)]
+
+
+def test_a_round_with_its_quorum_waits_for_a_new_leader_to_hear_who_is_gone():
+    bench = Bench(close="quorum", grace=0.5)
+    bench.submit()
+    bench.send(1, range(9))
+    bench.mute = True
+    bench.elect(2)
+    bench.shard.attach((1, "slow"), bench.now)
+    bench.mute = False
+    bench.run(1.2)
+    assert [(seal.fresh, seal.owed, seal.silent) for seal in bench.seals] == [(9, 0, 1)]

@@ -227,7 +227,7 @@ class Leader:
                 continue
             if key - 1 in self.seats.open and key - 1 not in closed:
                 continue
-            if seating.round.due <= clock and self.sessions.expects_claims(seating.round.due, clock):
+            if self.sessions.expects_claims(seating, clock):
                 continue
             cause = sealing.why_close(self._machine, seating, entry)
             if cause is None or size > ENTRY_BYTES:

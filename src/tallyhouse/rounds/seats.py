@@ -77,6 +77,11 @@ class Seats:
         fanout = seating.round.spec.fanout
         return np.frombuffer(seating.chart, "u1", fanout, _TERMS.size + 4 * fanout)
 
+    def unclaimed(self, seating: Seating) -> Column:
+        """A mask of the inherited seats that no gateway has spoken for."""
+        unclaimed: Column = (self.state(seating) == OWED) & (self.gateway(seating) == 0)
+        return unclaimed
+
     def give(self, seating: Seating, seats: Column, gateway: int) -> None:
         _seats.give(seating.chart, seats, gateway)
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.gateways import Name, Session
-from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seats
+from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seating, Seats
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
 
@@ -76,9 +76,12 @@ class Sessions:
         """Rounds that opened now would go to a few gateways, or to none."""
         return bool(self.takeover_ends) and 2 * sum(s.stamp is not None for s in self) <= len(self)
 
-    def expects_claims(self, due: float, clock: float) -> bool:
-        """Even an overdue round waits a little: until then, seats of the long dead would count as owed."""
-        return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
+    def expects_claims(self, seating: Seating, clock: float) -> bool:
+        """Even a round with its quorum, or overdue, waits a little: seats of the long dead count as owed."""
+        due = seating.round.due
+        if not self.takeover_ends or clock >= max(self._led_at + TAKEOVER_S, due + OVERDUE_S):
+            return False
+        return due <= clock or bool(self._seats.unclaimed(seating).any())
 
     def judge(self, clock: float) -> None:
         stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
@@ -107,7 +110,7 @@ class Sessions:
             state, gateway = self._seats.state(seating), self._seats.gateway(seating)
             # If nobody knows of the round, the last leader was lost before it asked anyone.
             known = key not in self._untold and (gateway.any() or (state > OWED).any())
-            unclaimed, dealt = (state == OWED) & (gateway == 0), seating.round.planned if known else 0
+            unclaimed, dealt = self._seats.unclaimed(seating), seating.round.planned if known else 0
             state[unclaimed] = UNOFFERED
             state[:dealt][unclaimed[:dealt]] = SILENT
 
