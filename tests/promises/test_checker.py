@@ -134,7 +134,6 @@ def _(lines):
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.slow
 def test_a_true_record_passes_and_every_planted_fault_is_caught(tmp_path):
     with Trial(tmp_path, mixed_jobs(20, 0.2), [10, 10]) as trial:
         time.sleep(7)

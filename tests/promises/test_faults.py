@@ -36,7 +36,7 @@ def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seco
     assert len(during) >= 5 * seconds - 1 and during[-3].status == "complete"
 
 
-@pytest.mark.parametrize("fault", [slow(faults.isolate), faults.mute, slow(faults.deafen)])
+@pytest.mark.parametrize("fault", [faults.isolate, faults.mute, faults.deafen])
 def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, fault):
     def follow():
         return [(seal.round, time.monotonic()) for seal in islice(job.seals(timeout=10), 30)]
@@ -93,7 +93,7 @@ def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
         assert seal.status == status and seal.fresh <= live
 
 
-@pytest.mark.parametrize("seconds", [slow(8), slow(90)])
+@pytest.mark.parametrize("seconds", [8, slow(90)])
 def test_workers_slower_than_the_deadline_leave_no_growing_queue(tmp_path, seconds):
     def memory():
         pids = [pid for node in trial.cluster.names for pid in trial.cluster.pids(node).values()]
