@@ -34,15 +34,45 @@ replicas goes silent and loses power in the flood, and another is frozen later.
 
 "Before c78707c" is that commit's change to the live count on an earlier main, before the inner loops moved to C.
 
-Two sizes were not run. `storm-tenfold.toml` needs about 200 larger machines, and requests for a few such were
-refused or only partly met. For the fleet on 1,000 machines, 795 small ones did start, but that took 23 minutes
-and left no time for a drill. The widest fleet was 20 machines.
+### At 3bbb60d
 
-CPU for each result fell from 53 to 42 microseconds between three nodes at a quarter of the load and nine at the
-whole. That is two sizes, not a curve, and much of the smaller one's cost is fixed.
+These ran in this order, on nodes of 4 cores with three replicas. Calm runs were timed for 30 s, or 60 s where a
+wide fleet went silent. Most fleet machines had one core. "Pairs" is shards times gateways.
 
-No run showed a lost receipt, a double count or two versions of a seal. The two largest figures are results that
-had no outcome when the drill stopped waiting. The collapse also counted 1,691 late results past their window.
+| Load | Nodes | Pairs | Fleet machines | Violations | p99 ms | µs a result | Notes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| calm 0.25 | 3 | 18 | 7 | 0 | 938 | 23.0 | |
+| storm 0.25 | 3 | 18 | 7 | 0 | 1,008 | 27.3 | Failover 114 ms. It missed the bounds on p50 and p99, by 11 and 8 ms. |
+| calm 0.25 | 3 | 18 | 7 | 0 | 945 | 25.3 | 3 machines silent for 12 s. |
+| calm 0.42 | 5 | 50 | 27 | 0 | 958 | 24.4 | |
+| calm 0.25 | 3 | 18 | 26 | 0 | 943 | 22.3 | |
+| calm 1 | 12 | 288 | 85 | 95 | 1,248 | 26.2 | Warm-up: 62 of promise 3 and 33 of promise 4. |
+| calm 0.5 | 6 | 72 | 43 | 4 | 977 | 25.8 | Warm-up: skipped starts, while one shard changed its leader twice. |
+| calm 0.5 | 6 | 72 | 42 | 0 | 931 | 23.0 | At the same time, on the other six machines. |
+| calm 0.75 | 12 | 288 | 85 | 0 | 977 | 30.4 | |
+| calm 0.375 | 6 | 72 | 43 | 0 | 942 | 31.2 | |
+| calm 0.19 | 3 | 18 | 21 | 0, 0 | 922, 925 | 23.0, 22.3 | Two clusters, at the same time as the last. Both met every bound. |
+| calm 1 | 12 | 288 | 85 | 41 | 1,421 | 26.5 | 25 machines silent for 15 s. Warm-up: promise 4. |
+| calm 1.5 | 24 | 1,152 | 163 | 2,681 | 5,805 | 36.1 | Throughout: 2,048 of promise 3 and 633 of promise 4. |
+| calm 1 | 16 | 512 | 163 | 1,906 | never | 35.8 | 49 machines silent for 15 s. From the start, and again after the heal: 1,446 of promise 3 and 460 of promise 4. |
+| calm 1 | 24 | 576 | 163 | 46 | 971 | 41.4 | The same silence, with one gateway a node. Warm-up: one shard changed its leader six times in 5 s. |
+| calm 1 | 24, 8 with replicas | 192 | 163 | 0 | 939 | 26.8 | The same silence, with one gateway a node. |
+| calm 1.5 | 24, 12 with replicas | 288 | 163 | 502 | 1,060 | 22.7 | One gateway a node. Warm-up: 243 of promise 3 and 259 of promise 4. |
+| calm 1.25 | 24, 8 with replicas | 192 | 163 | 0 | 964 | 21.8 | One gateway a node. |
+
+"Warm-up" means that every late or incomplete round, and every example that the audit listed, fell there.
+The series at 2,500 workers a node was added after the one at 3,333 broke promises. In the last three runs the
+replicas were put on the machines that had been least busy, which flatters them. Machines' speeds differ as much as
+the smaller sizes do: six nodes cost 23 and 26 µs side by side.
+
+The audit accepts a worker that is cut off from outside as live or not, so the count's fall was checked apart from it,
+from the clean wide run's samples. The cut came at about 20.3 s, and by 21.0 s every node said 28,000.
+
+Two sizes were not run. `storm-tenfold.toml` needs about 200 larger machines, which could not be had. For the fleet
+on 1,000 machines, 795 small ones did start once, but that took 23 minutes and left no time for a drill.
+
+No run showed a lost receipt, a double count or two versions of a seal. The two largest counts of violations are
+results that had no outcome when the drill stopped waiting. The collapse also counted 1,691 late results past their window.
 In the one job examined, its schedule had been shifted by about 0.6 s, as below, which accounts for the examples.
 
 ## What broke
@@ -85,6 +115,23 @@ logged no stalls. Three changes followed, and they were not tried one at a time:
 
 The next run of each kind had none. In the growing run, gateways stalled for up to 0.34 s after the shrink.
 
+**At 12 nodes: the first rounds of 500 jobs.** While no result can be held back, a node handles about half as many
+packets again. The slower machines then ran at 3 of their 4 cores, lost up to 0.7 more to their hosts, and resent over
+1,000 segments a second. Shards changed leader again and again. A start
+that is delayed by over a second is skipped, and the audit, which knows of no fault, counts that. This is not fixed.
+
+**At 16 and 24 nodes: shards times gateways.** With 2,500 workers on each, a node's kernel counted 100,000 TCP
+segments a second in a cluster of 3, then 112,000 at 6, 134,000 at 12 and 177,000 at 24. That includes its tunnel's
+own, and the fleet grew wider too. So adding ordinary nodes made things worse: the customer's load did better on 12 than on 16.
+On the same 24 machines and the same load, 8 shards in place of 24 took the nodes from 20.6 cores to 13.3, and
+the replicas' part from 8.4 to 3.2. Gateway-only nodes avoid it for now. The cure is in the table below, and is not built.
+
+The two runs that stayed overloaded sent each worker about 3 frames a second, where the other calm runs sent 1.6 to 2.3. That fits
+hurries keeping a slow gateway behind, which 4fda4ec changed. These runs have not been repeated since.
+
+**`--shards 12` on 24 ordinary nodes gave 24 shards.** Ten nodes began with no replica, and the catalog treats those
+as newly added. The run with 576 pairs was meant to have 288.
+
 ## At a hundred times the load
 
 **This section is extrapolation.** Take 4 million workers, 50,000 jobs and 50 million results a second, with
@@ -92,8 +139,8 @@ The next run of each kind had none. In the growing run, gateways stalled for up 
 
 | In order | Why | What would mend it |
 | --- | --- | --- |
+| Leaders' sessions, which already show at 16 small nodes | Every leader exchanges 25 beats a second with every gateway, and sends as many to every front: 38,000 messages a second in one Python process. | Sessions only within a shard's arc. |
 | The limit of 89 shards, at about 30 times | Each group has its own port. | One port for all groups. |
-| Leaders' sessions, perhaps before 10 times | Every leader exchanges 25 beats a second with every gateway, and sends as many to every front: 38,000 messages a second in one Python process. | Sessions only within a shard's arc. |
 | The live count, at about 30 times | Each catalog replica takes every id five times a second, 160 MB/s, and sorts 4 million of them as often. | Count on each node, and send only the ids that moved. |
 | Links | Every gateway and front dials every replica: 900 links each, 750,000 in all, and `status` polls all 900. | Dial on demand. |
 | Nodes' lists | A change of nodes sends each worker the whole list again: 4 million times about 5 KB. | Tell each worker of a few. |
