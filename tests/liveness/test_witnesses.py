@@ -17,13 +17,24 @@ def answer(hears, settled):
     return count.read(CountLive(), set("abc"), 0.0)
 
 
-@pytest.mark.parametrize(("b_hears", "count"), [("bc", 2), ("abc", None), ("", None)])
-def test_a_replica_that_has_just_regained_its_majority_can_confirm_that_a_node_is_gone(b_hears, count):
+def count_at_c(*answers_of_b):
+    """Node a is away, and b's replica gives these answers in turn, and then the last for ever."""
+    answers = list(answers_of_b)
+
     async def poll(link, *_):
-        return link
+        return answer("bc", True) if link == "c" else answers.pop(0) if answers[1:] else answers[0]
 
     router = Mock(poll=poll)
     router.mesh.config.name = "c"
     router.mesh.view.holders.return_value = list("abc")
-    router.mesh.links = {(CATALOG, "b"): answer(b_hears, settled=False), (CATALOG, "c"): answer("bc", True)}
-    assert asyncio.run(count_live(router, CountLive())).count == count
+    router.mesh.links = {(CATALOG, name): name for name in "bc"}
+    return asyncio.run(count_live(router, CountLive())).count
+
+
+@pytest.mark.parametrize(("b_hears", "count"), [("bc", 2), ("abc", None), ("", None)])
+def test_a_replica_that_has_just_regained_its_majority_can_confirm_that_a_node_is_gone(b_hears, count):
+    assert count_at_c(answer(b_hears, settled=False)) == count
+
+
+def test_replicas_that_disagree_as_a_cut_heals_are_asked_again():
+    assert count_at_c(answer("abc", settled=False), answer("abc", settled=True)) == 3

@@ -49,7 +49,7 @@ def test_a_new_route_keeps_the_seats_and_offers_again_those_that_never_arrived()
 
 
 @pytest.mark.parametrize(("slow_s", "owed"), [(0.3, 0), (0.7, 5)])
-def test_an_overdue_round_waits_half_a_second_for_a_new_leader_to_hear_who_is_gone(slow_s, owed):
+def test_an_overdue_round_waits_a_little_for_a_new_leader_to_hear_who_is_gone(slow_s, owed):
     bench = Bench(floor=0.6)
     bench.submit()
     bench.send(1, range(5))

@@ -10,25 +10,39 @@ from tallyhouse.liveness.count import Count, best
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.link import Link
+from tallyhouse.wire.mesh import CENSUS_S
 
 WAIT_S = 0.1  # for each of two tries; both come out of the promised two seconds
+DISPUTES = 4  # times that the replicas may disagree before the count is unknown
 
 _UNKNOWN = Count(Live(count=None, age=0.0))
 
 
 async def count_live(router: Router, query: CountLive) -> Live:
+    """As a cut heals, each replica may lack a gateway that another hears. Their next censuses settle that."""
+    for _ in range(DISPUTES):
+        began = monotonic()
+        counts = await _gather(router, query)
+        if count := best(counts):
+            return replace(count.live, age=count.live.age + monotonic() - began)
+        if all(count.live.count is None for count in counts):
+            break
+        await asyncio.sleep(CENSUS_S)
+    return _UNKNOWN.live
+
+
+async def _gather(router: Router, query: CountLive) -> list[Count]:
     """Ask the nearest replica. If it may be cut off from some node, ask the others as well."""
     mesh = router.mesh
     links = [link for node in mesh.view.holders(CATALOG) if (link := mesh.links.get((CATALOG, node)))]
     first = mesh.links.get((CATALOG, mesh.config.name)) or mesh.leader(CATALOG)
-    began = monotonic()
     count = await _ask(router, first, query)
-    if not count.whole:
-        others = await asyncio.gather(*(_ask(router, link, query) for link in links if link is not first))
-        if len(mesh.view.holders(CATALOG)) > 1 and not any(other.counted for other in others):
-            return _UNKNOWN.live  # it misses someone, and nobody can say that they are gone
-        count = best([count, *others]) or _UNKNOWN
-    return replace(count.live, age=count.live.age + monotonic() - began)
+    if count.whole:
+        return [count]
+    others = await asyncio.gather(*(_ask(router, link, query) for link in links if link is not first))
+    if len(mesh.view.holders(CATALOG)) > 1 and not any(other.counted for other in others):
+        return []  # it misses someone, and nobody can say that they are gone
+    return [count, *others]
 
 
 async def _ask(router: Router, link: Link | None, query: CountLive) -> Count:

@@ -10,7 +10,7 @@ from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Repo
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
-OVERDUE_S = 0.5  # of the promised second past a deadline, that such a wait may use
+OVERDUE_S = 0.35  # of the promised second past a deadline, that it may use; another failover needs the rest
 MOST_PATIENCE_S = 1.0  # with a silent gateway; the live count has dropped its workers by then
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 

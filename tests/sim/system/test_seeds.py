@@ -18,6 +18,10 @@ FOUND_BUGS = [
     15496,
     7020,  # a repeated submit is rightly refused if its job closed while its input was queued
     8879,  # a node gave no live count, as its one witness had only just regained a majority
+    5266,  # as a cut healed, the replicas heard different gateways, and a node gave no live count
+    5862,
+    13806,
+    10737,  # a new leader waited half a second past a deadline, and was lost as it sealed
 ]
 PROMISES = {
     "receipt_before_the_sync": {1},
