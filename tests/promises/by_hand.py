@@ -10,7 +10,7 @@ import msgspec
 HEADER = struct.Struct("<IHH")
 HELLO, BEAT, NUMBERS, WELCOME, REJECT, TASKS, OUTCOMES = 1, 2, 3, 16, 17, 18, 19
 INT = 2
-REFUSED = 0xFFFFFF00  # an outcome under this is a receipt
+NOT_OFFERED = 0xFFFFFF00 + 39  # a refusal
 WORKER_PORT = 2
 WAIT_S = 10
 
@@ -18,7 +18,7 @@ WAIT_S = 10
 class ByHand:
     def __init__(self, profile, handler):
         self._profile, self._handler = tomllib.loads(profile.read_text()), handler
-        self._identity, self._socket, self._tickets = b"", None, {}
+        self._identity, self._socket, self._tickets = b"", None, []
 
     def connect(self, node):
         """A gateway turns workers away while it reaches no leader, as it may in a new cluster."""
@@ -46,13 +46,12 @@ class ByHand:
         if self._socket:
             self._socket.close()
 
-    def ticket(self, round):
-        while round not in self._tickets:
+    def ticket(self, round, not_job=None):
+        while True:
+            for ticket in self._tickets:
+                if int.from_bytes(ticket[4:8], "little") == round and ticket[:4] != not_job:
+                    return ticket
             self._next(TASKS)
-        return self._tickets[round]
-
-    def forget(self, round):
-        del self._tickets[round]
 
     def answer(self, ticket, value):
         self._send(NUMBERS, ticket + struct.pack("<Hq", INT, value))
@@ -69,11 +68,11 @@ class ByHand:
     def _next(self, *wanted, beat=True):
         limit = monotonic() + WAIT_S
         while monotonic() < limit:
-            size, kind, _ = HEADER.unpack_from(self._buffer.ljust(HEADER.size))
+            size, kind, count = HEADER.unpack_from(self._buffer.ljust(HEADER.size))
             if len(self._buffer) >= (end := HEADER.size + size):
                 payload, self._buffer = self._buffer[HEADER.size : end], self._buffer[end:]
                 if kind == TASKS:
-                    self._tickets[int.from_bytes(payload[4:8], "little")] = payload[:22]
+                    self._tickets += struct.unpack_from("22s" * count, payload)
                 if kind in wanted:
                     return payload
                 continue

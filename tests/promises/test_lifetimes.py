@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 import tallyhouse as th
-from tests.promises.by_hand import REFUSED, ByHand
+from tests.promises.by_hand import NOT_OFFERED, ByHand
 
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 1, "deadline": 60, "late": "carry"}
 
@@ -15,23 +15,23 @@ def test_a_ticket_counts_for_no_other_worker_and_in_no_recreated_job(cluster):
     profile = cluster.profile("worker")
     with th.connect() as client, closing(ByHand(profile, "h")) as old, closing(ByHand(profile, "h")) as new:
         old.connect("a")
-        job = client.job("j", **JOB)
-        job.submit("same")
+        deleted = client.job("j", **JOB)
+        deleted.submit("same")
         ticket = old.ticket(1)
         old.close()
         new.connect("b")
-        job.delete()
-        job = client.job("j", **JOB)
-        asked = job.submit("same")
-        while (own := new.ticket(1))[:4] == ticket[:4]:
-            new.forget(1)  # the first job's seat, offered again
+        deleted.delete()
+        asked = client.job("j", **JOB).submit("same")
+        own = new.ticket(1, not_job=ticket[:4])  # it may also get the first job's seat, offered again
         old.connect("a")
         old.answer(ticket, 7)
-        old.outcome(ticket)  # the contract does not say which, for a deleted job
+        assert old.outcome(ticket) == 1  # a deleted job's open round still runs, but cannot be read
+        with pytest.raises(th.NotFound):
+            deleted.seal(1)
         for worker, node, stale in ((old, "c", own), (new, "b", ticket)):
             worker.connect(node)
             worker.answer(stale, 7)
-            assert worker.outcome(stale) >= REFUSED
+            assert worker.outcome(stale) == NOT_OFFERED
         new.answer(own, 100)
         assert new.outcome(own) == 1
         seal = asked.result(timeout=10)
