@@ -175,6 +175,24 @@ def seats_are_true(record):
                 yield Finding(4, rule, detail, at, record.starved(began - COUNT_S, at, CLOCK_S))
 
 
+def silent_seats_were_offered(record):
+    """While no worker or gateway has a fault, a task can be lost only to a worker that is moving."""
+    stops = [at for _, _, action, at, _ in record.rows["fleet"] if action in ("kill", "freeze")]
+    for (name, round), seal in record.seals.items():
+        unseen = seal.fanout - seal.unoffered - len({task[1] for task in record.tasks[name, round]})
+        if (untrue := min(seal.silent, unseen)) <= 0:
+            continue
+        began, at = record.starts[name, round], record.sealed_at(name, round)
+        if any(fault.workers for fault in record.faults_in(began - SETTLE_S, at)) or any(
+            began - COUNT_S <= stop <= at for stop in stops
+        ):
+            continue
+        moved = sum(began - SETTLE_S <= when <= at + SETTLE_S for _, _, when in record.rows["connected"])
+        if untrue > moved:
+            detail = f"{name} {round}: {seal.status}, {untrue} seats; {moved=}"
+            yield Finding(4, "silent but never offered", detail, at, record.starved(began, at, CLOCK_S))
+
+
 def _long_dead(record, worker, at):
     spans = record.spans_of(worker)
     return not any(first <= at + CLOCK_S and at - COUNT_S <= last for first, _, _, last in spans)
@@ -239,5 +257,6 @@ CHECKS = (
     closes_at_its_quorum,
     prompt_results_are_fresh,
     seats_are_true,
+    silent_seats_were_offered,
     live_count,
 )

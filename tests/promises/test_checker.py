@@ -113,6 +113,12 @@ def _(lines):
     seal(lines, "patient", 1)["listed"].clear()
 
 
+@plant("silent but never offered")
+def _(lines):
+    lines.remove(first(lines, "task", lambda _, *who: who[:2] == ("carry", 10)))
+    seal(lines, round=10)["silent"] += 1
+
+
 @plant("seats owed by the dead")
 def _(lines):
     at = first(lines, "job")[2]["first"]
