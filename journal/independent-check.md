@@ -18,11 +18,11 @@ second, and for rounds that a reader has only just had. At the end all history i
 
 | Promise | Check |
 | --- | --- |
-| 1. A receipt's round holds it, and no other; a refusal is in no seal; a seat and a worker count once | `counted_once` |
+| 1. A receipt's round holds it, and no other; a refusal is in no seal; a seat and a worker count once | `counted_once`, `test_processes.py` |
 | 1. Every result of a living worker gets an outcome | `every_result_is_answered` |
 | 1. A resend gets the same outcome through any node, after a seal, a failover and 2 minutes | `test_resends.py`, with a worker written from the protocol page |
 | 1. No receipt while only one disk syncs | `test_disks.py` |
-| 1. A receipt outlives a close; a ticket counts for no other worker, and in no recreated job | `test_lifetimes.py` |
+| 1. A receipt outlives a close; a ticket counts for no other worker, and in no recreated job; a deleted job's open round gives receipts and cannot be read | `test_lifetimes.py` |
 | 2. Past retention a round is `expired` on every node, and never missing | `test_lifetimes.py` |
 | 2. No gap or repeat; seals in order; the same record and contributors everywhere; never "missing" | `same_for_all` |
 | 2. The result is what was sent (`Sum`, `Stats`, `Histogram`, kept values) | `results_are_what_was_sent` |
@@ -33,6 +33,7 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 4. Floor, quorum and status; seats add up; no early close; a short value raises | `status_adds_up` |
 | 4. Away from faults, a round closes within 0.5 s of its quorum, and holding keeps no result out for longer | `closes_at_its_quorum`, `prompt_results_are_fresh` |
 | 4. Silent, owed, failed and unoffered agree with what the workers saw | `seats_are_true` |
+| 4. While no worker or gateway has a fault, a silent seat was offered to someone | `silent_seats_were_offered` |
 | 4. A gateway that is cut from the leader alone keeps its seats | `test_faults.py` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
 | 6. The count is within what was true in the last 2 s; `unknown` when cut off, and only then; without a fault, no moved worker leaves it | `live_count` |
@@ -43,18 +44,21 @@ second, and for rounds that a reader has only just had. At the end all history i
 
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
 muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed; all
-rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 46 faults in a real record,
+rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 47 faults in a real record,
 and each must be caught by the expected rule.
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
 a flood of late work, five nodes, TLS, the other aggregates, floats, values that are not numbers, HTTP, backups, tokens,
 forced recovery and membership changes. Nor are `decided`, that `grace` is waited out, which round gets a new input,
 tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
-of a snapshot, or that rebalancing ends even. The load is under 1% of the contract's, so the native loops see only small
+of a snapshot, or that rebalancing ends even, over nodes or a node's gateways. Nor are `after`, pausing, counts filtered by
+handler, that unwanted tasks are cancelled, `explain`, the command line, or memory over more than 90 s. Workers have 256 slots and
+never fill them, so nothing checks that unoffered seats go to workers that come free. The load is under 1% of the contract's, so the native loops see only small
 batches. One shard has jobs that allow a tick, but no client can see whether it ticked.
 
-Silence is held to 2 s, where the docs say 1 s. A seal may call as many seats silent as there are workers that were
-moving or on a faulty node, whether or not those had its seats.
+Silence is held to 2 s, where the docs say 1 s, or less for a whole node. A seal may call as many seats silent as there are workers that were
+moving or on a faulty node, whether or not those had its seats. Without such a node, seats that no worker saw may be silent
+only up to the number of moves within 0.5 s of the round.
 A reader pinned to one node is not held to promise 3, and a worker that is changing nodes during a fault is not
 required to be in the count. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
 
@@ -185,7 +189,7 @@ holds, but a healthy fleet can give a `complete` round on 23 of 40 seats:
 
 | Whose | What happened | To see it, and the cause |
 | --- | --- | --- |
-| Product or contract | A result sent 3 s after `job.delete()` returned gets a receipt, for a round that nobody can read. It does not enter a job made again under that name. | Submit with a long deadline, delete, then answer. A deleted job's open rounds run on like a closed job's. The contract is silent on deletion, so `test_lifetimes.py`, which first demanded a refusal, takes any outcome there. |
+| Product or contract | A result sent 3 s after `job.delete()` returned gets a receipt, for a round that nobody can read. It does not enter a job made again under that name. | Submit with a long deadline, delete, then answer. A deleted job's open rounds run on like a closed job's. The contract is silent on deletion, so `test_lifetimes.py`, which first demanded a refusal, then took any outcome there. |
 | Product | A replica that starts on a damaged or empty disk logs nothing about it. Four such faults left no line in any node's log. No page promises one. | `chaos --only damage_disk empty_disk`. Only the scrub and history log damage. |
 | Harness | One damaged disk was recorded as a fault of 14 ms, where a restart takes over 1 s. That excuses less, not more. | Probably the killed node's children still held their ports: `LocalCluster.kill` waits only for the supervisor. |
 
@@ -194,6 +198,70 @@ holds, but a healthy fleet can give a `complete` round on 23 of 40 seats:
 `closes_at_its_quorum` and `prompt_results_are_fresh` were written before the runs and applied to their records afterwards. They
 found nothing, and in the mixed run they also pass with 0.3 s in place of 0.5. The seven cases of `test_disks.py` and
 `test_lifetimes.py` pass.
+
+## The fourth check, at `0c97703`
+
+**Both runs and all 16 slow tests passed, but a trial outside them still breaks promise 4.** They ran once each, in turn,
+on 16 cores. A simulator sweep kept the other 16 full, and the machine's load reached 44. Small tests and reading of records
+shared four of the 16, at a low priority. One process was held up once, for 0.1 s, and no finding was excused.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 17 on processes of workers | 892,404 | 12,751 | 585 ms, as a node was deafened | None |
+| Aimed | 200, of which 196 struck before any reader had the seal | 1,974,341 | 40,701 | 314 ms | None |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 52 and 93 ms | 62 and 92 ms | 45 and 93 ms |
+| Freeze | 153 and 216 ms | 158 and 216 ms | 150 and 172 ms |
+
+The schedule slipped by 22 to 29 ms over the 200 faults, and by 1 ms at most in the mixed run. The wave of 1,000 workers passed
+in 17 s, beside three other tests. It was not run on four busy cores, so that failure is neither repeated nor explained.
+
+### The third check's findings
+
+| Finding | Now |
+| --- | --- |
+| A leader lost between two gateways' asks leaves silent seats | Fixed by `5380785`. It seems to have happened once: `target-3` 1727 had seats 0 to 8 from the frozen leader and 9 to 39 from the next, with none silent. |
+| A deleted job's open round gives receipts | Documented. `test_lifetimes.py` demands the receipt, and `NotFound` for the seal. |
+| A start on a damaged or empty disk logs nothing | Unchanged. |
+| A restart is recorded as too short a fault | Unchanged: one reboot took 11 ms. That excuses less, not more. |
+
+To look under the allowance for moving workers, each seal was compared with the tasks that workers logged. Away from faults
+of workers and gateways, no seat that nobody saw was silent, and no seal had more than 2 silent seats. That became
+`silent_seats_were_offered`, after the runs. It finds nothing in these records, and all three rounds in the third check's.
+Around faults on whole nodes, 337 of the aimed run's seals had silent seats that no worker saw. A frozen or dead gateway takes its
+seats with it, so the record cannot judge those.
+
+### Seats that found no free worker are sealed as silent after a failover
+
+The product is wrong. With 15 workers of one slot, start two jobs together on one shard, each with `fanout=10, quorum=1, floor=0.3`.
+One round gets ten workers and the other five. Let the ten take 2 s and the five 3 s, and kill only the leading replica after 1 s.
+
+| | The second round | Live count |
+| --- | --- | --- |
+| No fault | `complete`: 10 fresh, as the first round's workers come free | 15 |
+| Replica killed, 2 times of 2 | `complete`: 5 fresh, 5 silent, 0 unoffered. No worker had a task for those five. | 15 |
+
+With all tasks at 2 s, the same five seats were unoffered without the fault, and silent in both runs with it.
+
+By reading: both rounds are planned on the same free workers, and the gateways report the seats that they cannot fill as vacant.
+`Holdings.restart` does not repeat that to a new leader. The round is not `untold`, so `Sessions._take_over` marks its planned
+and unclaimed seats as silent, and they are offered again only for the floor. It needs a fleet that is out of slots, which
+the long runs never have. No test here holds it yet.
+
+A second way, seen only on the gateway's bench: a gateway reports a round as `untold` to one new leader, and not to the next.
+Losing that leader before it offers the seats again should bring back the third check's finding.
+
+### Tests that had been changed
+
+No test lost strictness between `c3eaeb7` and `0c97703`. Slow cases returned to the default run, and the tests of a
+hurry also check its start. Two faults of the harness were found in `test_lifetimes.py` and mended:
+
+| Fault | Mended by |
+| --- | --- |
+| The test of tickets timed out in 3 runs of 10, waiting for a task. The hand-driven worker read only a frame's first ticket, and two jobs' tasks can share a frame. | Reading them all. It then passed 20 of 20, four of them with a shared frame. |
+| It took `unknown` or `cancelled` for a refusal of another worker's ticket. | Demanding `not_offered`. |
 
 ## Wrong guesses
 
