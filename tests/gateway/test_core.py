@@ -302,12 +302,22 @@ def test_a_gateway_that_always_finds_the_next_tick_ahead_still_reports():
 def test_a_new_leader_hears_which_open_rounds_the_last_one_never_mentioned():
     bench, keys = Bench(), [round_key(1, 1), round_key(1, 2)]
     bench.ask(1, 3)
-    bench.session = 2, 1
-    bench.update(start=keys, needs=[NEED])
-    assert [report.untold for _, report in bench.gateway.step(bench.now)] == [keys[1:]]
+    for term in 2, 3:
+        bench.session = term, 1
+        bench.update(start=keys, needs=[NEED])
+        assert [report.untold for _, report in bench.gateway.step(bench.now)] == [keys[1:]]
     fresh = Gateway("a", b"secret", lambda token: None, Random(0), slots=64)
     fresh.update(1, Update((2, 1), start=keys), 0.0)
     assert [report.untold for _, report in fresh.step(0.0)] == [[]]
+
+
+def test_a_new_leader_is_told_of_seats_that_found_no_worker():
+    bench = Bench(2)
+    bench.ask(1, 3)
+    bench.claims, bench.session = [], (2, 1)
+    bench.update(start=[round_key(1, 1)], needs=[NEED])
+    bench.run(0.01)
+    assert sorted(bench.claims) == [(0, OWED), (1, OWED), (2, VACANT)]
 
 
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():

@@ -19,6 +19,7 @@ class Holdings:
         self._roster = roster
         self._parts: list[Rows] = [_NONE]
         self._claims: list[bytes] = []
+        self._vacant: dict[int, Column] = {}  # by round: seats that found no worker here
         self._former: dict[int, Column] = {}  # by round, once its seats are offered again
 
     @property
@@ -34,6 +35,7 @@ class Holdings:
         self._claim(keys, seats, slots, np.where(self._roster.live[slots], OWED, SILENT))
 
     def vacant(self, key: int, seats: Column) -> None:
+        self._vacant[key] = np.union1d(seats, self._vacant.get(key, _NONE[1]))
         self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), VACANT)
 
     def promise(self, key: int, seats: Column) -> None:
@@ -51,6 +53,8 @@ class Holdings:
         """Forget who held these seats. Returns the ids of all who have had a seat in the round."""
         keys, held_seats, slots = self._rows()
         rows = true_at(keys == key)
+        if key in self._vacant:
+            self._vacant[key] = np.setdiff1d(self._vacant[key], seats)
         holders = self._former[key] = np.union1d(
             self._roster.worker[slots[rows]], self._former.get(key, _NONE[0])
         )
@@ -71,10 +75,13 @@ class Holdings:
         self.open = set(open_rounds)
         self.tidy()
         rows, self._parts, self._claims = self._rows(), [], []
+        for key, seats in list(self._vacant.items()):
+            self.vacant(key, seats)
         self.add(*rows)
 
     def tidy(self) -> None:
         self._former = {key: holders for key, holders in self._former.items() if key in self.open}
+        self._vacant = {key: seats for key, seats in self._vacant.items() if key in self.open}
         keys, _, slots = rows = self._rows()
         keep = true_at(among(keys, np.array(sorted(self.open), "u8")) & (slots != 0))
         self._parts = [(rows[0][keep], rows[1][keep], rows[2][keep])]

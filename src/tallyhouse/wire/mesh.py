@@ -112,7 +112,7 @@ class Report(Notice):
     zones: list[str] = []  # what the claims' zone numbers mean
     supply: list[tuple[Need, int, int]] | None = None  # live workers that match, and how many have room
     open: bool = True  # False asks that no more seats be sent, as the gateway is shutting down
-    untold: list[int] = []  # in a session's first report: open rounds that the last session never mentioned
+    untold: list[int] = []  # in a session's first report: open rounds whose opening it was never told of
 
 
 class Census(Notice):
