@@ -95,3 +95,12 @@ Seeds 0 to 19,999 at `e9d0d1c` had ten failures, and none was a wrong answer.
 - In 8879 a node had no live count. It had stopped hearing a dead node, and needed another replica to confirm that. The
   only other one had regained its majority 0.4 s before, and said nothing while its own count was unknown. It now says
   how many gateways it hears, which is enough.
+
+## After the move to ticks and relays
+
+About 14,000 seeds at `0c97703` had four failures, where 1,200 and 2,000 had shown none. Each is kept as a test.
+
+| Seeds | What happened | Change |
+| --- | --- | --- |
+| 5266, 5862, 13806 | As a cut healed, each replica lacked a gateway that another heard. No count could be trusted, so a node with a majority said unknown. | The front asks again after the next census, up to four times. Taking the highest count anyway could be wrong. |
+| 10737 | A new leader waited 0.5 s past a deadline for claims, and lost power as it sealed. The next one's seal was read 23 ms too late. | The wait is 0.35 s, which leaves room for one more failover. |
