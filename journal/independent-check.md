@@ -263,6 +263,46 @@ hurry also check its start. Two faults of the harness were found in `test_lifeti
 | The test of tickets timed out in 3 runs of 10, waiting for a task. The hand-driven worker read only a frame's first ticket, and two jobs' tasks can share a frame. | Reading them all. It then passed 20 of 20, four of them with a shared frame. |
 | It took `unknown` or `cancelled` for a refusal of another worker's ticket. | Demanding `not_offered`. |
 
+## The fifth check, at `8739cf2`
+
+**Both runs passed.** They ran once each on 16 cores, while a simulator sweep kept the other 16 full. The load was 17 to 27.
+Processes were held up six times, for 0.17 s at most, and no finding was excused. `silent_seats_were_offered` was applied
+to the records afterwards and found nothing. The slow tests were not run. `67be93e`, which answers the fourth check's
+finding, came later and is not covered.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 21 on processes of workers | 861,855 | 12,340 | 507 ms, as a node was deafened | None |
+| Aimed | 200, of which 197 struck before any reader had the seal | 2,008,752 | 41,439 | 379 ms | None |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 52 and 88 ms | 61 and 85 ms | 46 and 88 ms |
+| Freeze | 152 and 247 ms | 156 and 247 ms | 151 and 189 ms |
+
+The schedule slipped by 26 to 32 ms over the 200 faults.
+
+### How long a count takes
+
+A front now asks again, 0.2 s later, when replicas disagree. The 19,080 answers took a median of 2 ms, and the oldest
+gave its age as 1.4 s. The 86 that took 0.2 to 0.98 s were all asked of a node or front that was frozen or down. Otherwise
+the slowest took 125 ms, so **no call to a running node asked again**, though 15 faults cut links. Simulator seeds 5266, 5862
+and 13806 do, and answer in 0.21 to 0.32 s. Judged from its arrival, no answer in the runs or those seeds breaks promise 6.
+
+### Gaps in the tests
+
+`8739cf2` loosened no test, and its four new seeds fail on its parent. None of these gaps hid a fault here.
+
+| Gap | To see it |
+| --- | --- |
+| `live_count` counts its 2 s back from the question, where a client would count from the answer. A slow answer may be 3 s old and pass. The simulator's check does the same. | By reading. Setting `asked` to `at` in each `live` row gives the stricter form used above. |
+| A count call that takes over 1 s is dropped from the record, so a front that hung would pass. | Look for gaps between a node's `live` rows. All 99 here began with that node or its front frozen or down. |
+| No direct test bounds the time spent asking again. | `test_witnesses.py` passes with `DISPUTES = 20`, which is a wait of 4 s. |
+| No direct test holds a new leader's shorter wait for claims. Seed 10737 does, until some timing changes. | `test_sessions.py` passes with `OVERDUE_S` back at 0.5. |
+
+That wait was first made longer because starved gateways claimed their seats late, in [the storm with TLS](speed.md).
+This load is too small to show whether 0.35 s is enough there.
+
 ## Wrong guesses
 
 - **Hundreds of results "refused but counted".** The nodes were restarting from a tree that was being edited, and
