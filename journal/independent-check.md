@@ -303,6 +303,60 @@ and 13806 do, and answer in 0.21 to 0.32 s. Judged from its arrival, no answer i
 That wait was first made longer because starved gateways claimed their seats late, in [the storm with TLS](speed.md).
 This load is too small to show whether 0.35 s is enough there.
 
+## The sixth check, at `43671d1`
+
+**Both runs passed, and the fourth check's two findings are fixed. The fix, `67be93e`, brings a smaller fault in promise 4.**
+The runs were made once each on 16 cores. A simulator sweep filled the other 16 for the first 8 minutes, then the default
+tests ran there for 4, and they were idle for the last 6. The load reached 30. No process was held up, and no finding was
+excused. The slow tests were not run.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 20 on processes of workers | 890,903 | 12,755 | 541 ms, as a node was deafened | None |
+| Aimed | 200, of which 197 struck before any reader had the seal | 1,966,096 | 40,587 | 334 ms | None |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 50 and 93 ms | 61 and 80 ms | 43 and 93 ms |
+| Freeze | 150 and 200 ms | 156 and 200 ms | 149 and 165 ms |
+
+The schedule slipped by 22 to 25 ms over the 200 faults. These runs never fill a worker's slots, so only the trials below
+test the fix for vacant seats.
+
+| The fourth check's finding | Now |
+| --- | --- |
+| Seats that found no free worker are silent after a failover | Fixed. With the replica killed, the second round had 10 fresh and none silent, 2 times of 2. |
+| A round is `untold` to one new leader, and not to the next | Fixed. On the gateway's bench both hear of it. |
+| A restart is recorded as too short a fault | Unchanged, and the harness's fault: one reboot took 14 ms. |
+
+### After a failover, a lost worker's seat can be sealed as unoffered
+
+The product is wrong. Start the fourth check's two jobs on 15 workers of one slot. Let the first round's ten take 1 s, so that
+five of them get the second round's vacant seats and hang there. Let the other five take 5 s. Stop the ten after 3 s, and kill
+only the leading replica 0.7 s later. A worker had a task for every seat.
+
+| The second round | Fresh | Silent | Unoffered |
+| --- | --- | --- | --- |
+| No kill | 5 | 5 | 0 |
+| Killed, with the gateway from before `67be93e`, 3 runs | 5 | 5 | 0 |
+| Killed, 3 runs | 5 | 2, 2, 4 | 3, 3, 1 |
+
+By reading: a gateway forgets a vacant seat only if it is itself asked for that seat again. If another gateway filled it, the
+first still tells each new leader that it is vacant. A living holder's claim overrides that, but a lost one's does not.
+Status, quorum and result were right, as neither state is in the base. The seal blames a lack of workers for a loss of them.
+No test holds it yet.
+
+One seal of the aimed run, `refuse` 1808, also called a seat unoffered that workers had. The fault then was on another shard. The seat
+had been offered again to a worker that had just moved, and already held another in that round. That is the likely cause,
+as the leader marks a second seat as unoffered.
+
+### Tests that had been changed
+
+None lost strictness. The test of tickets passed 6 of 6, and fails when the gateway refuses with `too_old`, which it used to
+accept. Both tests that `67be93e` added or changed fail on the gateway from before it. Three planted changes pass all of
+`tests/gateway/test_core.py`: a vacant seat is remembered when asked for again; it is remembered after its round's seal; and
+`untold` goes in every report.
+
 ## Wrong guesses
 
 - **Hundreds of results "refused but counted".** The nodes were restarting from a tree that was being edited, and
