@@ -52,8 +52,10 @@ def test_with_another_disk_b_and_c_wait_for_a(rig, disk, reboots):
     for name in "bc":
         rig.cluster.restart(name)
     for name in "bc":
-        rig.until(lambda name=name: f"{name} waits: shard 1: waiting for a" in rig.command("status"))
-        assert rig.node(name).state == "recovering"
+        waits = f"{name} waits: shard 1: waiting for a"
+        status = rig.until(lambda waits=waits: waits in (text := rig.command("status")) and text)
+        # From the same answer, since another node may not have dialled this one yet.
+        assert re.search(rf"^{name} +\S+ +recovering ", status, re.MULTILINE), status
         with rig.connect(node=name, timeout=1) as client, pytest.raises(TimeoutError):
             client.job("j").seal(last.round, timeout=0)
     rig.assert_stopped()
