@@ -56,6 +56,7 @@ def test_with_another_disk_b_and_c_wait_for_a(rig, disk, reboots):
         status = rig.until(lambda waits=waits: waits in (text := rig.command("status")) and text)
         # From the same answer, since another node may not have dialled this one yet.
         assert re.search(rf"^{name} +\S+ +recovering ", status, re.MULTILINE), status
+        rig.until(lambda name=name: rig.node(name).state == "recovering")
         with rig.connect(node=name, timeout=1) as client, pytest.raises(TimeoutError):
             client.job("j").seal(last.round, timeout=0)
     rig.assert_stopped()
