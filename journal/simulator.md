@@ -104,3 +104,7 @@ About 14,000 seeds at `0c97703` had four failures, where 1,200 and 2,000 had sho
 | --- | --- | --- |
 | 5266, 5862, 13806 | As a cut healed, each replica lacked a gateway that another heard. No count could be trusted, so a node with a majority said unknown. | The front asks again after the next census, up to four times. Taking the highest count anyway could be wrong. |
 | 10737 | A new leader waited 0.5 s past a deadline for claims, and lost power as it sealed. The next one's seal was read 23 ms too late. | The wait is 0.35 s, which leaves room for one more failover. |
+
+The full 20,000 at `67be93e` then had one failure, **which is not fixed**. In seed 18698 the leader's node reboots, and its
+successor is elected in 0.19 s but opens no round for about a second, so three starts are skipped. By reading, its takeover
+waited the full second for gateways, and `too_few_heard` held the opens until they were past `ELECTION_S`.

@@ -98,7 +98,7 @@ load on the same cores a gateway was fine, so I starved a half-size run and logg
 The violations were all of one kind, in one shard at one instant: overdue rounds that counted long-dead workers' seats
 as owed. I first suspected the audit. But the instant was a hand-over. A new leader sealed overdue rounds after 120 ms,
 whether or not starved gateways had made their claims. That rule had itself been a fix, for seals over a second late.
-An overdue round now waits until half a second past its deadline, which serves both promises unless a gateway is slower still.
+An overdue round now waits until half a second past its deadline ([later 0.35 s](simulator.md)), which serves both promises unless a gateway is slower still.
 
 The fleet and the cluster together want about 26 of the machine's 32 virtual cores with TLS, so the result follows the
 host: the third pair above ran on a quiet one.
