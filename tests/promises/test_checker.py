@@ -105,7 +105,8 @@ def _(lines):
 
 @plant("open past its quorum")
 def _(lines):
-    seal(lines, "carry", 1)["elapsed"] += 1
+    # A round that fell short of the whole fan-out's quorum may rightly stay open.
+    max((seal(lines, "carry", n) for n in range(1, 15)), key=lambda it: it["fresh"])["elapsed"] += 1
 
 
 @plant("prompt result not fresh")
