@@ -39,7 +39,7 @@ FACTS = {
     "wire/mesh.h": [
         *equal(values, "FLOAT INT BLOB", "KIND_"),
         *equal(worker, "ERROR ABSTAINED HELD RELEASED", "KIND_"),
-        *equal(mesh, "OWED SILENT VACANT", "CLAIM_"),
+        *equal(mesh, "OWED SILENT VACANT QUEUED LEFT", "CLAIM_"),
         *laid_out("Result", mesh.RESULT, "origin worker word seat kind slot"),
         *laid_out("Claim", mesh.CLAIM),
     ],

@@ -6,13 +6,12 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import Overloaded, ProtocolError, Unauthorized
 from tallyhouse.gateway import door
-from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.roster import REST_S, STRIKES, ZONES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
-from tallyhouse.wire.mesh import OWED, SILENT, VACANT, Ask, Sealed, Update, round_key
+from tallyhouse.wire.mesh import LEFT, OWED, QUEUED, SILENT, VACANT, Ask, Sealed, Update, round_key
 from tallyhouse.wire.spans import Spans
 from tallyhouse.worker.results import NO_WORD, of_value, pack_row
 from tests.gateway.bench import NEED, SHARD, Bench
@@ -299,25 +298,20 @@ def test_a_gateway_that_always_finds_the_next_tick_ahead_still_reports():
         assert bench.gateway.step(bench.now)
 
 
-def test_a_new_leader_hears_which_open_rounds_the_last_one_never_mentioned():
-    bench, keys = Bench(), [round_key(1, 1), round_key(1, 2)]
+def test_a_new_leader_is_told_of_every_seat_that_had_a_worker_here_and_of_no_other():
+    bench = Bench(3)
     bench.ask(1, 3)
+    tasks = bench.ask(2, 4)
+    bench.gateway.door.close(1)
+    bench.frozen.update((1, 2))
+    bench.run(1.2)
     for term in 2, 3:
-        bench.session = term, 1
-        bench.update(start=keys, needs=[NEED])
-        assert [report.untold for _, report in bench.gateway.step(bench.now)] == [keys[1:]]
-    fresh = Gateway("a", b"secret", lambda token: None, Random(0), slots=64)
-    fresh.update(1, Update((2, 1), start=keys), 0.0)
-    assert [report.untold for _, report in fresh.step(0.0)] == [[]]
-
-
-def test_a_new_leader_is_told_of_seats_that_found_no_worker():
-    bench = Bench(2)
-    bench.ask(1, 3)
-    bench.claims, bench.session = [], (2, 1)
-    bench.update(start=[round_key(1, 1)], needs=[NEED])
-    bench.run(0.01)
-    assert sorted(bench.claims) == [(0, OWED), (1, OWED), (2, VACANT)]
+        bench.claims, bench.session = [], (term, 1)
+        bench.update(start=[round_key(1, 2)], needs=[NEED])
+        bench.run(0.01)
+        assert sorted(bench.claims) == sorted(
+            (tasks[n].seat, s) for n, s in ((1, LEFT), (2, SILENT), (3, OWED))
+        )
 
 
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
@@ -327,7 +321,7 @@ def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
     bench.session = 2, 1
     bench.update(start=[key], needs=[NEED])
     bench.run(0.01)
-    assert bench.claims == [(0, OWED), (1, OWED)]
+    assert bench.claims == [(0, QUEUED), (1, QUEUED)]
 
 
 def test_no_worker_is_moved_to_even_out_while_a_crowd_is_joining():

@@ -1,4 +1,5 @@
 import asyncio
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -38,3 +39,9 @@ def test_a_replica_that_has_just_regained_its_majority_can_confirm_that_a_node_i
 
 def test_replicas_that_disagree_as_a_cut_heals_are_asked_again():
     assert count_at_c(answer("abc", settled=False), answer("abc", settled=True)) == 3
+
+
+def test_replicas_that_never_agree_give_an_unknown_count_within_the_promised_time():
+    began = time.monotonic()
+    assert count_at_c(answer("abc", settled=False)) is None
+    assert time.monotonic() - began < 2

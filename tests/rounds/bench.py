@@ -69,15 +69,18 @@ class Bench:
         return answers[0]
 
     def submit(self, input=0, key=None):
+        return self.command(self.submission(input, key))
+
+    def submission(self, input=0, key=None):
         call = Submit(job=1, input=values.encode(input), request=bytes([next(self._serials)]), key=key)
-        return self.command(CheckedSubmit(call, len(self.seals)))
+        return CheckedSubmit(call, len(self.seals))
 
     def change(self, **fields):
         return self.command(ChangeJob(job=1, client=b"c", serial=next(self._serials), **fields))
 
-    def claim(self, origin, seats, state=OWED, **fields):
+    def claim(self, origin, seats, state=OWED):
         claims = np.array([(round_key(1, origin), seat, 0, state) for seat in seats], CLAIM)
-        self._report(claims=claims.tobytes(), zones=[""], **fields)
+        self._report(claims=claims.tobytes(), zones=[""])
         self.run(0.02)
 
     def send(self, origin, seats, value=1, worker=None):

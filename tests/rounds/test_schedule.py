@@ -26,6 +26,16 @@ def test_an_election_neither_shifts_the_schedule_nor_skips_a_start():
     assert not any(seal.skipped for seal in bench.seals)
 
 
+def test_a_new_leader_skips_no_start_while_it_waits_for_half_of_the_gateways():
+    bench = periodic()
+    bench.shard.attach((0, "rebooted"), bench.now)
+    bench.now += 0.3
+    bench.elect(2)
+    bench.run(2)
+    assert periods(bench) == [1] * 12
+    assert max(seal.elapsed for seal in bench.seals) < 0.2 + 0.4
+
+
 def test_starts_missed_in_an_outage_are_skipped_and_reported():
     bench = periodic()
     bench.now += 10

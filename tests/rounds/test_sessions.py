@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallyhouse.wire.mesh import round_key
+from tallyhouse.wire.mesh import LEFT, OWED, QUEUED, SILENT, VACANT
 from tests.rounds.bench import GATEWAY, Bench
 
 
@@ -48,7 +48,7 @@ def test_a_new_route_keeps_the_seats_and_offers_again_those_that_never_arrived()
     assert not bench.seals and [ask.seats for ask in bench.asks] == [(9).to_bytes(4, "little")]
 
 
-@pytest.mark.parametrize(("slow_s", "owed"), [(0.3, 0), (0.7, 5)])
+@pytest.mark.parametrize(("slow_s", "owed"), [(0.3, 0), (0.47, 5), (0.7, 5)])
 def test_an_overdue_round_waits_a_little_for_a_new_leader_to_hear_who_is_gone(slow_s, owed):
     bench = Bench(floor=0.6)
     bench.submit()
@@ -62,21 +62,80 @@ def test_an_overdue_round_waits_a_little_for_a_new_leader_to_hear_who_is_gone(sl
     assert [(seal.fresh, seal.owed) for seal in bench.seals] == [(5, owed)]
 
 
-@pytest.mark.parametrize(("untold", "fresh", "silent"), [([round_key(1, 1)], 10, 0), ([], 7, 3)])
-def test_unclaimed_seats_are_offered_again_if_a_gateway_never_heard_of_their_round(untold, fresh, silent):
+@pytest.mark.parametrize("elections", [1, 2])
+@pytest.mark.parametrize(
+    ("before", "after", "fresh", "silent"),
+    [
+        ([], [], 10, 0),  # the last leader was lost before its ask arrived
+        ([QUEUED], [], 10, 0),
+        ([VACANT], [], 10, 0),
+        ([], [QUEUED, VACANT], 10, 0),
+        ([OWED], [], 7, 3),  # their gateway was lost with the leader
+        ([VACANT, OWED], [], 7, 3),
+        ([OWED], [VACANT], 7, 3),
+        ([], [LEFT], 7, 3),  # their workers were lost before the log heard of them
+        ([], [SILENT], 7, 3),
+    ],
+)
+def test_after_a_failover_a_seat_is_silent_only_if_a_worker_had_it(before, after, fresh, silent, elections):
     bench = Bench(floor=0.3)
     bench.submit()
-    bench.asks.clear()
-    bench.elect(2)
-    bench.claim(1, range(7), untold=untold)
+    bench.workers = 7  # so that none is free
+    bench.run(0.01)
+    bench.claim(1, range(7))
+    for state in before:
+        bench.claim(1, range(7, 10), state)
+    bench.run(0.05)
+    for term in range(elections):
+        bench.elect(2 + term)
+        bench.claim(1, range(7))
+        for state in () if term else after:
+            bench.claim(1, range(7, 10), state)
+        bench.run(0.05)
+    bench.asks, bench.workers = [], 10
     bench.run(0.3)
     bench.send(1, range(7 + sum(len(ask.seats) // 4 for ask in bench.asks)))
     assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(fresh, silent)]
 
 
+def test_a_lost_workers_seat_stays_silent_when_no_other_is_free_for_it():
+    bench = Bench()
+    bench.submit()
+    bench.claim(1, range(10))
+    bench.claim(1, range(10), SILENT)
+    bench.workers = 0
+    bench.claim(1, range(10), VACANT)
+    bench.run(2)
+    assert len(bench.asks) > 1
+    assert [(seal.silent, seal.unoffered) for seal in bench.seals] == [(10, 0)]
+
+
+def test_a_seat_whose_worker_moved_waits_for_the_word_of_its_new_gateway():
+    bench = half_answered()
+    bench.elect(2)
+    bench.shard.attach((1, "slow"), bench.now)
+    bench.claim(1, range(5, 10), LEFT)
+    bench.run(0.1)
+    assert not bench.seals
+
+
+def test_offered_seats_get_an_entry_of_their_own_only_if_no_other_comes():
+    for pause_s, entries in (0, 1), (1, 2):
+        bench = Bench()
+        bench.run(0.2)
+        bench.shard.leader.command(bench.submission(), lambda _: None)
+        bench.run(0.005)
+        before = len(bench.entries)
+        bench.claim(1, range(10))
+        bench.run(pause_s)
+        bench.send(1, range(10))
+        assert (len(bench.seals), len(bench.entries) - before) == (1, entries)
+
+
 def test_a_round_with_its_quorum_waits_for_a_new_leader_to_hear_who_is_gone():
     bench = Bench(close="quorum", grace=0.5)
     bench.submit()
+    bench.claim(1, range(10))
     bench.send(1, range(9))
     bench.mute = True
     bench.elect(2)

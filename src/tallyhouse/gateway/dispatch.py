@@ -11,7 +11,7 @@ from tallyhouse.gateway.mail import GIVEN, Mail
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.job import Need
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import HURRY_S, Ask
+from tallyhouse.wire.mesh import HURRY_S, QUEUED, VACANT, Ask
 from tallyhouse.wire.worker import Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
@@ -49,7 +49,7 @@ class Dispatch:
         """Claim the seats that wait here, or a new leader would have them offered a second time."""
         for item in self._queue:
             if item.shard == shard:
-                item.holdings.promise(item.ask.key, np.frombuffer(item.ask.seats, "<u4"))
+                item.holdings.claim_empty(item.ask.key, np.frombuffer(item.ask.seats, "<u4"), QUEUED)
 
     def run(self, now: float) -> None:
         if now < self.wake_at:
@@ -83,7 +83,7 @@ class Dispatch:
             roster.give(slots, now)
             item.holdings.add(np.full(len(slots), item.ask.key, "u8"), wanted[: len(slots)], slots)
             if len(slots) < len(wanted):
-                item.holdings.vacant(item.ask.key, wanted[len(slots) :])
+                item.holdings.claim_empty(item.ask.key, wanted[len(slots) :], VACANT)
             furthest = max(furthest, int(places[-1])) if len(places) else furthest
             picks.append(slots)
             seats.append(wanted[: len(slots)])

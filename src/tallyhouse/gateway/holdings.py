@@ -4,9 +4,9 @@ import numpy as np
 
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.wire.columns import Column, among, true_at
-from tallyhouse.wire.mesh import CLAIM, OWED, SILENT, VACANT
+from tallyhouse.wire.mesh import CLAIM, LEFT, OWED, SILENT
 
-Rows = tuple[Column, Column, Column]  # round keys, seats and slots
+Rows = tuple[Column, Column, Column]  # round keys, seats and slots; slot 0 once the worker has let it go
 
 _NONE: Rows = np.zeros(0, "u8"), np.zeros(0, "u4"), np.zeros(0, "i8")
 
@@ -19,7 +19,6 @@ class Holdings:
         self._roster = roster
         self._parts: list[Rows] = [_NONE]
         self._claims: list[bytes] = []
-        self._vacant: dict[int, Column] = {}  # by round: seats that found no worker here
         self._former: dict[int, Column] = {}  # by round, once its seats are offered again
 
     @property
@@ -34,13 +33,9 @@ class Holdings:
         self._parts.append((keys, seats, slots))
         self._claim(keys, seats, slots, np.where(self._roster.live[slots], OWED, SILENT))
 
-    def vacant(self, key: int, seats: Column) -> None:
-        self._vacant[key] = np.union1d(seats, self._vacant.get(key, _NONE[1]))
-        self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), VACANT)
-
-    def promise(self, key: int, seats: Column) -> None:
-        """For seats that are about to be offered."""
-        self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), OWED)
+    def claim_empty(self, key: int, seats: Column, state: int) -> None:
+        """For seats that were asked for here, and have no worker."""
+        self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), state)
 
     def release(self, keys: Column, seats: Column, slots: Column) -> None:
         held, _ = self.find(keys, seats)
@@ -53,8 +48,6 @@ class Holdings:
         """Forget who held these seats. Returns the ids of all who have had a seat in the round."""
         keys, held_seats, slots = self._rows()
         rows = true_at(keys == key)
-        if key in self._vacant:
-            self._vacant[key] = np.setdiff1d(self._vacant[key], seats)
         holders = self._former[key] = np.union1d(
             self._roster.worker[slots[rows]], self._former.get(key, _NONE[0])
         )
@@ -74,17 +67,15 @@ class Holdings:
         """Claim everything afresh, for a new session."""
         self.open = set(open_rounds)
         self.tidy()
-        rows, self._parts, self._claims = self._rows(), [], []
-        for key, seats in list(self._vacant.items()):
-            self.vacant(key, seats)
-        self.add(*rows)
+        (keys, seats, slots), self._claims = self._rows(), []
+        states = np.select([slots == 0, self._roster.live[slots]], [LEFT, OWED], SILENT)
+        self._claim(keys, seats, slots, states)
 
     def tidy(self) -> None:
         self._former = {key: holders for key, holders in self._former.items() if key in self.open}
-        self._vacant = {key: seats for key, seats in self._vacant.items() if key in self.open}
-        keys, _, slots = rows = self._rows()
-        keep = true_at(among(keys, np.array(sorted(self.open), "u8")) & (slots != 0))
-        self._parts = [(rows[0][keep], rows[1][keep], rows[2][keep])]
+        keys, seats, slots = self._rows()
+        keep = true_at(among(keys, np.array(sorted(self.open), "u8")))
+        self._parts = [(keys[keep], seats[keep], slots[keep])]
 
     def find(self, keys: Column, seats: Column) -> tuple[Column, Column]:
         """Our rows for any of these seats, and which of the seats each one is."""

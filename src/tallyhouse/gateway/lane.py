@@ -54,7 +54,6 @@ class Lane:
         self._retired: list[Batch] = []  # to be looked up in history
         self._woken: set[int] = set()
         self._sealed: list[Sealed] = []
-        self._untold: set[int] | None = None  # rounds whose opening we missed; None before any session
         self._slow: list[tuple[int, bytes, float]] = []  # rounds to hurry
         self._told = np.full(len(roster.worker), -math.inf)  # when each worker's name was last sent
         self._supply: list[tuple[Need, int, int]] | None = None
@@ -91,8 +90,6 @@ class Lane:
     def update(self, update: Update, now: float) -> bool:
         """Returns whether it is from the current session. A deposed leader's is not."""
         if update.start is not None and (self.session is None or update.session > self.session):
-            told = set(update.start) if self._untold is None else self.holdings.open - self._untold
-            self._untold = set(update.start) - told
             self.session, self._supply, self._reported = update.session, None, -math.inf
             for rows, _ in self._flight:
                 self._told[rows["slot"]] = -math.inf
@@ -140,8 +137,6 @@ class Lane:
         if self.session is None or (self.tick is not None and not due):
             return None
         report = Report(self.session, now, open=taking)
-        if self._untold and self._reported == -math.inf:
-            report.untold = sorted(self._untold)
         batch = self._next_batch()
         if self.tick is not None and now >= self.tick - TICK_SLACK_S:
             # The outcomes will name the next, but may come after our next step.

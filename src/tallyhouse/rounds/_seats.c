@@ -1,5 +1,5 @@
 /* The loops behind seats.py. A round's chart is a bytearray: its Terms, then a column of each of
- * gateways, states and zones. */
+ * gateways, states, whether the seat has been offered, and zones. */
 
 #include "runs.h"
 #include <math.h>
@@ -16,17 +16,17 @@ typedef struct {
     const Terms *terms;
     size_t seats; /* 0 if there is no such chart */
     uint32_t *gateway;
-    uint8_t *state, *zone;
+    uint8_t *state, *offered, *zone;
 } Chart;
 
 static Chart chart_of(PyObject *data) {
     if (!data || !PyByteArray_Check(data) || (size_t)PyByteArray_GET_SIZE(data) < sizeof(Terms))
         return (Chart){0};
-    size_t seats = (PyByteArray_GET_SIZE(data) - sizeof(Terms)) / (sizeof(uint32_t) + 2);
+    size_t seats = (PyByteArray_GET_SIZE(data) - sizeof(Terms)) / (sizeof(uint32_t) + 3);
     Terms *terms = (Terms *)PyByteArray_AS_STRING(data);
     uint32_t *gateway = (uint32_t *)(terms + 1);
     uint8_t *state = (uint8_t *)(gateway + seats);
-    return (Chart){terms, seats, gateway, state, state + seats};
+    return (Chart){terms, seats, gateway, state, state + seats, state + 2 * seats};
 }
 
 static PyObject *done(void) { return PyErr_Occurred() ? NULL : Py_NewRef(Py_None); }
@@ -53,21 +53,33 @@ static PyObject *claim(PyObject *module, PyObject *args) {
     unsigned gateway;
     if (!PyArg_ParseTuple(args, "O!Iy#y#", &PyDict_Type, &charts, &gateway, &claims, &size, &zones, &zone_count))
         return NULL;
+    PyObject *keys = PyList_New(0);
     Chart chart = {0};
-    for (const Claim *one = claims; one < claims + size / sizeof(Claim); one++) {
+    uint64_t listed = 0;
+    for (const Claim *one = claims; keys && one < claims + size / sizeof(Claim); one++) {
         if (one == claims || one->key != one[-1].key)
             chart = chart_of(lookup(charts, one->key, &PyByteArray_Type));
         size_t seat = one->seat;
         if (seat >= chart.seats)
             continue;
-        if (one->state != CLAIM_OWED && chart.gateway[seat] && chart.gateway[seat] != gateway)
-            continue;
-        chart.gateway[seat] = gateway;
-        chart.zone[seat] = one->zone < zone_count ? zones[one->zone] : 0;
-        if (chart.state[seat] < FRESH)
-            chart.state[seat] = one->state == CLAIM_OWED ? OWED : one->state == CLAIM_SILENT ? SILENT : UNOFFERED;
+        if (one->state != CLAIM_VACANT && one->state != CLAIM_QUEUED && !chart.offered[seat]) {
+            chart.offered[seat] = true;
+            if (listed != one->key)
+                append_new(keys, PyLong_FromUnsignedLongLong(listed = one->key));
+        }
+        bool owed = one->state == CLAIM_OWED || one->state == CLAIM_QUEUED;
+        if (owed || (one->state != CLAIM_LEFT && (!chart.gateway[seat] || chart.gateway[seat] == gateway))) {
+            chart.gateway[seat] = gateway;
+            chart.zone[seat] = one->zone < zone_count ? zones[one->zone] : 0;
+            if (chart.state[seat] < FRESH)
+                chart.state[seat] = owed ? OWED : UNOFFERED;
+        }
+        if (chart.state[seat] == UNOFFERED && chart.offered[seat])
+            chart.state[seat] = SILENT;
     }
-    return done();
+    if (PyErr_Occurred())
+        Py_CLEAR(keys);
+    return keys;
 }
 
 static PyObject *settle(PyObject *module, PyObject *args) {
@@ -84,7 +96,7 @@ static PyObject *settle(PyObject *module, PyObject *args) {
             if (run->outcome <= LAST_FAILURE && *state != FRESH)
                 *state = is_receipt(run->outcome) ? FRESH : FAILED + run->outcome - FIRST_CODE;
             else if (run->outcome == SECOND_SEAT && *state == OWED)
-                *state = UNOFFERED;
+                *state = UNOFFERED, chart.offered[row->seat] = false;
         }
     }
     return done();

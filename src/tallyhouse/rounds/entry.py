@@ -13,7 +13,6 @@ class Open(Struct, array_like=True):
 
     job: int
     started: float
-    planned: int  # seats, from 0, that gateways are asked to fill
     eligible: int
 
 
@@ -41,6 +40,7 @@ class Entry(Struct, array_like=True):
     names: dict[int, str] = {}
     runs: bytes = b""  # results with their outcomes: see runs.h
     errors: dict[int, list[str]] = {}  # samples, by round
+    offered: dict[int, bytes] = {}  # by round: a bit for each seat, set once a worker has had its task
     mixed: list[int] = []  # rounds whose seats are about to be offered again
     seals: list[SealRecord] = []
     contributors: list[bytes] = []  # of each seal, packed

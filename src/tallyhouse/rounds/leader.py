@@ -134,12 +134,11 @@ class Leader:
         self._tend_rounds(entry, pending)
         self._open_rounds(entry)
         self._take_commands(entry, pending)
-        retiring = self._machine.retiring
         busy = pending.outcomes or pending.replies or entry.seals or entry.opens or entry.skips or entry.mixed
-        if not busy and not (retiring and retiring[0][0] + 1 < clock):
+        if not busy and not self._has_chores(clock):
             self._pacer.found_nothing(clock)
             return None
-        self._pending = pending
+        self._pending, entry.offered = pending, self.seats.take_unlogged()
         behind = self._reports or self.sessions.takeover_ends
         self._pacer.proposed([] if behind else [session.number for session, _ in pending.outcomes], clock)
         return entry
@@ -192,6 +191,13 @@ class Leader:
         for index, reply in enumerate(pending.replies):
             reply(answers[index] if index < len(answers) else None)
 
+    def _has_chores(self, clock: float) -> bool:
+        """What any entry does, and gets one of its own only when none has come by."""
+        machine = self._machine
+        if self.seats.unlogged and machine.clock + LEAD_BEAT_S <= clock:
+            return True
+        return bool(machine.retiring) and machine.retiring[0][0] + 1 < clock
+
     def _review_jobs(self) -> None:
         specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
         specs += [round_.spec for round_ in self._machine.open.values()]
@@ -240,30 +246,30 @@ class Leader:
             pending.sealed.append(sealing.tell_gateways(seating, seal, last))
 
     def _open_rounds(self, entry: Entry) -> None:
-        if self.sessions.too_few_heard():
-            return
         clock = entry.clock
         for job in list(self._schedule.due(clock)):
-            if self._awaits_supply(job, clock):
+            if self._awaits_gateways(job, clock):
                 self._schedule.review(job, not_before=clock + REFILL_S / 4)
                 continue
             skip, times = starts(job, clock, bool(self.refusal))
             entry.skips += [skip] if skip else []
-            entry.opens += [Open(job.id, started, *self.offers.supply(job.spec)) for started in times]
+            entry.opens += [Open(job.id, started, self.offers.eligible(job.spec)) for started in times]
             if not skip and not times and self.refusal:
                 self._schedule.review(job, not_before=clock + 0.5)
         self._next_look = min(self._next_look, self._schedule.next_at)
 
-    def _awaits_supply(self, job: Job, clock: float) -> bool:
+    def _awaits_gateways(self, job: Job, clock: float) -> bool:
+        if self.sessions.expects_gateways(job.next_start if job.spec.every else clock, clock):
+            return True
         return clock < self._supply_due and self.offers.awaits_supply(job.spec)
 
     def _opening(self, job: Job | None, clock: float) -> Open | None:
         """For a round that may open in the entry that submits it."""
         if job is None or job.spec.every is not None or job.state != "running":
             return None
-        if self.refusal or self.sessions.too_few_heard() or self._awaits_supply(job, clock):
+        if self.refusal or self._awaits_gateways(job, clock):
             return None
-        return Open(job.id, clock, *self.offers.supply(job.spec))
+        return Open(job.id, clock, self.offers.eligible(job.spec))
 
     def _take_commands(self, entry: Entry, pending: _Pending) -> None:
         size, changed = 0, set()

@@ -40,6 +40,8 @@ class Machine:
         _sheet.record(self.sheets, entry.runs)
         for key, errors in entry.errors.items():
             self.open[key].errors = self.open[key].errors_with(errors)
+        for key, offered in entry.offered.items():
+            self.open[key].offered = offered
         for key in entry.mixed:
             self.sheets[key].mixed = True
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
@@ -91,7 +93,7 @@ class Machine:
         round_.sealed = True
         sheet.seal()
         round_.errors.clear()
-        round_.asked = Queued(b"", seal.key, label)
+        round_.asked, round_.offered = Queued(b"", seal.key, label), b""
         job.sealed = seal.round
         job.short += seal.status == "short"
         job.partial += seal.status == "partial"
@@ -114,9 +116,7 @@ class Machine:
         job.next_start = opening.started + (job.spec.every or 0.0)
         question = short_hash(asked.input, asked.key, job.spec.version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
-        round_ = Round(
-            key, job.spec, asked, question, opening.started, opening.planned, opening.eligible, skipped
-        )
+        round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
         self.admit(round_, Image(), bytes(job.spec.fanout * CELL.itemsize))
         job.unreported_skips = 0
 

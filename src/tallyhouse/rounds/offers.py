@@ -27,11 +27,10 @@ class Offers:
         self._seats, self._sessions, self._surroundings, self._rng = seats, sessions, surroundings, rng
         self._hurry = Hurry(seats, sessions)
 
-    def supply(self, spec: JobSpec) -> tuple[int, int]:
-        """Seats that a new round could fill, and live workers that match."""
+    def eligible(self, spec: JobSpec) -> int:
+        """Live workers that match."""
         need = spec.need
-        counts = [session.offers(need) for session in self._sessions]
-        return min(spec.fanout, sum(free for _, free in counts)), sum(matching for matching, _ in counts)
+        return sum(session.offers(need)[0] for session in self._sessions)
 
     def awaits_supply(self, spec: JobSpec) -> bool:
         return any(not s.silent and spec.need not in s.supply for s in self._sessions)
@@ -66,7 +65,7 @@ class Offers:
         for session in sessions:
             matching, free = session.offers(need)
             room.append(max(0, min(free, matching - int(np.count_nonzero(holders == session.number)))))
-        if not any(room) and len(holders) < spec.floor_count <= self.supply(spec)[1]:
+        if not any(room) and len(holders) < spec.floor_count <= self.eligible(spec):
             room = [1] * len(sessions)  # workers that moved hide a spare one somewhere
         dealt = self._deal(seating, wanted, sessions, room)
         seating.refills += bool(dealt)

@@ -1,4 +1,8 @@
-"""The leader's soft knowledge of open rounds: who owes each seat. A new leader rebuilds it from claims."""
+"""The leader's knowledge of open rounds: who owes each seat. A new leader rebuilds it from claims.
+
+A seat that nobody owes is silent if it has been offered, and otherwise unoffered. Which seats have been is
+also logged, as the gateways that know it may be lost with the leader.
+"""
 
 import math
 import struct
@@ -19,7 +23,7 @@ ZONES = 256  # at one time; further zones are reported as unknown
 FLOOR_MARGIN = 1.03
 
 _TERMS = struct.Struct("<dddd")  # a chart's head: see _seats.c
-_SEAT_BYTES = 6
+_SEAT_BYTES = 7
 
 
 @dataclass(slots=True)
@@ -47,6 +51,7 @@ class Seating:
 class Seats:
     def __init__(self) -> None:
         self.open: dict[int, Seating] = {}
+        self.unlogged: set[int] = set()  # rounds with more seats offered than the log says
         self._charts: dict[int, bytearray] = {}
         self._zones = [""]
         self._numbered: dict[int, tuple[list[str], bytes]] = {}  # by gateway: its zones, and our numbers
@@ -61,14 +66,22 @@ class Seats:
 
     def inherit(self, round_: Round, cells: bytes, refill_at: float) -> None:
         """An earlier leader may have given out any seat, so gateway 0 owes them until the others speak."""
-        state, outcome = self.state(self.add(round_, refill_at)), np.frombuffer(cells, CELL)["outcome"]
+        seating = self.add(round_, refill_at)
+        state, outcome = self.state(seating), np.frombuffer(cells, CELL)["outcome"]
         state[:] = OWED
+        if round_.offered:
+            self._offered(seating)[:] = np.unpackbits(np.frombuffer(round_.offered, "u1"), count=len(state))
         settled = true_at((outcome != 0) & (outcome <= LAST_FAILURE))
         told = outcome[settled].astype(np.int64)
         state[settled] = np.where(told < FIRST_CODE, FRESH, FAILED + told - FIRST_CODE)
 
     def remove(self, key: int) -> None:
         del self.open[key], self._charts[key]
+        self.unlogged.discard(key)
+
+    def take_unlogged(self) -> dict[int, bytes]:
+        keys, self.unlogged = sorted(self.unlogged), set()
+        return {key: np.packbits(self._offered(self.open[key])).tobytes() for key in keys}
 
     def gateway(self, seating: Seating) -> Column:
         return np.frombuffer(seating.chart, "<u4", seating.round.spec.fanout, _TERMS.size)
@@ -85,24 +98,29 @@ class Seats:
     def give(self, seating: Seating, seats: Column, gateway: int) -> None:
         _seats.give(seating.chart, seats, gateway)
 
-    def lose(self, gateway: int, becomes: int = SILENT) -> None:
+    def release(self, gateway: int, lost: bool = False) -> None:
+        """It no longer owes its seats. A lost gateway is taken to have offered all that it was dealt."""
         self._numbered.pop(gateway, None)
-        for seating in self.open.values():
-            state = self.state(seating)
-            state[(state == OWED) & (self.gateway(seating) == gateway)] = becomes
+        for key, seating in self.open.items():
+            state, offered = self.state(seating), self._offered(seating)
+            theirs = true_at((state == OWED) & (self.gateway(seating) == gateway))
+            if lost and not offered[theirs].all():
+                offered[theirs] = True
+                self.unlogged.add(key)
+            state[theirs] = np.where(offered[theirs], SILENT, UNOFFERED)
 
     def claim(self, gateway: int, claims: bytes, zones: list[str]) -> None:
         """The last gateway to say that a seat is owed speaks for it from then on."""
         known = self._numbered.get(gateway)
         if known is None or known[0] != zones:
             known = self._numbered[gateway] = zones, self._number(zones)
-        _seats.claim(self._charts, gateway, claims, known[1])
+        self.unlogged.update(_seats.claim(self._charts, gateway, claims, known[1]))
 
     def settle(self, runs: bytes, spares: list[tuple[int, int]]) -> None:
         _seats.settle(self._charts, runs)
         for key, seat in spares:
             if key in self.open and (state := self.state(self.open[key]))[seat] == OWED:
-                state[seat] = UNOFFERED
+                state[seat], self._offered(self.open[key])[seat] = UNOFFERED, False
 
     def pressing(self, clock: float) -> tuple[list[int], float]:
         """Rounds that may close or need seats filled, oldest first, and when the others' rest first ends."""
@@ -113,6 +131,10 @@ class Seats:
         zones, failures = _seats.tally(seating.chart)
         by_zone = dict(sorted([(self._zones[zone], row) for zone, row in zones]))
         return by_zone, {Code(code).reason: count for code, count in failures}
+
+    def _offered(self, seating: Seating) -> Column:
+        fanout = seating.round.spec.fanout
+        return np.frombuffer(seating.chart, "?", fanout, _TERMS.size + 5 * fanout)
 
     def _number(self, zones: list[str]) -> bytes:
         """When the table is full, a zone that no gateway lists and no open seat has gives up its number."""

@@ -4,13 +4,13 @@ from collections.abc import Iterable, Iterator
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.gateways import Name, Session
-from tallyhouse.rounds.seats import OWED, SILENT, UNOFFERED, Seating, Seats
+from tallyhouse.rounds.seats import Seating, Seats
 from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
 TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
-OVERDUE_S = 0.35  # of the promised second past a deadline, that it may use; another failover needs the rest
+OVERDUE_S = 0.35  # of the second by which a start or seal may be late; another failover needs the rest
 MOST_PATIENCE_S = 1.0  # with a silent gateway; the live count has dropped its workers by then
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 
@@ -23,7 +23,6 @@ class Sessions:
         self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
         self._term, self._seats, self._surroundings = term, seats, surroundings
         self._named: dict[Name, Session] = {}
-        self._untold: set[int] = set()  # rounds that the last leader was lost in the middle of dealing
         self._started = 0
         self._looked = self._busy_since = self._led_at = clock
         self._patience = LEAD_SILENT_S
@@ -62,26 +61,24 @@ class Sessions:
         if session.silent or report.session != session.id:
             return False
         if session.stamp is None and session.number != session.id[1]:
-            self._seats.lose(session.number, UNOFFERED)  # any that it does not claim now were lost on the way
+            self._seats.release(session.number)  # it claims afresh, and an ask may have been lost on the way
         session.heard, session.stamp, session.open = clock, report.stamp, report.open
-        if self.takeover_ends:
-            self._untold.update(report.untold)
         if report.supply is not None:
             session.supply = {need: (matching, free) for need, matching, free in report.supply}
         if report.claims:
             self._seats.claim(session.number, report.claims, report.zones)
         return True
 
-    def too_few_heard(self) -> bool:
-        """Rounds that opened now would go to a few gateways, or to none."""
-        return bool(self.takeover_ends) and 2 * sum(s.stamp is not None for s in self) <= len(self)
+    def expects_gateways(self, start: float, clock: float) -> bool:
+        """A round that opened now would go to a few gateways, or to none. It too waits only a little."""
+        if not self._may_hold_up(min(start, self._led_at), clock):
+            return False
+        return 2 * sum(session.stamp is not None for session in self) <= len(self)
 
     def expects_claims(self, seating: Seating, clock: float) -> bool:
         """Even a round with its quorum, or overdue, waits a little: seats of the long dead count as owed."""
         due = seating.round.due
-        if not self.takeover_ends or clock >= max(self._led_at + TAKEOVER_S, due + OVERDUE_S):
-            return False
-        return due <= clock or bool(self._seats.unclaimed(seating).any())
+        return self._may_hold_up(due, clock) and (due <= clock or bool(self._seats.unclaimed(seating).any()))
 
     def judge(self, clock: float) -> None:
         stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
@@ -98,6 +95,9 @@ class Sessions:
         if self.takeover_ends is not None:
             self._take_over(self.takeover_ends + stalled, clock)
 
+    def _may_hold_up(self, due: float, clock: float) -> bool:
+        return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
+
     def _take_over(self, ends: float, clock: float) -> None:
         awaited = any(s.stamp is None and not self._is_overdue(s, clock, TAKEOVER_S) for s in self)
         if clock > self._led_at + MOST_PATIENCE_S:
@@ -106,13 +106,7 @@ class Sessions:
             self.takeover_ends = ends if clock < ends else clock + TAKEOVER_STEP_S
             return
         self.takeover_ends = None
-        for key, seating in self._seats.open.items():
-            state, gateway = self._seats.state(seating), self._seats.gateway(seating)
-            # If nobody knows of the round, the last leader was lost before it asked anyone.
-            known = key not in self._untold and (gateway.any() or (state > OWED).any())
-            unclaimed, dealt = self._seats.unclaimed(seating), seating.round.planned if known else 0
-            state[unclaimed] = UNOFFERED
-            state[:dealt][unclaimed[:dealt]] = SILENT
+        self._seats.release(0)
 
     def _is_overdue(self, session: Session, clock: float, patience: float) -> bool:
         """A gateway that is gone with its whole node is soon given up. Any other may be busy, or cut off."""
@@ -123,4 +117,4 @@ class Sessions:
 
     def _give_up(self, session: Session) -> None:
         session.silent = True
-        self._seats.lose(session.number)
+        self._seats.release(session.number, lost=True)

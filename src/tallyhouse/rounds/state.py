@@ -91,11 +91,11 @@ class Round(Struct, array_like=True):
     asked: Queued  # the input is dropped at the seal
     question: bytes
     started: float
-    planned: int
     eligible: int
     skipped: int
     sealed: bool = False
     errors: list[str] = []  # samples, from failed seats
+    offered: bytes = b""  # as last logged, until the seal
 
     @property
     def number(self) -> int:

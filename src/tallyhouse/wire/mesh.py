@@ -14,7 +14,9 @@ RESULT = np.dtype(
     [("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u4"), ("kind", "<u2"), ("slot", "<u2")]
 )
 CLAIM = np.dtype([("key", "<u8"), ("seat", "<u4"), ("zone", "<u2"), ("state", "<u2")])
-OWED, SILENT, VACANT = range(3)  # a claim's states
+# A claim's states: the seat's worker is live, or is not; no worker was free for it; its task has yet to go
+# out; it had a worker here, who may hold it still through another gateway.
+OWED, SILENT, VACANT, QUEUED, LEFT = range(5)
 NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 
 LEAD_BEAT_S = 0.04  # how often a front hears a leader, and a leader with open rounds hears a gateway
@@ -112,7 +114,6 @@ class Report(Notice):
     zones: list[str] = []  # what the claims' zone numbers mean
     supply: list[tuple[Need, int, int]] | None = None  # live workers that match, and how many have room
     open: bool = True  # False asks that no more seats be sent, as the gateway is shutting down
-    untold: list[int] = []  # in a session's first report: open rounds whose opening it was never told of
 
 
 class Census(Notice):
