@@ -123,7 +123,9 @@ def test_a_group_is_founded_once_and_outlives_its_leader(tmp_path):
     asyncio.run(main())
 
 
-def test_a_power_cut_to_all_with_one_wiped_disk_loses_nothing(tmp_path):
+def test_a_power_cut_to_all_with_one_wiped_disk_loses_nothing(tmp_path, caplog):
+    caplog.set_level("INFO")
+
     async def main():
         async with Group(tmp_path) as group:
             await group.commit(b"one")
@@ -139,9 +141,10 @@ def test_a_power_cut_to_all_with_one_wiped_disk_loses_nothing(tmp_path):
             assert group.notes["a"].applied[0] == b"one"
 
     asyncio.run(main())
+    assert caplog.text.count("once its peers confirm it") == 3
 
 
-def test_two_wiped_disks_stop_the_group_until_it_is_forced(tmp_path):
+def test_two_wiped_disks_stop_the_group_until_it_is_forced(tmp_path, caplog):
     async def main():
         async with Group(tmp_path) as group:
             await group.commit(b"one")
@@ -156,6 +159,7 @@ def test_two_wiped_disks_stop_the_group_until_it_is_forced(tmp_path):
             assert group.notes["a"].applied[0] == b"one"
 
     asyncio.run(main())
+    assert caplog.text.count("the disk is older") == 2
 
 
 def test_hand_over_moves_the_leadership(tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import logging
 import math
 import os
 import threading
@@ -20,6 +21,8 @@ from tallyhouse.storage.store import Store
 
 TIMER_RESOLUTION_S = 0.001  # a loop may round a shorter wait down to none, and spin
 STOP_WAIT_S = 2.0  # for a disk thread; a stalled disk must not keep the process alive
+
+log = logging.getLogger(__name__)
 
 
 class Host:
@@ -52,6 +55,10 @@ class Host:
         founders = token.read_text().split() if self._token else []
         self._store = Store(DiskFolder(folder), MemoryFolder(marks), cluster, group, me)
         stored = self._store.open()
+        if stored.damage:
+            log.warning("group %d: %s", group, stored.damage)
+        elif not stored.proven and not founders:
+            log.info("group %d: the disk may be new or old, so it votes once its peers confirm it", group)
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
         # The member has at most one job of each kind in flight, which bounds these queues.
         self._log_jobs: SimpleQueue[Job | None] = SimpleQueue()
