@@ -6,9 +6,10 @@ from tallyhouse.wire.mesh import LEFT, OWED, QUEUED, SILENT, VACANT
 from tests.rounds.bench import GATEWAY, Bench
 
 
-def half_answered():
+def half_answered(claimed=10):
     bench = Bench(deadline=5)
     bench.submit()
+    bench.claim(1, range(claimed))
     bench.run(0.3)
     bench.send(1, range(5))
     return bench
@@ -24,6 +25,13 @@ def test_a_silent_gateway_is_given_up_quickly_only_if_the_followers_miss_it_too(
     assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(5, 5)]
 
 
+def test_a_lost_gateway_leaves_unoffered_the_seats_that_it_never_claimed():
+    bench = half_answered(claimed=7)
+    bench.mute = bench.gone = True
+    bench.run(0.3)
+    assert [(seal.fresh, seal.silent, seal.unoffered) for seal in bench.seals] == [(5, 2, 3)]
+
+
 def test_a_new_leader_waits_to_hear_of_seats_that_were_offered_after_the_start():
     bench = Bench(workers=5, deadline=5)
     bench.submit()
@@ -37,7 +45,7 @@ def test_a_new_leader_waits_to_hear_of_seats_that_were_offered_after_the_start()
 
 
 def test_a_new_route_keeps_the_seats_and_offers_again_those_that_never_arrived():
-    bench = half_answered()
+    bench = half_answered(claimed=9)
     bench.mute, bench.asks = True, []
     bench.shard.attach(GATEWAY, bench.now)
     bench.run(0.1)

@@ -98,16 +98,13 @@ class Seats:
     def give(self, seating: Seating, seats: Column, gateway: int) -> None:
         _seats.give(seating.chart, seats, gateway)
 
-    def release(self, gateway: int, lost: bool = False) -> None:
-        """It no longer owes its seats. A lost gateway is taken to have offered all that it was dealt."""
+    def release(self, gateway: int) -> None:
+        """It no longer owes its seats."""
         self._numbered.pop(gateway, None)
-        for key, seating in self.open.items():
-            state, offered = self.state(seating), self._offered(seating)
+        for seating in self.open.values():
+            state = self.state(seating)
             theirs = true_at((state == OWED) & (self.gateway(seating) == gateway))
-            if lost and not offered[theirs].all():
-                offered[theirs] = True
-                self.unlogged.add(key)
-            state[theirs] = np.where(offered[theirs], SILENT, UNOFFERED)
+            state[theirs] = np.where(self._offered(seating)[theirs], SILENT, UNOFFERED)
 
     def claim(self, gateway: int, claims: bytes, zones: list[str]) -> None:
         """The last gateway to say that a seat is owed speaks for it from then on."""

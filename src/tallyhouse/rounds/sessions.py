@@ -117,4 +117,4 @@ class Sessions:
 
     def _give_up(self, session: Session) -> None:
         session.silent = True
-        self._seats.release(session.number, lost=True)
+        self._seats.release(session.number)
