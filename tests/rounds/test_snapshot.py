@@ -1,5 +1,6 @@
 """`python -m tests.rounds.test_snapshot` writes the stored sample for a new format. Old ones stay."""
 
+import tracemalloc
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds import records
 from tallyhouse.rounds.entry import FORMAT
+from tallyhouse.rounds.sheets import CELL
 from tests.rounds.bench import Bench, new_shard
 
 SAMPLES = Path(__file__).parent
@@ -56,6 +58,19 @@ def test_a_restored_leader_remembers_outcomes_and_keys():
     bench.elect(2)
     assert bench.send(1, [0, 8]) + bench.send(2, [0], worker=7) == [1, 2, Code.SEAT_TAKEN]
     assert bench.submit("first", key="k") == 1
+
+
+def test_writing_a_snapshot_takes_far_less_memory_than_the_seats_in_it():
+    bench = Bench(input=0, every=0.05, deadline=0.05, fanout=2000)
+    bench.run(15)
+    finish = bench.shard.snapshot()
+    tracemalloc.start()
+    try:
+        finish()
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < bench.shard.machine.seats_held * CELL.itemsize / 2
 
 
 def test_the_stored_sample_of_format_1_keeps_opening():

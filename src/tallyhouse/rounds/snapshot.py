@@ -38,10 +38,13 @@ def capture(machine: Machine) -> Callable[[], bytes]:
     sheets = [machine.sheets[round_.key] for round_ in rounds]
     images, cells = list(map(image_of, sheets)), [sheet.cells for sheet in sheets]
 
+    def compressed(piece: slice) -> bytes:
+        """The result occupies as much as its input, so each is made only when the encoder reaches it."""
+        return zstandard.compress(b"".join(cells[piece]), 1)
+
     def finish() -> bytes:
-        starts = range(0, len(cells), PIECE_ROUNDS)
-        pieces = [zstandard.compress(b"".join(cells[at : at + PIECE_ROUNDS]), 1) for at in starts]
-        return encode((FORMAT, (zstandard.compress(live, 1), images, pieces)))
+        pieces = [slice(at, at + PIECE_ROUNDS) for at in range(0, len(cells), PIECE_ROUNDS)]
+        return encode((FORMAT, (zstandard.compress(live, 1), images, pieces)), enc_hook=compressed)
 
     return finish
 
