@@ -28,6 +28,7 @@ class Names(Struct, array_like=True):
                 until = needed + self.keep / 8 + GENERATION_S
                 store.append((worker, name, until))
             self.newer[worker] = name, until
+            self.older.pop(worker, None)
         return store
 
     def keep_for(self, seconds: float, clock: float) -> list[tuple[int, str, float]]:
