@@ -10,15 +10,16 @@ from collections import Counter
 from functools import partial
 from itertools import takewhile
 
-from tests.sim.system.world import simulate
+from tests.sim.system.crowded import Crowded
+from tests.sim.system.world import World, simulate
 
 
-def attempt(seed, ends):
+def attempt(seed, ends, kind):
     if time.monotonic() > ends:
         return None
     started = time.process_time()
     try:
-        tally = simulate(seed).tally
+        tally = simulate(seed, kind=kind).tally
     except Exception:
         return seed, traceback.format_exc(limit=-3), Counter()
     return seed, "", tally + Counter(cpu_s=time.process_time() - started)
@@ -30,14 +31,16 @@ def main():
     parser.add_argument("last", type=int, nargs="?")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--seconds", type=float, default=float("inf"), help="stop early after this long")
+    parser.add_argument("--crowded", action="store_true", help="few slots, and no fault on a gateway")
     options = parser.parse_args()
+    kind = Crowded if options.crowded else World
     if options.last is None:
-        print(dict(simulate(options.first, verbose=True).tally))
+        print(dict(simulate(options.first, verbose=True, kind=kind).tally))
         return 0
     ends, failed, total = time.monotonic() + options.seconds, [], Counter()
     seeds = range(options.first, options.last + 1)
     with multiprocessing.Pool(options.processes) as pool:
-        for seed, failure, tally in takewhile(bool, pool.imap(partial(attempt, ends=ends), seeds)):
+        for seed, failure, tally in takewhile(bool, pool.imap(partial(attempt, ends=ends, kind=kind), seeds)):
             total += tally
             if failure:
                 failed.append(seed)

@@ -7,6 +7,7 @@ from tests.sim.system.seen import Span
 
 LOOK_S = 0.05
 NETWORK_TAIL_S = 1.3  # after a cut or a reboot, for TCP to resend and to connect again
+REPLICA = [("replica", 1)]
 TRAP_WRITES = 14  # a seal takes a leader about this many writes, from its proposal to the last reader
 
 
@@ -34,9 +35,9 @@ class Faults:
             node = self.random.choice(nodes)
             self._images[node].append(node.image())
 
-    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=()):
+    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=(), replica=False):
         """Undo a fault after a while. The node counts as troubled until it is whole again."""
-        span = Span(node and node.name, self.clock.now, cut=cut)
+        span = Span(node and node.name, self.clock.now, cut=cut, replica=replica)
         self.seen.trouble.append(span)
         self.active += 1
 
@@ -66,8 +67,8 @@ class Faults:
         return seconds
 
     def fault_kill(self, node):
-        node.kill(self.random.choice([node.parts, [("replica", 1)]]))
-        self._lasting(node, node.start)
+        node.kill(parts := self.random.choice([node.parts, REPLICA]))
+        self._lasting(node, node.start, replica=parts == REPLICA)
 
     def fault_kill_gateway(self, node):
         node.kill([part for part in node.parts if part[0] == "gateway"])
@@ -83,10 +84,11 @@ class Faults:
 
     def fault_pause(self, node):
         seconds = self._duration()
-        for part in self.random.choice([node.parts, [("replica", 1)], [("gateway", 0)]]):
+        parts = self.random.choice([node.parts, REPLICA, [("gateway", 0)]])
+        for part in parts:
             if part in node.running:
                 node.running[part].pause(seconds)
-        self._lasting(node, lambda: None, seconds=seconds)
+        self._lasting(node, lambda: None, seconds=seconds, replica=parts == REPLICA)
 
     def fault_isolate(self, node):
         others = [one.name for one in self.world.nodes if one is not node]
@@ -129,12 +131,12 @@ class Faults:
     def fault_slow_disk(self, node):
         host = node.hosts[1]
         host.sync_s = self.random.choice([0.05, 0.6])
-        self._lasting(node, lambda: setattr(host, "sync_s", self.world.sync_s), tail_s=1.0)
+        self._lasting(node, lambda: setattr(host, "sync_s", self.world.sync_s), tail_s=1.0, replica=True)
 
     def fault_full_disk(self, node):
         disk = node.hosts[1].disk
         disk.full = True
-        self._lasting(node, lambda: setattr(disk, "full", False))
+        self._lasting(node, lambda: setattr(disk, "full", False), replica=True)
 
     def fault_old_disk(self, node):
         self._spoil(node, lambda: node.roll_back(self.random.choice(self._images[node])))
@@ -188,43 +190,46 @@ class Faults:
 
     def fault_mid_seal(self, node):
         """Strike a leader at one of the writes that follow its next proposal of a seal."""
+        self._trap(node, "seal", [self._crash, self.fault_reboot, self.fault_isolate, self._freeze])
+
+    def _trap(self, node, step, strikes):
         if not node.leads(1) or (process := node.running["replica", 1]).on_write:
             return
         shard, log = node.apps[1].service, node.hosts[1].member._log
-        writes, sealed_at = self.random.randrange(TRAP_WRITES), []
-        strike = self.random.choice([self._crash, self.fault_reboot, self.fault_isolate, self._freeze])
+        writes, proposed = self.random.randrange(TRAP_WRITES), []
+        strike = self.random.choice(strikes)
         fatal = strike in (self._crash, self.fault_reboot)
 
         def propose(now):
             entry = type(shard).propose(shard, now)
-            if entry and not sealed_at and decode(entry, type=Entry).seals:
-                sealed_at.append(log.last + 1)
+            if entry and not proposed and getattr(decode(entry, type=Entry), f"{step}s"):
+                proposed.append(log.last + 1)
             return entry
 
         def spring():
             if process.alive:
                 process.on_write = None
-                self.world.note(f"mid-seal {strike.__name__} {node.name}")
+                self.world.note(f"mid-{step} {strike.__name__} {node.name}")
                 strike(node)
 
         def on_write():
             nonlocal writes
-            writes -= bool(sealed_at)
+            writes -= bool(proposed)
             if writes == -1:
-                stage = "committed" if log.commit >= sealed_at[0] else "uncommitted"
-                self.seen.tally[f"struck_with_seal_{stage}"] += 1
+                stage = "committed" if log.commit >= proposed[0] else "uncommitted"
+                self.seen.tally[f"struck_with_{step}_{stage}"] += 1
                 self.clock.at(0, spring)
             return writes >= 0 or not fatal
 
         shard.propose, process.on_write = propose, on_write
 
     def _crash(self, node):
-        node.kill([("replica", 1)])
-        self._lasting(node, node.start)
+        node.kill(REPLICA)
+        self._lasting(node, node.start, replica=True)
 
     def _freeze(self, node):
         node.running["replica", 1].pause(seconds := self._duration())
-        self._lasting(node, lambda: None, seconds=seconds)
+        self._lasting(node, lambda: None, seconds=seconds, replica=True)
 
     def fault_worker_deaths(self, _):
         for worker in self._some(self.world.workers):

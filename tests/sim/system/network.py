@@ -17,6 +17,7 @@ class End:
         self.held = deque()  # arrivals behind a partition
         self.written_at = 0.0  # in true time, of the bytes that are being read
         self.on_arrival = lambda: None  # bytes have reached its machine
+        self.on_write = lambda data: None  # whether or not the bytes will arrive
         self._network, self._post = network, post
         self._arrival = 0.0
         self._early = []  # arrivals from before it had a protocol
@@ -31,6 +32,7 @@ class End:
             self._read(*arrival)
 
     def write(self, data):
+        self.on_write(data)
         if self.closed or not data or (self.process.on_write and not self.process.on_write()):
             return
         random = self._network.random

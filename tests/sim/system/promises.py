@@ -10,6 +10,7 @@ from collections import Counter
 from fractions import Fraction
 
 SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
+GIVE_UP_S = 1.0  # a leader may deal seats to a gateway for this long after it fell silent
 
 
 class Broken(AssertionError):
@@ -160,6 +161,8 @@ def honest_status(seen):
             fresh = sum(work.origin == number for work in people)
             facts["its counts"] = (seal.fresh, seal.late) == (fresh, len(people) - fresh)
             facts["the seats of the living"] = _keeps_the_living(seen, seal, people, reads[0][0])
+            facts["its silent seats"] = _silent_were_offered(seen, seal, people, reads[0][0])
+            facts["its unoffered seats"] = _unoffered_were_not(seen, seal, people, reads[0][0])
         for fact in [fact for fact, holds in facts.items() if not holds]:
             yield f"a seal is wrong about {fact}: {seal}"
     for work, outcomes in seen.outcomes.items():
@@ -183,6 +186,46 @@ def _keeps_the_living(seen, seal, people, read_at):
     cut = any(span.cut and span.start <= read_at and span.end >= since for span in seen.trouble)
     seen.tally["living_seats_in_a_cut" if cut else "living_seats"] += len(living)
     return seal.owed + seal.failed + seal.unoffered >= len(living) and seal.owed + seal.failed >= len(early)
+
+
+def _silent_were_offered(seen, seal, people, read_at):
+    """While every gateway is well, a seat is silent or failed only if its task left one."""
+    since = _start(seen, seal) - GIVE_UP_S
+    if not seen.steady_clocks or _well_gateways(seen, since, read_at) != set(seen.nodes):
+        return True
+    issued = {task.seat for task in seen.issued[seal.job_id, seal.round] if task.at < read_at}
+    seen.tally["seats_without_a_task"] += seal.fanout - len(issued)
+    return seal.fresh + seal.failed + seal.silent <= len(issued)
+
+
+def _unoffered_were_not(seen, seal, people, read_at):
+    """No seat is unoffered long after its task left a well gateway, unless its worker gave it up."""
+    tasks, held = seen.issued[seal.job_id, seal.round], seen.held.get((seal.job_id, seal.round), [])
+    if not held or not seen.steady_clocks:
+        return True
+    start = _start(seen, seal)
+    well = _well_gateways(seen, start - GIVE_UP_S, read_at)
+    offered = {task.seat for task in tasks if task.node in well and task.at < start + seal.elapsed - SLACK_S}
+    offered -= {a.seat for a in tasks for b in tasks if a.worker == b.worker and a.seat != b.seat}
+    offered -= {seat for seat, span in held if span.end < read_at}
+    offered -= {work.seat for work in people if work.origin == seal.round}
+    seen.tally["offered_seats"] += len(offered)
+    return seal.owed + seal.failed + seal.silent >= len(offered)
+
+
+def _well_gateways(seen, since, at):
+    """The nodes whose gateways ran, and could talk with every node."""
+    spans = [span for span in seen.trouble if span.start <= at and span.end >= since and not span.replica]
+    hurt = {node for span in spans for node in ([span.who] if span.who else seen.nodes)}
+    return set(seen.nodes) - hurt - {node for span in spans for pair in span.cut for node in pair}
+
+
+def _start(seen, seal):
+    """In true time. If no task reached a worker, that of an earlier round."""
+    for number in range(seal.round, 0, -1):
+        if (due := _deadline(seen, seal.job_id, number)) is not None:
+            return due - seal.deadline
+    return 0.0
 
 
 def _surely_heard(seen, since, at):
@@ -243,8 +286,8 @@ def _is_just(seen, work, reason, at, counted):
 
 
 def live_count(seen):
-    for asked, at, node, count, age in seen.counts if seen.steady_clocks else ():
-        since = asked - 2
+    for _, at, node, count, age in seen.counts if seen.steady_clocks else ():
+        since = at - 2
         if count is None:
             if seen.calm(since, at) and node not in seen.troubled(since, at):
                 yield f"node {node} had no count at {at:.3f}"

@@ -20,12 +20,22 @@ class Sent(NamedTuple):
     at: float
 
 
+class Issued(NamedTuple):
+    """A task as it left a gateway, whether or not it arrived."""
+
+    seat: int
+    worker: str
+    node: str
+    at: float
+
+
 @dataclass
 class Span:
     who: str | None  # a node or a worker; None for all nodes
     start: float
     end: float = math.inf
     cut: tuple = ()  # pairs of nodes, if the trouble is only that they could not talk
+    replica: bool = False  # the trouble is only a replica's, and the node's gateways are well
 
 
 @dataclass
@@ -57,6 +67,7 @@ class Seen:
     submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds
     dropped: list = field(default_factory=list)  # rounds whose repeated submit found the job ended
     offers: dict = field(default_factory=_lists)  # by round: (input, deadline)
+    issued: dict = field(default_factory=_lists)  # by round: an Issued for each task
     held: dict = field(default_factory=_lists)  # by round: a seat and a Span, for each worker's task
     sent: dict[Work, Sent] = field(default_factory=dict)
     outcomes: dict = field(default_factory=_lists)  # by Work: (time, a round's number or a reason)

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from functools import partial
 
 from tallyhouse import values
 from tallyhouse.model.outcome import FIRST_CODE, Code
@@ -13,7 +14,7 @@ from tallyhouse.worker.dialer import CONNECT_S, Dialer
 from tallyhouse.worker.task import Task
 from tests.sim.system.jobs import answer
 from tests.sim.system.node import Machine
-from tests.sim.system.seen import Sent, Span, Work
+from tests.sim.system.seen import Issued, Sent, Span, Work
 
 
 class Worker(Machine):
@@ -31,7 +32,7 @@ class Worker(Machine):
         self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice([0, 0.05, 0.3])
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
         self._expires = random.random() < 0.5
-        slots, zone = random.choice([1, 2, 8, 32]), random.choice(["", "east", "west"])
+        slots, zone = random.choice(world.slots), random.choice(["", "east", "west"])
         hello = wire.Hello(
             protocol=PROTOCOL, token="", name=name, handlers=[("answer", None)], zone=zone, slots=slots
         )
@@ -55,6 +56,7 @@ class Worker(Machine):
     def connection_made(self, end):
         self.end, end.splits, self._tap = end, True, Splitter(1 << 30)
         end.peer.on_arrival = lambda: self.seen.heard[self.name].append(self.clock.now)
+        end.peer.on_write = partial(self._note_issued, end.peer.process.machine.name, Splitter(1 << 30))
         self._extra = [self._finished[work] for work in sorted(self.awaited) if not self._core_has(work)]
         end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s))
         self._follow()
@@ -140,6 +142,12 @@ class Worker(Machine):
                 task.row = results.pack_row(ticket, kind, word)
                 self._extra.append(task)
                 self._note_sent(task)
+
+    def _note_issued(self, node, tap, data):
+        for kind, count, payload in tap.feed(data):
+            for n in range(count if kind == wire.TASKS else 0):
+                job, origin, seat, _ = self._work(payload[n * wire.TICKET_BYTES :])
+                self.seen.issued[job, origin].append(Issued(seat, self.name, node, self.clock.now))
 
     def _note_sent(self, task):
         work = self._work(task.ticket)

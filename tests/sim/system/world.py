@@ -24,6 +24,8 @@ SETTLE_S = 15.0
 
 
 class World:
+    faults, slots = Faults, (1, 2, 8, 32)
+
     def __init__(self, seed, folder, verbose):
         self.random = random = Random(seed)
         self.clock, self.folder, self.verbose = Clock(), folder, verbose
@@ -52,9 +54,14 @@ class World:
     def add_worker(self):
         self.workers.append(Worker(self, f"w{len(self.seen.lives)}"))
 
+    def plan_jobs(self):
+        shards = len(self.view.groups) - 1
+        for number in range(1, self.random.randint(shards, 3) + 1):
+            yield plan_job(self.random, number, 1 + number % shards, len(self.workers))
+
     def run(self, only):
         jobs = self._found()
-        faults, random = Faults(self, only), self.random
+        faults, random = self.faults(self, only), self.random
         gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
         while self.clock.now < ends:
             self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5))
@@ -83,17 +90,15 @@ class World:
             process.kill()
 
     def _found(self):
-        random, shards = self.random, len(self.view.groups) - 1
         for node in self.nodes:
             for host in node.hosts.values():
                 host.sync_s = self.sync_s
             node.start()
             if self.view.groups[0]:
                 node.front.run(watch_count(self, node))
-        for _ in range(random.randint(3, 8)):
+        for _ in range(self.random.randint(3, 8)):
             self.add_worker()
-        for number in range(1, random.randint(shards, 3) + 1):
-            self.seen.jobs[number] = plan_job(random, number, 1 + number % shards, len(self.workers))
+        self.seen.jobs = {plan.id: plan for plan in self.plan_jobs()}
         jobs = [Clients(self, plan) for plan in self.seen.jobs.values()]
         self._await("the founding", lambda: all(j.created for j in jobs) and all(n.whole for n in self.nodes))
         self.seen.trouble.append(Span(None, 0.0, self.clock.now))
@@ -108,13 +113,13 @@ class World:
         self.note(f"settled: {what}")
 
 
-def simulate(seed, verbose=False, only=()):
+def simulate(seed, verbose=False, only=(), kind=World):
     """Returns what was seen. Raises Broken, or whatever the product raised. `only` names kinds of fault."""
     with (
         simulated(ticking=seed % 4 == 3),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
-        world = World(seed, Path(folder), verbose)
+        world = kind(seed, Path(folder), verbose)
         try:
             world.run(only)
         except Exception:
