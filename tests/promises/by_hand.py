@@ -16,9 +16,10 @@ WAIT_S = 10
 
 
 class ByHand:
-    def __init__(self, profile, handler):
+    def __init__(self, profile, handler, slots=32):
         self._profile, self._handler = tomllib.loads(profile.read_text()), handler
         self._identity, self._socket, self._tickets = b"", None, []
+        self._slots, self.done = slots, 0  # tasks that it says are finished
 
     def connect(self, node):
         """A gateway turns workers away while it reaches no leader, as it may in a new cluster."""
@@ -38,6 +39,7 @@ class ByHand:
             "token": self._profile["token"],
             "name": "by-hand",
             "identity": self._identity,
+            "slots": self._slots,
         }
         self._send(HELLO, msgspec.msgpack.encode(hello | {"handlers": [[self._handler, None]]}))
         return msgspec.msgpack.decode(self._next(WELCOME, REJECT, beat=False))
@@ -63,10 +65,10 @@ class ByHand:
                     return number
 
     def _send(self, kind, payload=b""):
-        self._socket.sendall(HEADER.pack(len(payload), kind, 0) + payload)
+        self._socket.sendall(HEADER.pack(len(payload), kind, self.done) + payload)
 
-    def _next(self, *wanted, beat=True):
-        limit = monotonic() + WAIT_S
+    def _next(self, *wanted, beat=True, wait_s=WAIT_S):
+        limit = monotonic() + wait_s
         while monotonic() < limit:
             size, kind, count = HEADER.unpack_from(self._buffer.ljust(HEADER.size))
             if len(self._buffer) >= (end := HEADER.size + size):

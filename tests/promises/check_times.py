@@ -227,26 +227,34 @@ def _surely_up(record, began, ended):
 
 
 def live_count(record):
-    for node, asked, at, count, age in record.rows["live"]:
-        faults = [fault for fault in record.faults_in(asked - COUNT_S, at) if node in fault.nodes]
-        outage, detail = record.outage_in(asked - COUNT_S, at), f"{node} said {count}, {age} s old"
+    """The 2 s are counted back from the answer."""
+    for node, _, at, count, age in record.rows["live"]:
+        faults = [fault for fault in record.faults_in(at - COUNT_S, at) if node in fault.nodes]
+        outage, detail = record.outage_in(at - COUNT_S, at), f"{node} said {count}, {age} s old"
         rule = None
         if count is None:
             rule = None if faults or outage else "unknown with a majority"
-        elif any(f.cut_off and f.began + COUNT_S < asked and at < f.ended for f in faults):
+        elif any(f.cut_off and f.began + COUNT_S < at < f.ended for f in faults):
             rule = "cut off, but gave a count"
         elif age > COUNT_S:
             rule = "count too old"
-        elif count > (most := _may_be_up(record, asked - COUNT_S, at)):
+        elif count > (most := _may_be_up(record, at - COUNT_S, at)):
             rule, detail = "count too high", f"{detail}; at most {most}"
-        elif count < (least := _surely_heard(record, asked - COUNT_S, at)):
+        elif count < (least := _surely_heard(record, at - COUNT_S, at)):
             rule, detail = "count too low", f"{detail}; at least {least}"
-        elif not (outage or record.faults_in(asked - COUNT_S - SETTLE_S, at)) and count < (
-            least := _surely_up(record, asked - COUNT_S, at)
+        elif not (outage or record.faults_in(at - COUNT_S - SETTLE_S, at)) and count < (
+            least := _surely_up(record, at - COUNT_S, at)
         ):
             rule, detail = "a moved worker left the count", f"{detail}; at least {least}"
         if rule:
-            yield Finding(6, rule, detail, at, record.starved(asked - COUNT_S, at, CLOCK_S))
+            yield Finding(6, rule, detail, at, record.starved(at - COUNT_S, at, CLOCK_S))
+
+
+def counts_are_answered(record):
+    """A front that runs gives a count, or says that it has none, within the second that it is given."""
+    for node, asked, at in record.rows["unanswered"]:
+        if not any(fault.front and node in fault.nodes for fault in record.faults_in(asked, at)):
+            yield Finding(6, "count not answered", node, at, record.starved(asked, at, CLOCK_S))
 
 
 CHECKS = (
@@ -259,4 +267,5 @@ CHECKS = (
     seats_are_true,
     silent_seats_were_offered,
     live_count,
+    counts_are_answered,
 )

@@ -145,10 +145,13 @@ class Clients:
     async def count(self, node):
         client = await self.connect(node=node)
         while True:
-            with suppress(TimeoutError):
+            asked = monotonic()
+            try:
                 async with asyncio.timeout(1):
-                    asked, live = monotonic(), await client.live()
+                    live = await client.live()
                 self.write("live", node, asked, monotonic(), live.count, live.age)
+            except TimeoutError:
+                self.write("unanswered", node, asked, monotonic())
             await asyncio.sleep(0.1)
 
     async def look_back(self, node):

@@ -39,23 +39,27 @@ def _pick(trial, node, process):
     return process, pids[process]
 
 
+def _reach(process):
+    return {"workers": "gateway" in process, "front": process == "front"}
+
+
 def kill_process(trial, node, seconds, process=None, **facts):
     process, pid = _pick(trial, node, process)
-    with trial.fault(f"kill {process}", [node], workers="gateway" in process, **facts):
+    with trial.fault(f"kill {process}", [node], **_reach(process), **facts):
         os.kill(pid, signal.SIGKILL)
         time.sleep(min(seconds, 1))
 
 
 def freeze_process(trial, node, seconds, process=None, **facts):
     process, pid = _pick(trial, node, process)
-    with trial.fault(f"freeze {process}", [node], workers="gateway" in process, **facts):
+    with trial.fault(f"freeze {process}", [node], **_reach(process), **facts):
         os.kill(pid, signal.SIGSTOP)
         time.sleep(seconds)
         os.kill(pid, signal.SIGCONT)
 
 
 def _cut(trial, kind, nodes, ways, seconds, **facts):
-    with trial.fault(kind, nodes, **facts):
+    with trial.fault(kind, nodes, front=False, **facts):
         trial.network.cut(ways)
         time.sleep(seconds)
         trial.network.cut([])
@@ -110,7 +114,7 @@ def stalled_disks(trial, nodes):
 
 
 def stall_disk(trial, node, seconds):
-    with trial.fault("stall disk", [node], workers=False), stalled_disks(trial, [node]):
+    with trial.fault("stall disk", [node], workers=False, front=False), stalled_disks(trial, [node]):
         time.sleep(seconds)
 
 
@@ -121,6 +125,7 @@ def _forget_marks(trial, node):
 def _restart_with(trial, kind, node, change):
     with trial.fault(kind, [node]):
         trial.cluster.kill(node)
+        trial.wait_for_ports(node, listening=False)  # or the dying processes would pass for the new ones
         change(trial.cluster.folder(node) / "data")
         trial.cluster.restart(node)
 

@@ -29,6 +29,7 @@ class Fault:
     began: float
     ended: float
     workers: bool = True  # the workers on its nodes may have gone unheard
+    front: bool = True  # its nodes may have been unable to answer clients
     partial: bool = False  # its nodes still had a majority in reach
     outage: bool = False  # no majority was left
     cut_off: bool = False  # its nodes heard nobody

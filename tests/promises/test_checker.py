@@ -73,6 +73,7 @@ line_with("count too old", calm_count, 5, 2.1)
 line_with("unknown with a majority", calm_count, 4, None)
 plant("gap or repeat")(lambda lines: lines.remove(roaming_read(lines)))
 plant("gap or repeat")(lambda lines: lines.append(roaming_read(lines)))
+plant("count not answered")(lambda lines: lines.append(["unanswered", *calm_count(lines)[1:4]]))
 plant("no outcome")(lambda lines: lines.remove(refusal(lines)))
 plant("two outcomes")(lambda lines: lines.append([*receipt(lines)[:7], 999, None]))
 plant("counted twice")(lambda lines: seal(lines, round=4)["listed"].append(seal(lines)["listed"][0]))
@@ -130,6 +131,15 @@ def _(lines):
 def _(lines):
     _, node, at, *_ = calm_count(lines)
     lines.append(["fault", {"kind": "x", "nodes": [node], "began": at - 3, "ended": at + 1, "cut_off": True}])
+
+
+@plant("count too high")
+def _(lines):
+    """True within 2 s of the question, but not of the answer."""
+    count = calm_count(lines)
+    count[2] = count[3] - 0.9
+    lines.append(["fleet", "w0", 10, "freeze", count[3] - 2.5, count[3] - 2.5])
+    lines[:] = [line for line in lines if line[0] != "live" or line is count]
 
 
 @plant("a moved worker left the count")

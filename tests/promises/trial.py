@@ -55,6 +55,12 @@ def steady_jobs(fanout):
     }
 
 
+def _listens(port):
+    with suppress(OSError), socket.create_connection((HOST, port)):
+        return True
+    return False
+
+
 class Trial:
     def __init__(self, folder, jobs, fleets, *, shards=2, gateways=1, proxies=False, probes=False):
         self.folder, self.fleets, self._serials = Path(folder), [], itertools.count()
@@ -115,18 +121,16 @@ class Trial:
         began = monotonic()
         yield
         for node in nodes:
-            self._wait_until_listening(node)
+            self.wait_for_ports(node, listening=True)
         facts |= {"kind": kind, "nodes": nodes, "began": began, "ended": monotonic()}
         self.write("fault", facts)
         self.wait_until_healed(kind)
 
-    def _wait_until_listening(self, node):
+    def wait_for_ports(self, node, listening):
         config, limit = self.cluster.config(node), monotonic() + HEAL_S
         port, groups = config.listen(0)[1], len(config.settings.groups)
         for offset in (0, 2, *range(REPLICA_PORT, REPLICA_PORT + groups)):
-            while monotonic() < limit:
-                with suppress(OSError), socket.create_connection((HOST, port + offset)):
-                    break
+            while _listens(port + offset) != listening and monotonic() < limit:
                 time.sleep(0.02)
 
     def wait_until_healed(self, after):
