@@ -229,7 +229,9 @@ def _start(seen, seal):
 
 
 def _surely_heard(seen, since, at):
-    """Workers that stayed well, on a well node that could talk with a well majority."""
+    """Workers that stayed well, on a well node that could talk with a well majority, or amid well gateways."""
+    if _well_gateways(seen, since, at) == set(seen.nodes):
+        return _stayed(seen, seen.nodes, since, at)
     spans = [span for span in seen.trouble if span.start <= at and span.end >= since]
     hurt = {node for span in spans if not span.cut for node in ([span.who] if span.who else seen.nodes)}
     well, cut = set(seen.nodes) - hurt, {frozenset(pair) for span in spans for pair in span.cut}
