@@ -3,7 +3,24 @@ import pytest
 from tests.sim.system.crowded import Crowded
 from tests.sim.system.world import simulate
 
+FOUND_BUGS = [
+    50,  # a seat whose worker was lost was unoffered after a failover
+    62,  # seats that no worker was offered were silent after a failover
+    120,  # and after two
+    140,  # a living worker's seat was unoffered after two
+    175,  # with no failover, a silent seat became unoffered when it was offered again and found no worker
+]
 
-@pytest.mark.parametrize("seed", [*range(14), 50, 62, 76, 120, 129, 140, 175])
+
+def seeds(quick, slow):
+    return [*quick, *(pytest.param(seed, marks=pytest.mark.slow) for seed in slow if seed not in quick)]
+
+
+@pytest.mark.parametrize("seed", seeds([*range(14), *FOUND_BUGS], range(200)))
 def test_seats_keep_their_labels_through_failovers(seed):
     simulate(seed, kind=Crowded)
+
+
+@pytest.mark.parametrize("seed", seeds([20, 22, 31, 35, 55], range(100)))
+def test_seats_keep_their_labels_when_the_leader_is_lost_between_asks(seed):
+    simulate(seed, only=["mid_ask"], kind=Crowded)
