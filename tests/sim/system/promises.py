@@ -229,7 +229,7 @@ def _start(seen, seal):
 
 
 def _surely_heard(seen, since, at):
-    """Workers that stayed well, on a well node that could talk with a well majority, or amid well gateways."""
+    """Workers that stayed well, on a well node that could talk with a majority or amid well gateways."""
     if _well_gateways(seen, since, at) == set(seen.nodes):
         return _stayed(seen, seen.nodes, since, at)
     spans = [span for span in seen.trouble if span.start <= at and span.end >= since]

@@ -8,7 +8,7 @@ FOUND_BUGS = [
     62,  # seats that no worker was offered were silent after a failover
     120,  # and after two
     140,  # a living worker's seat was unoffered after two
-    175,  # with no failover, a silent seat became unoffered when it was offered again and found no worker
+    175,  # with no failover, a silent seat was offered again, found no worker and became unoffered
 ]
 
 
