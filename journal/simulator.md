@@ -105,6 +105,22 @@ About 14,000 seeds at `0c97703` had four failures, where 1,200 and 2,000 had sho
 | 5266, 5862, 13806 | As a cut healed, each replica lacked a gateway that another heard. No count could be trusted, so a node with a majority said unknown. | The front asks again after the next census, up to four times. Taking the highest count anyway could be wrong. |
 | 10737 | A new leader waited 0.5 s past a deadline for claims, and lost power as it sealed. The next one's seal was read 23 ms too late. | The wait is 0.35 s, which leaves room for one more failover. |
 
-The full 20,000 at `67be93e` then had one failure, **which is not fixed**. In seed 18698 the leader's node reboots, and its
-successor is elected in 0.19 s but opens no round for about a second, so three starts are skipped. By reading, its takeover
-waited the full second for gateways, and `too_few_heard` held the opens until they were past `ELECTION_S`.
+The full 20,000 at `67be93e` then had one failure. In seed 18698 the leader's node rebooted, and its successor was elected in
+0.19 s but opened no round for a second, so three starts were skipped. That node had two of the four gateways. It was soon heard
+again, so they were not given up, but their old links stayed dead. A new leader opened nothing until it had heard most gateways.
+A start now waits for them only as long as a seal does, 0.35 s, by the same function.
+
+## Seats' labels
+
+Three wrong labels in a row were found [by hand](silent-or-unoffered.md), and none by 20,000 seeds: no checker compared a seal with
+the tasks that had gone out, and few seeds run out of slots. A model that had not seen the fix added both.
+
+| Product | Crowded seeds that failed | Ordinary ones |
+| --- | --- | --- |
+| Before `5380785` | 52 of 300 | |
+| `8739cf2` | 47 of 300 | |
+| `7961fae` | 107 of 800 | 5 of 2,000 |
+| `3e14df4` | None of 1,000 | None of 2,000 |
+
+It found two more kinds: a living worker's seat unoffered after two failovers, and a lost one's with no failover at all.
+Seals give counts and not seats, so two opposite errors in one round would cancel.

@@ -189,10 +189,7 @@ def _keeps_the_living(seen, seal, people, read_at):
 
 
 def _silent_were_offered(seen, seal, people, read_at):
-    """While every gateway is well, a seat is silent or failed only if its task left one."""
-    since = _start(seen, seal) - GIVE_UP_S
-    if not seen.steady_clocks or _well_gateways(seen, since, read_at) != set(seen.nodes):
-        return True
+    """A seat is silent or failed only if its task left a gateway."""
     issued = {task.seat for task in seen.issued[seal.job_id, seal.round] if task.at < read_at}
     seen.tally["seats_without_a_task"] += seal.fanout - len(issued)
     return seal.fresh + seal.failed + seal.silent <= len(issued)
