@@ -13,7 +13,7 @@ ten reachable workers would look complete. And suspects come back while a round 
 
 - **The floor** ignores liveness, so no mistake of the detector makes a thin round `complete`.
 - **The base** leaves out silent, failed and unoffered seats, and late work. The leader counts it afresh at each look,
-  from gateways' claims. A new leader takes every planned seat as owed until the gateways have reported, or 0.12 s pass.
+  from gateways' claims. A new leader takes every seat as owed until the gateways have reported or are given up.
 - **Lost seats are offered again** (`rounds/offers.py`) only when the floor needs them. The aim is a base of
   `1.03 x floor / job.quorum`: with less, the floor is the quorum, and the round waits for its slowest workers. Seats
   that nobody was offered are always tried again. Tries back off to 160 ms, and stop when less time is left than the

@@ -47,7 +47,15 @@ its rounds would wait for a second wave. Both were built, and the storms alterna
 | **Are unoffered, and go to others** (`def8305`) | 944, 932, 931 | 494,900 | 4.7, 4.2, 4.2 |
 
 The host was busy in the second row's first run, which missed the bound on cores. The fleet's CPU differed by as much as the
-cluster's, so I doubt that the cores differ. The price is 5 ms, for one rule with no exception and labels that are true.
+cluster's, so I doubt that the cores differ. The price is 5 ms, for one rule with no exception.
 
-**What nobody can know:** whether a lost gateway offered a seat after its last report. Such a seat is offered again, so at worst a
-handler runs twice, or a seal says unoffered of a seat that a lost worker had for a moment.
+I had thought that the worst of offering a seat twice was a handler that runs twice. A review found more. A frozen gateway
+thaws with its old asks and offers them too, and the chart had room for one gateway a seat. When the later claimant let the
+seat go, it was silent while the other's worker ran it: 1 of 2,230 crowded seeds with freezes. Offers for the floor had always had
+that hole. The chart now keeps a seat's last two gateways, and a gateway with two workers in a seat speaks for the living one.
+A third gateway in one seat still displaces the first.
+
+**What nobody can know:** whether a lost gateway offered a seat after its last report. Such a seat is offered again, and if no
+worker is free, the seal says unoffered of a seat that a lost worker had for a moment.
+
+The new field changed format 1 of a shard's entries, and its stored sample, under the same number. Nothing had been released.

@@ -108,7 +108,8 @@ About 14,000 seeds at `0c97703` had four failures, where 1,200 and 2,000 had sho
 The full 20,000 at `67be93e` then had one failure. In seed 18698 the leader's node rebooted, and its successor was elected in
 0.19 s but opened no round for a second, so three starts were skipped. That node had two of the four gateways. It was soon heard
 again, so they were not given up, but their old links stayed dead. A new leader opened nothing until it had heard most gateways.
-A start now waits for them only as long as a seal does, 0.35 s, by the same function.
+A start now waits for them only as long as a seal does, 0.35 s, by the same function. My first version hurried submitted rounds
+too, which have no start to miss. A review showed one sealing `short` with no gateway heard, and using up its key.
 
 ## Seats' labels
 

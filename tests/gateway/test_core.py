@@ -314,6 +314,36 @@ def test_a_new_leader_is_told_of_every_seat_that_had_a_worker_here_and_of_no_oth
         )
 
 
+def test_a_worker_that_keeps_connecting_again_leaves_few_claims():
+    bench = Bench(1)
+    bench.ask(1, 1)
+    for _ in range(20):
+        bench.gateway.door.close(1)
+        bench.run(0.02)
+        bench.join(1, bench.workers[1])
+        bench.run(0.05)
+    bench.claims, bench.session = [], (2, 1)
+    bench.update(start=[round_key(1, 1)], needs=[NEED])
+    bench.run(0.01)
+    assert bench.claims == [(0, LEFT), (0, OWED)]
+
+
+def test_a_seat_with_two_workers_is_owed_while_either_lives():
+    bench, key = Bench(2), round_key(1, 1)
+    [first] = bench.ask(1, 1)
+    times = [bench.now + later for later in (0, 2, 0, 30)]
+    bench.update(asks=[Ask(key, bytes(4), NEED, "job", b"\x01", *times, None)])
+    bench.run(0.05)
+    bench.gateway.door.close(first)
+    bench.run(0.02)
+    bench.join(first, bench.workers[first])
+    bench.run(0.1)
+    for slot, state in (first, OWED), (3 - first, SILENT):
+        bench.frozen.add(slot)
+        bench.run(1.2)
+        assert bench.claims[-1] == (0, state)
+
+
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
     bench, key = Bench(), round_key(1, 1)
     times = [bench.now + later for later in (0.15, 2, 0, 30, 0, 2)]

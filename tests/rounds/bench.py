@@ -35,7 +35,7 @@ class Bench:
         self.mute = self.gone = False  # the gateway sends no beats; the followers cannot raise it either
         self.shard, self.follower = new_shard(lambda name: self.gone), new_shard()
         self.entries, self.asks, self._outcomes = [], [], []
-        self.hurries = []
+        self.hurries, self._sessions = [], {}
         self._serials = itertools.count(1)
         self.shard.attach(GATEWAY, self.now)
         self.elect(1)
@@ -78,9 +78,9 @@ class Bench:
     def change(self, **fields):
         return self.command(ChangeJob(job=1, client=b"c", serial=next(self._serials), **fields))
 
-    def claim(self, origin, seats, state=OWED):
+    def claim(self, origin, seats, state=OWED, by=GATEWAY):
         claims = np.array([(round_key(1, origin), seat, 0, state) for seat in seats], CLAIM)
-        self._report(claims=claims.tobytes(), zones=[""])
+        self._report(by, claims=claims.tobytes(), zones=[""])
         self.run(0.02)
 
     def send(self, origin, seats, value=1, worker=None):
@@ -104,12 +104,12 @@ class Bench:
         detail, ledger = stored[records.detail_key(1, origin)], stored[records.ledger_key(1, origin)]
         return records.recall(origin, detail, ledger, self.rows(origin, seats, worker=worker)[0])
 
-    def _report(self, **fields):
-        self.shard.report(GATEWAY, Report(self._session, self.now, **fields), self.now)
+    def _report(self, name=GATEWAY, **fields):
+        self.shard.report(name, Report(self._sessions[name], self.now, **fields), self.now)
 
     def _read_updates(self):
-        for _, update in self.shard.leader.updates(self.now):
-            self._session = update.session
+        for name, update in self.shard.leader.updates(self.now):
+            self._sessions[name] = update.session
             self._outcomes += update.outcomes
             self.asks += update.asks
             self.hurries += update.hurry

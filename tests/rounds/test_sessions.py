@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.model.outcome import Code
 from tallyhouse.wire.mesh import LEFT, OWED, QUEUED, SILENT, VACANT
 from tests.rounds.bench import GATEWAY, Bench
 
@@ -116,6 +117,62 @@ def test_a_lost_workers_seat_stays_silent_when_no_other_is_free_for_it():
     bench.run(2)
     assert len(bench.asks) > 1
     assert [(seal.silent, seal.unoffered) for seal in bench.seals] == [(10, 0)]
+
+
+@pytest.mark.parametrize("claims", [(QUEUED, VACANT), (OWED, SILENT), (OWED,)])
+def test_a_seat_that_two_gateways_owe_is_owed_until_both_have_let_it_go(claims):
+    bench, thawed = half_answered(), (1, "thawed")
+    bench.shard.attach(thawed, bench.now)
+    bench.run(0.02)
+    for state in claims:
+        bench.claim(1, range(5, 10), state, by=thawed)
+    bench.run(1.2)  # it is given up
+    assert not bench.seals
+    bench.claim(1, range(5, 10), SILENT)
+    assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(5, 5)]
+
+
+def test_a_second_seat_that_finds_no_other_worker_is_unoffered():
+    bench = Bench(floor=1.0)
+    bench.submit()
+    bench.claim(1, range(9))
+    bench.claim(1, [9], VACANT)
+    bench.claim(1, [9])
+    bench.workers = 0
+    assert bench.send(1, range(9)) + bench.send(1, [9], worker=100) == [1] * 9 + [Code.SECOND_SEAT]
+    for _ in range(2):
+        bench.claim(1, [9], VACANT)
+        bench.claim(1, [9], OWED)
+        bench.send(1, [9], worker=100)
+    bench.claim(1, [9], VACANT)
+    bench.run(2)
+    assert [(seal.silent, seal.unoffered) for seal in bench.seals] == [(0, 1)]
+
+
+def test_a_submitted_round_waits_for_a_new_leader_to_hear_the_gateways():
+    bench = Bench(deadline=0.3)
+    bench.mute = True
+    bench.elect(2)
+    bench.submit()
+    bench.run(0.7)
+    bench.mute = False
+    bench.run(0.05)
+    bench.send(1, range(10))
+    assert [(seal.fresh, seal.eligible) for seal in bench.seals] == [(10, 10)]
+
+
+def test_a_round_that_opened_before_any_gateway_was_heard_goes_to_the_first_that_is():
+    bench = Bench(input=1, every=1, deadline=1)
+    bench.shard.attach((1, "slow"), bench.now)
+    bench.run(0.8)
+    bench.mute, bench.asks = True, []
+    bench.elect(2)
+    bench.run(0.45)
+    assert bench.shard.machine.jobs[1].opened == 1
+    bench.run(0.1)
+    bench.mute = False
+    bench.run(0.1)
+    assert [ask.key & 0xFF for ask in bench.asks] == [2]
 
 
 def test_a_seat_whose_worker_moved_waits_for_the_word_of_its_new_gateway():

@@ -39,10 +39,10 @@ class Holdings:
 
     def release(self, keys: Column, seats: Column, slots: Column) -> None:
         held, _ = self.find(keys, seats)
-        all_keys, all_seats, all_slots = self._rows()
-        held = held[np.isin(all_slots[held], slots)]
-        self._claim(all_keys[held], all_seats[held], all_slots[held], SILENT)
-        all_slots[held] = 0
+        held = held[np.isin(self.slots_at(held), slots)]
+        self._claim_rows(held, SILENT)
+        self._rows()[2][held] = 0
+        self._claim_rivals(held)
 
     def reassign(self, key: int, seats: Column) -> Column:
         """Forget who held these seats. Returns the ids of all who have had a seat in the round."""
@@ -56,26 +56,31 @@ class Holdings:
 
     def changed(self, changed: Column, gone: Column) -> None:
         """Both are masks by slot: of workers whose liveness changed, and of those that have left."""
-        keys, seats, slots = self._rows()
+        slots = self._rows()[2]
         hit = true_at(changed.take(slots))
         if len(hit):
-            who = slots[hit]
-            self._claim(keys[hit], seats[hit], who, np.where(self._roster.live[who], OWED, SILENT))
-            slots[hit[gone[who]]] = 0
+            self._claim_rows(hit, np.where(self._roster.live[slots[hit]], OWED, SILENT))
+            slots[hit[gone[slots[hit]]]] = 0
+            self._claim_rivals(hit)
 
     def restart(self, open_rounds: list[int]) -> None:
         """Claim everything afresh, for a new session."""
         self.open = set(open_rounds)
         self.tidy()
-        (keys, seats, slots), self._claims = self._rows(), []
-        states = np.select([slots == 0, self._roster.live[slots]], [LEFT, OWED], SILENT)
-        self._claim(keys, seats, slots, states)
+        slots, self._claims = self._rows()[2], []
+        live = self._roster.live[slots]
+        for picked, state in (slots == 0, LEFT), (~live & (slots != 0), SILENT), (live, OWED):
+            self._claim_rows(true_at(picked), state)
 
     def tidy(self) -> None:
         self._former = {key: holders for key, holders in self._former.items() if key in self.open}
         keys, seats, slots = self._rows()
-        keep = true_at(among(keys, np.array(sorted(self.open), "u8")))
-        self._parts = [(keys[keep], seats[keep], slots[keep])]
+        keep = among(keys, np.array(sorted(self.open), "u8"))
+        if 2 * len(left := true_at(keep & (slots == 0))) > np.count_nonzero(keep):  # one for a seat is enough
+            left = left[np.lexsort((seats[left], keys[left]))]
+            keep[left[1:]] = (np.diff(keys[left]) | np.diff(seats[left])) != 0
+        rows = true_at(keep)
+        self._parts = [(keys[rows], seats[rows], slots[rows])]
 
     def find(self, keys: Column, seats: Column) -> tuple[Column, Column]:
         """Our rows for any of these seats, and which of the seats each one is."""
@@ -98,6 +103,17 @@ class Holdings:
             keys, seats, slots = map(np.concatenate, zip(*self._parts, strict=True))
             self._parts = [(keys, seats, slots)]
         return self._parts[0]
+
+    def _claim_rivals(self, rows: Column) -> None:
+        """A seat that was offered again can have two workers here, and is owed while either lives."""
+        keys, seats, slots = self._rows()
+        if self._former and len(rows := rows[among(keys[rows], np.array(sorted(self._former), "u8"))]):
+            held, _ = self.find(keys[rows], seats[rows])
+            self._claim_rows(held[self._roster.live[slots[held]]], OWED)
+
+    def _claim_rows(self, rows: Column, state: Column | int) -> None:
+        keys, seats, slots = self._rows()
+        self._claim(keys[rows], seats[rows], slots[rows], state)
 
     def _claim(self, keys: Column, seats: Column, slots: Column, state: Column | int) -> None:
         if len(keys):

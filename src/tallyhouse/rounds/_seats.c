@@ -1,5 +1,6 @@
 /* The loops behind seats.py. A round's chart is a bytearray: its Terms, then a column of each of
- * gateways, states, whether the seat has been offered, and zones. */
+ * gateways, rivals, states, whether the seat has been offered, and zones. A rival is a second gateway
+ * that owes the seat, because it was offered again or its worker is moving. */
 
 #include "runs.h"
 #include <math.h>
@@ -15,18 +16,18 @@ typedef struct {
 typedef struct {
     const Terms *terms;
     size_t seats; /* 0 if there is no such chart */
-    uint32_t *gateway;
+    uint32_t *gateway, *rival;
     uint8_t *state, *offered, *zone;
 } Chart;
 
 static Chart chart_of(PyObject *data) {
     if (!data || !PyByteArray_Check(data) || (size_t)PyByteArray_GET_SIZE(data) < sizeof(Terms))
         return (Chart){0};
-    size_t seats = (PyByteArray_GET_SIZE(data) - sizeof(Terms)) / (sizeof(uint32_t) + 3);
+    size_t seats = (PyByteArray_GET_SIZE(data) - sizeof(Terms)) / (2 * sizeof(uint32_t) + 3);
     Terms *terms = (Terms *)PyByteArray_AS_STRING(data);
     uint32_t *gateway = (uint32_t *)(terms + 1);
-    uint8_t *state = (uint8_t *)(gateway + seats);
-    return (Chart){terms, seats, gateway, state, state + seats, state + 2 * seats};
+    uint8_t *state = (uint8_t *)(gateway + 2 * seats);
+    return (Chart){terms, seats, gateway, gateway + seats, state, state + seats, state + 2 * seats};
 }
 
 static PyObject *done(void) { return PyErr_Occurred() ? NULL : Py_NewRef(Py_None); }
@@ -40,8 +41,28 @@ static PyObject *give(PyObject *module, PyObject *args) {
     Chart chart = chart_of(data);
     for (const int64_t *seat = seats.buf, *end = seat + seats.len / sizeof *seat; seat < end; seat++)
         if ((uint64_t)*seat < chart.seats)
-            chart.state[*seat] = OWED, chart.gateway[*seat] = gateway;
+            chart.state[*seat] = OWED, chart.gateway[*seat] = gateway, chart.rival[*seat] = 0;
     PyBuffer_Release(&seats);
+    return done();
+}
+
+static void let_go(Chart chart, size_t seat, uint32_t gateway) {
+    if (chart.rival[seat] && chart.gateway[seat] == gateway)
+        chart.gateway[seat] = chart.rival[seat], chart.rival[seat] = 0;
+    else if (chart.gateway[seat] == gateway && chart.state[seat] == OWED)
+        chart.state[seat] = chart.offered[seat] ? SILENT : UNOFFERED;
+    else if (chart.rival[seat] == gateway)
+        chart.rival[seat] = 0;
+}
+
+static PyObject *release(PyObject *module, PyObject *args) {
+    PyObject *data;
+    unsigned gateway;
+    if (!PyArg_ParseTuple(args, "YI", &data, &gateway))
+        return NULL;
+    Chart chart = chart_of(data);
+    for (size_t seat = 0; seat < chart.seats; seat++)
+        let_go(chart, seat, gateway);
     return done();
 }
 
@@ -67,15 +88,21 @@ static PyObject *claim(PyObject *module, PyObject *args) {
             if (listed != one->key)
                 append_new(keys, PyLong_FromUnsignedLongLong(listed = one->key));
         }
-        bool owed = one->state == CLAIM_OWED || one->state == CLAIM_QUEUED;
-        if (owed || (one->state != CLAIM_LEFT && (!chart.gateway[seat] || chart.gateway[seat] == gateway))) {
-            chart.gateway[seat] = gateway;
-            chart.zone[seat] = one->zone < zone_count ? zones[one->zone] : 0;
-            if (chart.state[seat] < FRESH)
-                chart.state[seat] = owed ? OWED : UNOFFERED;
-        }
         if (chart.state[seat] == UNOFFERED && chart.offered[seat])
             chart.state[seat] = SILENT;
+        if (one->state == CLAIM_LEFT)
+            continue;
+        bool owed = one->state == CLAIM_OWED || one->state == CLAIM_QUEUED;
+        if (chart.gateway[seat] != gateway && (owed || !chart.gateway[seat])) {
+            chart.rival[seat] = chart.state[seat] == OWED ? chart.gateway[seat] : 0;
+            chart.gateway[seat] = gateway;
+        }
+        if (chart.gateway[seat] == gateway)
+            chart.zone[seat] = one->zone < zone_count ? zones[one->zone] : 0;
+        if (!owed)
+            let_go(chart, seat, gateway);
+        else if (chart.state[seat] < FRESH)
+            chart.state[seat] = OWED;
     }
     if (PyErr_Occurred())
         Py_CLEAR(keys);
@@ -193,6 +220,7 @@ static PyObject *seats_in(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"give", give, METH_VARARGS},
+    {"release", release, METH_VARARGS},
     {"claim", claim, METH_VARARGS},
     {"settle", settle, METH_VARARGS},
     {"count", count, METH_VARARGS},

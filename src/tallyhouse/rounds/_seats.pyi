@@ -5,6 +5,7 @@ from tallyhouse.wire.columns import Column
 def give(chart: bytearray, seats: Column, gateway: int, /) -> None:
     """The seats are 64 bits each."""
 
+def release(chart: bytearray, gateway: int, /) -> None: ...
 def claim(charts: dict[int, bytearray], gateway: int, claims: bytes, zones: bytes, /) -> list[int]:
     """Returns the rounds with a seat that was not known to have been offered."""
 

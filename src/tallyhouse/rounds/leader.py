@@ -226,7 +226,7 @@ class Leader:
         self._next_look = min(self._next_look, next_at)
         for key in keys:
             seating, job = self.seats.open[key], self._machine.jobs[key >> 32]
-            may_refill = clock >= seating.refill_at and self.sessions.takeover_ends is None
+            may_refill = clock >= seating.refill_at and not self.sessions.lacks_claims(seating)
             if may_refill and (dealt := self.offers.refill(job, seating, clock)):
                 entry.mixed.append(key)
                 pending.refills.append((seating, dealt))
@@ -259,7 +259,7 @@ class Leader:
         self._next_look = min(self._next_look, self._schedule.next_at)
 
     def _awaits_gateways(self, job: Job, clock: float) -> bool:
-        if self.sessions.expects_gateways(job.next_start if job.spec.every else clock, clock):
+        if self.sessions.expects_gateways(job.next_start if job.spec.every else math.inf, clock):
             return True
         return clock < self._supply_due and self.offers.awaits_supply(job.spec)
 

@@ -23,7 +23,7 @@ ZONES = 256  # at one time; further zones are reported as unknown
 FLOOR_MARGIN = 1.03
 
 _TERMS = struct.Struct("<dddd")  # a chart's head: see _seats.c
-_SEAT_BYTES = 7
+_SEAT_BYTES = 11
 
 
 @dataclass(slots=True)
@@ -88,7 +88,7 @@ class Seats:
 
     def state(self, seating: Seating) -> Column:
         fanout = seating.round.spec.fanout
-        return np.frombuffer(seating.chart, "u1", fanout, _TERMS.size + 4 * fanout)
+        return np.frombuffer(seating.chart, "u1", fanout, _TERMS.size + 8 * fanout)
 
     def unclaimed(self, seating: Seating) -> Column:
         """A mask of the inherited seats that no gateway has spoken for."""
@@ -101,13 +101,11 @@ class Seats:
     def release(self, gateway: int) -> None:
         """It no longer owes its seats."""
         self._numbered.pop(gateway, None)
-        for seating in self.open.values():
-            state = self.state(seating)
-            theirs = true_at((state == OWED) & (self.gateway(seating) == gateway))
-            state[theirs] = np.where(self._offered(seating)[theirs], SILENT, UNOFFERED)
+        for chart in self._charts.values():
+            _seats.release(chart, gateway)
 
     def claim(self, gateway: int, claims: bytes, zones: list[str]) -> None:
-        """The last gateway to say that a seat is owed speaks for it from then on."""
+        """A seat is owed until each of the last two gateways to say so has taken that back."""
         known = self._numbered.get(gateway)
         if known is None or known[0] != zones:
             known = self._numbered[gateway] = zones, self._number(zones)
@@ -131,7 +129,7 @@ class Seats:
 
     def _offered(self, seating: Seating) -> Column:
         fanout = seating.round.spec.fanout
-        return np.frombuffer(seating.chart, "?", fanout, _TERMS.size + 5 * fanout)
+        return np.frombuffer(seating.chart, "?", fanout, _TERMS.size + 9 * fanout)
 
     def _number(self, zones: list[str]) -> bytes:
         """When the table is full, a zone that no gateway lists and no open seat has gives up its number."""

@@ -70,15 +70,16 @@ class Sessions:
         return True
 
     def expects_gateways(self, start: float, clock: float) -> bool:
-        """A round that opened now would go to a few gateways, or to none. It too waits only a little."""
-        if not self._may_hold_up(min(start, self._led_at), clock):
-            return False
-        return 2 * sum(session.stamp is not None for session in self) <= len(self)
+        """A round that opened now would go to few gateways, or none. A scheduled start waits little."""
+        return self._may_hold_up(start, clock) and 2 * sum(s.stamp is not None for s in self) <= len(self)
+
+    def lacks_claims(self, seating: Seating) -> bool:
+        return bool(self.takeover_ends and self._seats.unclaimed(seating).any())
 
     def expects_claims(self, seating: Seating, clock: float) -> bool:
         """Even a round with its quorum, or overdue, waits a little: seats of the long dead count as owed."""
         due = seating.round.due
-        return self._may_hold_up(due, clock) and (due <= clock or bool(self._seats.unclaimed(seating).any()))
+        return self._may_hold_up(due, clock) and (due <= clock or self.lacks_claims(seating))
 
     def judge(self, clock: float) -> None:
         stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing

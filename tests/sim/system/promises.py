@@ -161,7 +161,7 @@ def honest_status(seen):
             fresh = sum(work.origin == number for work in people)
             facts["its counts"] = (seal.fresh, seal.late) == (fresh, len(people) - fresh)
             facts["the seats of the living"] = _keeps_the_living(seen, seal, people, reads[0][0])
-            facts["its silent seats"] = _silent_were_offered(seen, seal, people, reads[0][0])
+            facts["its silent seats"] = _silent_were_offered(seen, seal, reads[0][0])
             facts["its unoffered seats"] = _unoffered_were_not(seen, seal, people, reads[0][0])
         for fact in [fact for fact, holds in facts.items() if not holds]:
             yield f"a seal is wrong about {fact}: {seal}"
@@ -188,7 +188,7 @@ def _keeps_the_living(seen, seal, people, read_at):
     return seal.owed + seal.failed + seal.unoffered >= len(living) and seal.owed + seal.failed >= len(early)
 
 
-def _silent_were_offered(seen, seal, people, read_at):
+def _silent_were_offered(seen, seal, read_at):
     """A seat is silent or failed only if its task left a gateway."""
     issued = {task.seat for task in seen.issued[seal.job_id, seal.round] if task.at < read_at}
     seen.tally["seats_without_a_task"] += seal.fanout - len(issued)

@@ -24,3 +24,9 @@ def test_seats_keep_their_labels_through_failovers(seed):
 @pytest.mark.parametrize("seed", seeds([20, 22, 31, 35, 55], range(100)))
 def test_seats_keep_their_labels_when_the_leader_is_lost_between_asks(seed):
     simulate(seed, only=["mid_ask"], kind=Crowded)
+
+
+# In 237 a thawed gateway took a living worker's seat, and then found no worker for it.
+@pytest.mark.parametrize("seed", seeds([237], range(100)))
+def test_seats_keep_their_labels_when_gateways_freeze(seed):
+    simulate(seed, only=["pause", "pause", "worker_deaths"], kind=Crowded)
