@@ -1,9 +1,24 @@
 import asyncio
 import gc
+import subprocess
 import sys
 import weakref
 
 from tallyhouse.node import garbage
+
+FREED_BY_A_THREAD = """
+import asyncio, psutil
+from tallyhouse.node import garbage, process
+
+async def main():
+    before = psutil.Process().memory_info().rss
+    await asyncio.to_thread(lambda: len(b"x" * 12_000_000))
+    garbage.trim_steadily()
+    print(psutil.Process().memory_info().rss - before)
+
+process._tune()
+asyncio.run(main())
+"""
 
 
 class Cycle:
@@ -30,3 +45,7 @@ def test_young_cycles_go_soon_and_old_ones_once_the_heap_has_grown(monkeypatch):
         asyncio.run(run())
     finally:
         gc.enable()
+
+
+def test_a_trim_returns_what_another_thread_has_freed():
+    assert int(subprocess.check_output([sys.executable, "-c", FREED_BY_A_THREAD])) < 4_000_000

@@ -23,7 +23,7 @@ TITLE = "th-"  # begins each child's name in ps and top
 SWITCH_S = 0.001  # the longest that a disk thread may keep the interpreter from the loop
 MAP_BYTES = 16 << 20
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_THP_DISABLE = 1, 15, 41
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 log = logging.getLogger(__name__)
 
@@ -69,6 +69,7 @@ def _tune() -> None:
     libc = ctypes.CDLL(None)
     libc.mallopt(_M_MMAP_THRESHOLD, MAP_BYTES)
     libc.mallopt(_M_TRIM_THRESHOLD, 2 * MAP_BYTES)
+    libc.mallopt(_M_ARENA_MAX, 1)  # malloc_trim leaves the top of a thread's own arena resident
     libc.prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # one huge page can take milliseconds
 
 
