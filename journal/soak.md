@@ -41,7 +41,64 @@ deals them again. That is slow, since half come back: 21 s after a restart the s
 
 Replicas grew in steps, at faults, and were level between them. In a storm, `malloc_trim` gave back 15 to 80 MB from each,
 in 5 to 30 ms, so it now runs once a minute. That lowered the level by a tenth, but not the slope: replicas still
-gained 2.5% in the last quarter, about 1.4 MB a minute each. The first quarter includes the start. Whether it ends was not shown.
+gained 2.5% in the last quarter, about 1.4 MB a minute each. The first quarter includes the start.
+
+To see what grew, every shard replica logged its allocators' figures and its containers' sizes each 10 s, through a whole
+soak at `7961fae` on 24 cores. These are means of the nine processes, in MB unless they are counts.
+
+| Quarter | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Resident | 221 | 242 | 248 | 248 |
+| In use from `malloc` | 106 | 111 | 112 | 112 |
+| SQLite's part of that | 10 | 10 | 10 | 10 |
+| In use by Python's small objects | 42 | 52 | 51 | 50 |
+| Names held, thousands | 56 | 109 | 100 | 99 |
+| Resident in threads' arenas, from the third minute | 32 | 35 | 37 | 39 |
+| The snapshot's file, from the seventh minute | | 11.3 | 12.1 | 12.7 |
+
+Nothing leaks: what is in use is level from the second quarter. Three things moved the resident size.
+
+- **Names** made half of the first step. They are kept in two generations of 300 s, so their number is a sawtooth that first
+  peaks at 600 s. A live worker's name was in both. It now leaves the older when it is retold, which took the second
+  quarter's 109,000 to 83,000, and the last's 99,000 to 74,000.
+- **Snapshots** made the creep. `zstandard.compress` returns bytes that keep room for the whole input: a 43-byte result
+  occupied 771 kB. So an 11 MB snapshot held 65 MB of pieces, its thread's arena grew from 33 MB to 66 or 98, and
+  more and more of that was touched. `malloc_trim` does not return the top of such an arena. Pieces are now compressed
+  one at a time, as the encoder reaches them, and all threads share one arena.
+- **A restart** leaves a hole of up to 140 MB in the main heap, probably from replaying the log. The process is up to 120 MB
+  larger until its first trim, and later buffers wander over the hole. That moves a quarter by a few percent either way, and is not fixed.
+
+A second soak had the changes to names and pieces, and a different allocator setting on each shard. So all three met the
+same faults, with three processes each. It had no violation.
+
+| Setting | Resident by quarter, MB | Cores: leader, follower | p99, worst, ms | Kept |
+| --- | --- | --- | --- | --- |
+| As before | 220, 238, 238, 244 | 0.267, 0.104 | 917, 1,136 | |
+| Map blocks from 4 MiB, not 16 | 213, 231, 247, 228 | 0.271, 0.103 | 916, 1,154 | No: it drew the largest holes at restarts, and did not help with them |
+| One arena | 212, 222, 224, 222 | 0.274, 0.103 | 914, 1,023 | Yes |
+
+The leader's extra 2.6% did not repeat. In two runs of `calm.toml`, with one arena on another shard each time, it took
+0.283 cores beside 0.284 and 0.281, then 0.304 beside 0.306 and 0.304. Shards with equal settings differed by up to 20 MB in
+the first soak, so the last row is one sample, and not a proof.
+
+I also wrote one real snapshot eight times in an idle process of 146 MB. Its CPU time was too noisy to rank these.
+
+| Change | After a snapshot, MB | After a trim, MB | Page faults a snapshot |
+| --- | --- | --- | --- |
+| None | 178 | 159 | 5,400 |
+| Copy each piece to its exact size | 180 | 174 | 1,600 |
+| One arena | 161 | 147 | 7,900 |
+| One piece at a time | 170 | 159 | 1,700 |
+| That, and map from 4 MiB | 159 | 150 | 4,200 |
+| That, and trim from 8 MiB free, not 32 | 159 | 147 | 4,200 |
+| That, and one arena | 170 | 147 | 2,800 |
+
+The wrong guesses were SQLite's cache (full after 15 s), mapped files (11 to 16 MB throughout), cycles that keep an old
+leader or state alive (none in the first six minutes), and that compressing one piece at a time would be enough.
+
+**Still rising at the end:** the snapshot's file, by about 0.13 MB a minute, probably because churn makes seats compress
+worse. It cannot much exceed the 65 MB of seats in it. Closed jobs also stay until they are deleted: 83 more a shard
+here, of at most 20,000. No run was longer than 20 minutes.
 
 ## One seat in 30 million
 
