@@ -53,6 +53,12 @@ class Bench:
         held = ((slot, task) for slot, core in self.workers.items() for task in core.tasks.values())
         return {slot: task for slot, task in held if task.round == number}
 
+    def ask_again(self, number, seats):
+        key, data = round_key(1, number), np.arange(seats, dtype="<u4").tobytes()
+        times = [self.now + later for later in (0, 2, 0, 30)]
+        self.update(asks=[Ask(key, data, NEED, "job", b"\x01", *times, None)])
+        self.run(0.05)
+
     def finish(self, tasks, value=1):
         for slot, task in tasks.items():
             self.workers[slot].finish(task, results.of_value(value), self.now)

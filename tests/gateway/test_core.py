@@ -329,11 +329,9 @@ def test_a_worker_that_keeps_connecting_again_leaves_few_claims():
 
 
 def test_a_seat_with_two_workers_is_owed_while_either_lives():
-    bench, key = Bench(2), round_key(1, 1)
+    bench = Bench(2)
     [first] = bench.ask(1, 1)
-    times = [bench.now + later for later in (0, 2, 0, 30)]
-    bench.update(asks=[Ask(key, bytes(4), NEED, "job", b"\x01", *times, None)])
-    bench.run(0.05)
+    bench.ask_again(1, 1)
     bench.gateway.door.close(first)
     bench.run(0.02)
     bench.join(first, bench.workers[first])
@@ -342,6 +340,30 @@ def test_a_seat_with_two_workers_is_owed_while_either_lives():
         bench.frozen.add(slot)
         bench.run(1.2)
         assert bench.claims[-1] == (0, state)
+
+
+def test_a_seat_is_still_owed_by_a_worker_that_moved_here_when_its_first_one_dies():
+    there, here = Bench(3), Bench(1)
+    there.ask(9, 2)
+    [slot], _ = there.ask(1, 1), here.ask(1, 1)
+    here.join(2, there.workers[slot])
+    here.run(0.3)
+    here.gateway.door.close(1)
+    here.frozen.add(1)
+    here.run(0.1)
+    assert (here.live(), here.claims[-1]) == (1, (0, OWED))
+
+
+@pytest.mark.parametrize(("outcome", "state"), [(None, OWED), (Code.SECOND_SEAT, VACANT)])
+def test_a_seat_that_is_asked_for_again_stays_with_a_living_worker_unless_it_was_refused(outcome, state):
+    bench = Bench(1, slots=1)
+    tasks = bench.ask(1, 1)
+    if outcome:
+        bench.finish(tasks)
+        bench.answer(outcome)
+        bench.ask(2, 1)
+    bench.ask_again(1, 1)
+    assert bench.claims[-1] == (0, state)
 
 
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():

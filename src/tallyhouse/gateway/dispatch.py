@@ -95,7 +95,7 @@ class Dispatch:
     def _pick(self, item: _Asked, seats: Column, turns: Column) -> Column:
         """The places in `turns` of the first workers that may take these seats."""
         roster, stamp = self._roster, item.ask.stamp
-        seated = item.holdings.reassign(item.ask.key, seats) if stamp is None else ()
+        seated = item.holdings.reopen(item.ask.key) if stamp is None else ()
         for some in turns[: len(seats) + 16], turns:
             able = roster.free(some)
             able &= ~np.isin(roster.worker[some], seated) if stamp is None else roster.returned[some] < stamp

@@ -20,6 +20,7 @@ class Holdings:
         self._parts: list[Rows] = [_NONE]
         self._claims: list[bytes] = []
         self._former: dict[int, Column] = {}  # by round, once its seats are offered again
+        self._shared: set[int] = set()  # rounds in which a seat may have two workers here
 
     @property
     def has_claims(self) -> bool:
@@ -31,37 +32,43 @@ class Holdings:
 
     def add(self, keys: Column, seats: Column, slots: Column) -> None:
         self._parts.append((keys, seats, slots))
-        self._claim(keys, seats, slots, np.where(self._roster.live[slots], OWED, SILENT))
+        self._claim(keys, seats, slots, np.where(self._roster.live[slots], OWED, LEFT))
+
+    def adopt(self, keys: Column, seats: Column, slots: Column) -> None:
+        """Seats that workers brought with them from an earlier connection."""
+        self._shared.update(keys.tolist())
+        self.add(keys, seats, slots)
 
     def claim_empty(self, key: int, seats: Column, state: int) -> None:
-        """For seats that were asked for here, and have no worker."""
-        self._claim(np.full(len(seats), key, "u8"), seats, np.zeros(len(seats), int), state)
+        """For seats that were asked for here, and have not been given to a worker."""
+        keys = np.full(len(seats), key, "u8")
+        self._claim(keys, seats, np.zeros(len(seats), int), state)
+        self._claim_living(keys, seats)
 
-    def release(self, keys: Column, seats: Column, slots: Column) -> None:
+    def release(self, keys: Column, seats: Column, slots: Column, state: int = SILENT) -> None:
         held, _ = self.find(keys, seats)
         held = held[np.isin(self.slots_at(held), slots)]
-        self._claim_rows(held, SILENT)
+        self._claim_rows(held, state)
         self._rows()[2][held] = 0
-        self._claim_rivals(held)
+        self._claim_living(keys, seats)
 
-    def reassign(self, key: int, seats: Column) -> Column:
-        """Forget who held these seats. Returns the ids of all who have had a seat in the round."""
-        keys, held_seats, slots = self._rows()
-        rows = true_at(keys == key)
+    def reopen(self, key: int) -> Column:
+        """Some of its seats are to be offered again. Returns the ids of all who have had one."""
+        keys, _, slots = self._rows()
+        self._shared.add(key)
         holders = self._former[key] = np.union1d(
-            self._roster.worker[slots[rows]], self._former.get(key, _NONE[0])
+            self._roster.worker[slots[keys == key]], self._former.get(key, _NONE[0])
         )
-        slots[rows[np.isin(held_seats[rows], seats)]] = 0
         return holders
 
     def changed(self, changed: Column, gone: Column) -> None:
         """Both are masks by slot: of workers whose liveness changed, and of those that have left."""
-        slots = self._rows()[2]
+        keys, seats, slots = self._rows()
         hit = true_at(changed.take(slots))
         if len(hit):
             self._claim_rows(hit, np.where(self._roster.live[slots[hit]], OWED, SILENT))
             slots[hit[gone[slots[hit]]]] = 0
-            self._claim_rivals(hit)
+            self._claim_living(keys[hit], seats[hit])
 
     def restart(self, open_rounds: list[int]) -> None:
         """Claim everything afresh, for a new session."""
@@ -74,6 +81,7 @@ class Holdings:
 
     def tidy(self) -> None:
         self._former = {key: holders for key, holders in self._former.items() if key in self.open}
+        self._shared &= self.open
         keys, seats, slots = self._rows()
         keep = among(keys, np.array(sorted(self.open), "u8"))
         if 2 * len(left := true_at(keep & (slots == 0))) > np.count_nonzero(keep):  # one for a seat is enough
@@ -104,12 +112,11 @@ class Holdings:
             self._parts = [(keys, seats, slots)]
         return self._parts[0]
 
-    def _claim_rivals(self, rows: Column) -> None:
-        """A seat that was offered again can have two workers here, and is owed while either lives."""
-        keys, seats, slots = self._rows()
-        if self._former and len(rows := rows[among(keys[rows], np.array(sorted(self._former), "u8"))]):
-            held, _ = self.find(keys[rows], seats[rows])
-            self._claim_rows(held[self._roster.live[slots[held]]], OWED)
+    def _claim_living(self, keys: Column, seats: Column) -> None:
+        """A seat with two workers is owed while either lives, so the living have the last word."""
+        if self._shared and (shared := among(keys, np.array(sorted(self._shared), "u8"))).any():
+            held, _ = self.find(keys[shared], seats[shared])
+            self._claim_rows(held[self._roster.live[self.slots_at(held)]], OWED)
 
     def _claim_rows(self, rows: Column, state: Column | int) -> None:
         keys, seats, slots = self._rows()

@@ -69,7 +69,7 @@ class Intake:
     def _hand_on(self, shard: int, note: int, rows: Column, blobs: list[bytes]) -> None:
         if shard and note:
             holdings = self._lane(shard).holdings
-            (holdings.add if note == HELD else holdings.release)(rows["key"], rows["seat"], rows["slot"])
+            (holdings.adopt if note == HELD else holdings.release)(rows["key"], rows["seat"], rows["slot"])
         elif shard:
             self._lane(shard).add((rows, blobs))
         elif not note:

@@ -22,6 +22,7 @@ from tallyhouse.wire.mesh import (
     RETELL_S,
     TICK_S,
     TICK_SLACK_S,
+    VACANT,
     Report,
     Sealed,
     Update,
@@ -126,6 +127,8 @@ class Lane:
             ):
                 if len(picked := true_at(outcomes == code.value)):
                     queue.append(take_results(batch, picked))
+        if len(spare := batch[0][true_at(outcomes == Code.SECOND_SEAT.value)]):
+            self.holdings.release(spare["key"], spare["seat"], spare["slot"], VACANT)
         self._mail.answer(batch[0], outcomes)
 
     def take_retired(self) -> Batch | None:
