@@ -53,6 +53,7 @@ I had thought that the worst of offering a seat twice was a handler that runs tw
 thaws with its old asks and offers them too, and the chart had room for one gateway a seat. When the later claimant let the
 seat go, it was silent while the other's worker ran it: 1 of 2,230 crowded seeds with freezes. Offers for the floor had always had
 that hole. The chart now keeps a seat's last two gateways, and a gateway with two workers in a seat speaks for the living one.
+My first version did that only in rounds that had been offered again at that gateway, and the next check moved a second worker there.
 A third gateway in one seat still displaces the first.
 
 **What nobody can know:** whether a lost gateway offered a seat after its last report. Such a seat is offered again, and if no

@@ -125,3 +125,12 @@ the tasks that had gone out, and few seeds run out of slots. A model that had no
 
 It found two more kinds: a living worker's seat unoffered after two failovers, and a lost one's with no failover at all.
 Seals give counts and not seats, so two opposite errors in one round would cancel.
+
+## A leader that could not commit, and stayed
+
+Seeds 0 to 19,999 at `ee29562` had one failure, an old bug that the changed timings brought into reach. In 14112 the leader was
+cut from one follower, and then its disk filled. It heard a majority, so it stayed. It needed its own disk for a majority, so
+nothing committed, and a hand-over waits for the last entry to commit. Two well replicas stood idle for as long as the disk was full.
+
+Handing over without that wait would be about 0.15 s quicker, but not before a term's first commit. Instead a leader counts itself
+toward its majority only while its disk keeps up with its followers'. With every disk slow it still counts.

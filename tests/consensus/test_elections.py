@@ -134,6 +134,18 @@ def test_a_leader_whose_disk_stalls_goes_on_committing_and_hands_over():
     assert group.a.status().alarm == "the disk has stalled"
 
 
+@pytest.mark.parametrize(("nodes", "cut"), [("abc", "b"), ("abcde", "bc")])
+def test_a_leader_that_needs_its_own_stalled_disk_for_a_majority_steps_down(nodes, cut):
+    group = Group(nodes).start().settle()
+    group.run(0.3)
+    group.network.partition("a", cut)
+    group.run(1)
+    assert group.leader is group.a
+    group.a.sync_s = 30
+    group.run(0.05)
+    assert group.commits(0.6)
+
+
 def test_a_group_whose_disks_are_all_slow_still_elects_and_commits():
     group = Group().start().settle()
     group.run(0.3)

@@ -56,8 +56,10 @@ class Leader:
         self._disk_kept_up_at = now
 
     def has_quorum(self, now: float) -> bool:
+        """It counts itself only while its disk keeps up, or it could lead for ever and commit nothing."""
         if now >= self._depose_at:
-            self._depose_at = self._quorum_value(lambda peer: peer.heard_at, now) + self._tuning.quorum_s
+            heard_at = self._quorum_value(lambda peer: peer.heard_at, self._disk_kept_up_at)
+            self._depose_at = heard_at + self._tuning.quorum_s
         return now < self._depose_at
 
     def step(self, now: float) -> None:

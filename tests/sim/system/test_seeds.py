@@ -23,6 +23,7 @@ FOUND_BUGS = [
     13806,
     10737,  # a new leader waited half a second past a deadline, and was lost as it sealed
     18698,  # a new leader opened no round for a second, as half of the gateways had gone with a reboot
+    14112,  # a leader with a full disk reached one follower, and neither committed nor stepped down
 ]
 PROMISES = {
     "receipt_before_the_sync": {1},
