@@ -15,8 +15,8 @@ fan-out 1,000 every 2 s, on three nodes that each led one shard.
 The audit was told nothing of the slow disks or the clocks, so it made no allowance for them.
 
 [machines-power.toml](../scenarios/machines-power.toml) and [machines-disks.toml](../scenarios/machines-disks.toml)
-give the load and each fault's time. They were written for the runs at e437b50, whose fleet was on four machines of
-4 cores. The earlier runs' files were not kept.
+give the load and each fault's time. They were written for the runs at e437b50. Those and later ones had their fleet on four
+machines of 4 cores. The earlier runs' files were not kept.
 
 ## Every run
 
@@ -32,13 +32,17 @@ give the load and each fault's time. They were written for the runs at e437b50, 
 | Power, partitions | e437b50 | 4 cores | 0 | 3.0 million contributions. Each fault came within 0.6 s of its time. Over 2 s from the three times without a majority, every round was complete: p99 1,045 ms, worst 1,653 ms. With them, p99 5,662 ms and 239 skipped starts. |
 | Disks, clocks, blank | e437b50 | 4 cores | 0 | Void for the blank node, which a mistake in launching started 30 s late, after the load had ended. 3.7 million contributions. p99 942 ms, worst 993 ms, failover 156 ms. |
 | Disks, clocks, blank | e437b50 | 4 cores | 0 | The same scenario, on time. 3.7 million contributions. p99 938 ms, worst 997 ms, failover 167 ms. The blank node was serving within 4 s, and led its shard after 8 s. |
+| Power, partitions | ee29562 | 4 cores | 0 | 3.0 million contributions. Each fault came within 0.6 s of its time. Over 2 s from the three times without a majority, every round was complete: p99 1,099 ms, worst 1,706 ms. With them, p99 6,194 ms and 256 skipped starts. |
+| Disks, clocks, blank | ee29562 | 4 cores | 0 | Void for the blank node, which the same mistake started 30 s late. 3.7 million contributions. p99 949 ms, worst 1,031 ms, failover 161 ms. |
+| Disks, clocks, blank | ee29562 | 4 cores | 0 | The same scenario, on time. 3.7 million contributions. p99 948 ms, worst 1,163 ms, failover 185 ms. The blank node was serving within 4 s, and led its shard after 7 s. |
 
 No run lost a receipt, counted anything twice, or showed two versions of a seal.
 
 Across machines, the audit does not know which node is cut off, and allows 5 s for a fault to end. So two things were
 read from the records of the power run at e437b50. Each node that was cut off stopped giving a count within 1.2 s.
 The overdue seals were all in their readers' hands 1.8 and 1.6 s after the nodes were due to be started again, and 1.1 s
-after the last heal was due.
+after the last heal was due. At ee29562 the counts stopped within 1.1 s, and the seals took 2.5, 2.0 and 0.8 s. The 2.5 s
+includes 1.4 s until the last node was listening.
 
 ## What they found
 

@@ -31,6 +31,7 @@ replicas goes silent and loses power in the flood, and another is frozen later.
 | storm 1 | 4ef6a6f | 3 | 37,017 | 10,540 | 16.7 | The tunnels were full from the start. |
 | storm 0.6 | 4ef6a6f | 3 | 2,407 | 8,285 | 8.3 | They were full in the warm-up, and whenever a node was away. |
 | storm 1 | dde2683 | 9, 9 shards | 0 | 944 | 13.5 | Failover 229 ms. It met every bound but those on CPU and memory. |
+| storm 1 | ee29562 | 9, 9 shards | 4,206 | 5,061 | 20.5 | All of promise 3, and all begun in the warm-up: see [below](#the-storm-at-ee29562). Failover 602 ms. |
 
 "Before c78707c" is that commit's change to the live count on an earlier main, before the inner loops moved to C.
 
@@ -74,6 +75,37 @@ on 1,000 machines, 795 small ones did start once, but that took 23 minutes and l
 No run showed a lost receipt, a double count or two versions of a seal. The two largest counts of violations are
 results that had no outcome when the drill stopped waiting. The collapse also counted 1,691 late results past their window.
 In the one job examined, its schedule had been shifted by about 0.6 s, as below, which accounts for the examples.
+
+### The storm at ee29562
+
+Nine nodes of 8 cores had three replicas of each shard and four gateways each. The fleet was on 20 machines of
+6 cores, ten of them auditors, and its lag was 7 ms at p99. The node that led the catalog and a shard was cut off, lost
+power, and came back with its marks cleared. Another shard's leader was frozen. Each fault began within 0.3 s of its time.
+It was run once, and audited 35.9 million contributions.
+
+| Violations | What they were |
+| --- | --- |
+| 416 | Seals of the warm-up that reached their readers up to 4.6 s past the deadline. |
+| 3,790 | Later rounds of 196 jobs whose schedules had slipped by one or two whole periods. 92 of them were never opened, since their jobs closed first. |
+
+**The tunnels were full in the warm-up.** Each node took in 45,000 to 66,000 packets a second. All nine dropped some,
+up to 2,500 a second, and each resent 900 to 2,800 segments a second. The fleet's machines dropped none. Of the 2,340 rounds
+that began then, 1,925 were not complete.
+
+**The audit counted one slip in every later round.** The seals' own start times show a single gap in each of the 196
+jobs, before round 4, 5 or 6, and no skipped start. That is what a job does when it has no input: the start passes, and
+is not reported as missed. All 196 belong to five of the ten drivers, whose calls the full tunnels presumably held for
+longer than the 3 s by which they submit ahead. The drill does not record when an input was accepted, so this is inferred.
+The audit keeps to the first schedule, and finds each later seal 2 or 4 s late.
+
+**The faults broke nothing more.** Every timed round was complete, and `tasks_per_seat` was 0.998. Counted from the seals'
+own starts, p50 was 1,012 ms, p99 1,818 ms and the worst 2,811 ms, which is inside promise 3. Two nodes again dropped
+about 1,500 packets a second in the 5 s after the freeze.
+
+**Why it was worse than at dde2683 is not settled.** The machines were slow: two tunnels were full at 45,000 packets a
+second, and nodes lost up to 1.1 cores to their hosts. But the load on them was also higher. A worker got 3.0 frames a
+second where it had got 2.1, and a calm node handled 36,000 packets each way where it had handled 33,000. Slow rounds cause
+hurries, so that may be an effect. Only both commits on the same machines would tell.
 
 ## What broke
 
