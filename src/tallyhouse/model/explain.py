@@ -104,6 +104,7 @@ def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
         only = f"only {counted(seal.eligible, 'live worker')} had {need}"
         return f"{only}, and a worker takes one seat a round. Add workers, or lower the fan-out."
     if seal.status == "complete" and seal.closed_by != "deadline":
-        return "the round closed before a worker was free."
+        return "the round closed before a worker was free, or their gateway was lost."
     busy = f"{idle:,} of the {counted(seal.eligible, 'live worker')} with {need} were busy"
-    return f"{busy}, or benched for failing. Add workers or slots, or keep fewer rounds open."
+    other = "benched for failing, or on a gateway that was lost"
+    return f"{busy}, {other}. Unless a node failed, add workers or slots, or keep fewer rounds open."
