@@ -8,8 +8,8 @@ from time import monotonic, sleep
 import msgspec
 
 HEADER = struct.Struct("<IHH")
-HELLO, BEAT, NUMBERS, WELCOME, REJECT, TASKS, OUTCOMES = 1, 2, 3, 16, 17, 18, 19
-INT = 2
+HELLO, BEAT, NUMBERS, WELCOME, REJECT, TASKS, OUTCOMES, MOVE = 1, 2, 3, 16, 17, 18, 19, 20
+INT, HELD = 2, 6
 NOT_OFFERED = 0xFFFFFF00 + 39  # a refusal
 WORKER_PORT = 2
 WAIT_S = 10
@@ -21,16 +21,18 @@ class ByHand:
         self._identity, self._socket, self._tickets = b"", None, []
         self._slots, self.done = slots, 0  # tasks that it says are finished
 
-    def connect(self, node):
+    def connect(self, node, held=()):
         """A gateway turns workers away while it reaches no leader, as it may in a new cluster."""
         limit = monotonic() + WAIT_S
-        while (reply := self._greet(node)).get("error") == "Unavailable" and monotonic() < limit:
+        while (reply := self._greet(node, len(held))).get("error") == "Unavailable" and monotonic() < limit:
             sleep(0.05)
         assert "identity" in reply, reply
         self._identity = reply["identity"]
         self._send(BEAT)
+        for ticket in held:
+            self._send(NUMBERS, ticket + struct.pack("<Hq", HELD, WAIT_S * 1000))
 
-    def _greet(self, node):
+    def _greet(self, node, busy):
         self.close()
         host, _, port = self._profile["nodes"][node].rpartition(":")
         self._socket, self._buffer = socket.create_connection((host, int(port) + WORKER_PORT), 0.1), b""
@@ -40,6 +42,7 @@ class ByHand:
             "name": "by-hand",
             "identity": self._identity,
             "slots": self._slots,
+            "busy": busy,
         }
         self._send(HELLO, msgspec.msgpack.encode(hello | {"handlers": [[self._handler, None]]}))
         return msgspec.msgpack.decode(self._next(WELCOME, REJECT, beat=False))

@@ -36,6 +36,23 @@ def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seco
     assert len(during) >= 5 * seconds - 1 and during[-3].status == "complete"
 
 
+@pytest.mark.slow
+def test_the_others_keep_sealing_when_the_leader_has_a_stalled_disk_and_one_follower(tmp_path):
+    with Trial(tmp_path, {"j": JOB}, [30], shards=1, proxies=True) as trial:
+        time.sleep(2)
+        leader = trial.leader(1)
+        pair = [leader, faults.others(trial, leader)[0]]
+        with trial.fault("cut link and stall disk", pair, front=False, partial=True):
+            trial.network.cut([pair, pair[::-1]])
+            time.sleep(1)
+            with faults.stalled_disks(trial, [leader]):
+                time.sleep(4)
+            trial.network.cut([])
+        time.sleep(1)
+        record = trial.finish()
+    assert not report.broken(record)
+
+
 @pytest.mark.parametrize("fault", [faults.isolate, faults.mute, faults.deafen])
 def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, fault):
     def follow():

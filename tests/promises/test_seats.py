@@ -1,6 +1,6 @@
-"""Whether a seat is silent or unoffered does not depend on which leader seals it.
+"""Whether a seat is owed, silent or unoffered does not depend on which leader or gateway speaks for it.
 
-Two rounds of ten seats start together on fifteen workers of one slot, so five seats find no worker.
+In a crowd, two rounds of ten seats start on fifteen workers of one slot, so five seats find no worker.
 """
 
 import os
@@ -13,7 +13,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
-from tests.promises.by_hand import WAIT_S, ByHand
+from tests.promises.by_hand import MOVE, WAIT_S, ByHand
 
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 10, "quorum": 1, "floor": 0.3}
 SCHEDULE = {"every": 600, "deadline": 60, "input": "q", "paused": True}
@@ -34,7 +34,10 @@ class Busy(ByHand):
 
     def __init__(self, profile, node):
         super().__init__(profile, "h", slots=1)
-        self.connect(node)
+        self.join(node)
+
+    def join(self, node):
+        self.connect(node, held=[self.task] if self.task else [])
         self._alive, self._thread = True, threading.Thread(target=self._listen)
         self._thread.start()
 
@@ -47,9 +50,19 @@ class Busy(ByHand):
         self.done += 1
         self.answer(ticket, 1)
 
-    def die(self):
+    def freeze(self):
         self._alive = False
         self._thread.join()
+
+    def move_when_told(self, node):
+        self.freeze()
+        self._next(MOVE)
+        self.close()
+        time.sleep(0.02)  # the longest that the library waits
+        self.join(node)
+
+    def die(self):
+        self.freeze()
         self.close()
 
     def _listen(self):
@@ -61,9 +74,8 @@ class Busy(ByHand):
 class Crowd:
     """`ten` have one round's seats, and `five` have half of those of `job`'s."""
 
-    def __init__(self, cluster, client, cleanup):
-        self._cluster, self._client, self._cleanup = cluster, client, cleanup
-        workers = [self.hire(node) for node in cluster.names * 5]
+    def __init__(self, cluster, client, hire):
+        workers = [hire(node) for node in cluster.names * 5]
         client.wait_for_workers(15, timeout=WAIT_S)
         jobs = [client.job(name, **JOB, **SCHEDULE) for name in ("one", "two")]
         start_at = time.time() + SETTLE_S
@@ -74,18 +86,6 @@ class Crowd:
         (self.job, self.five), (_, self.ten) = sorted(crews.items(), key=lambda crew: len(crew[1]))
         assert len(self.five) == 5
 
-    def hire(self, node):
-        self._cleanup.callback((worker := Busy(self._cluster.profile("worker"), node)).die)
-        return worker
-
-    def lose_leaders(self, count):
-        """Only the replica dies, so no worker and no gateway is lost."""
-        time.sleep(SETTLE_S)
-        for _ in range(count):
-            until(self._is_whole, "every replica")
-            os.kill(self._cluster.pids(self._client.status().leaders[1])["replica-1"], signal.SIGKILL)
-            time.sleep(SETTLE_S)
-
     def seats(self):
         """Fresh, silent and unoffered, once the five have answered."""
         for worker in self.five:
@@ -93,30 +93,61 @@ class Crowd:
         seal = self.job.seal(1, timeout=WAIT_S).record
         return seal.fresh, seal.silent, seal.unoffered
 
-    def _is_whole(self):
-        status = self._client.status()
-        return all(status.leaders) and all(node.state == "serving" for node in status.nodes)
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster(tmp_path, shards=1, gateways=1) as cluster:
+        yield cluster
 
 
 @pytest.fixture
-def crowd(tmp_path):
-    with (
-        LocalCluster(tmp_path, shards=1, gateways=1) as cluster,
-        th.connect(cluster.profile("admin")) as client,
-        ExitStack() as cleanup,
-    ):
-        yield Crowd(cluster, client, cleanup)
+def client(cluster):
+    with th.connect(cluster.profile("admin")) as client:
+        yield client
+
+
+@pytest.fixture
+def hire(cluster):
+    def hire(node):
+        cleanup.callback((worker := Busy(cluster.profile("worker"), node)).die)
+        return worker
+
+    with ExitStack() as cleanup:
+        yield hire
+
+
+@pytest.fixture
+def lose_leaders(cluster, client):
+    """Only the replica dies, so no worker and no gateway is lost."""
+
+    def is_whole():
+        status = client.status()
+        return all(status.leaders) and all(node.state == "serving" for node in status.nodes)
+
+    def lose(count):
+        time.sleep(SETTLE_S)
+        for _ in range(count):
+            until(is_whole, "every replica")
+            os.kill(cluster.pids(client.status().leaders[1])["replica-1"], signal.SIGKILL)
+            time.sleep(SETTLE_S)
+
+    return lose
+
+
+@pytest.fixture
+def crowd(cluster, client, hire):
+    return Crowd(cluster, client, hire)
 
 
 @failovers
-def test_seats_that_found_no_worker_stay_unoffered(crowd, failovers):
-    crowd.lose_leaders(failovers)
+def test_seats_that_found_no_worker_stay_unoffered(crowd, lose_leaders, failovers):
+    lose_leaders(failovers)
     assert crowd.seats() == (5, 0, 5)
 
 
 @failovers
-def test_seats_that_found_no_worker_go_to_workers_that_come_free(crowd, failovers):
-    crowd.lose_leaders(failovers)
+def test_seats_that_found_no_worker_go_to_workers_that_come_free(crowd, lose_leaders, failovers):
+    lose_leaders(failovers)
     for worker in crowd.ten:
         worker.finish()
     until(lambda: sum(bool(worker.task) for worker in crowd.ten) == 5, "the five seats to be offered")
@@ -127,10 +158,60 @@ def test_seats_that_found_no_worker_go_to_workers_that_come_free(crowd, failover
 
 
 @failovers
-def test_seats_that_were_filled_through_another_gateway_and_then_lost_stay_silent(crowd, failovers):
-    newcomers = [crowd.hire("a") for _ in range(5)]  # every gateway had a seat that it could not fill
+def test_seats_that_were_filled_through_another_gateway_and_then_lost_stay_silent(
+    crowd, hire, lose_leaders, failovers
+):
+    newcomers = [hire("a") for _ in range(5)]  # every gateway had a seat that it could not fill
     until(lambda: all(worker.task for worker in newcomers), "the five seats to be offered")
     for worker in newcomers:
         worker.die()
-    crowd.lose_leaders(failovers)
+    lose_leaders(failovers)
     assert crowd.seats() == (5, 5, 0)
+
+
+def seat_ten(client, workers):
+    client.wait_for_workers(10, timeout=WAIT_S)
+    time.sleep(SETTLE_S)
+    job = client.job("one", **JOB | {"floor": 0.5}, deadline=60)
+    job.submit("q")
+    until(lambda: all(worker.task for worker in workers), "a task for each worker")
+    return job
+
+
+@pytest.mark.parametrize("failovers", [0, pytest.param(1, marks=pytest.mark.slow)])
+def test_a_seat_is_owed_by_its_second_worker_that_moved_to_the_gateway_of_its_first(
+    client, hire, lose_leaders, failovers
+):
+    job = seat_ten(client, first := [hire("a") for _ in range(10)])
+    for worker in first:
+        worker.freeze()
+    *quick, mover = second = [hire("b") for _ in range(6)]
+    until(lambda: all(worker.task for worker in second), "six seats to be offered again, for the floor")
+    mover.freeze()
+    mover.join("a")
+    lose_leaders(failovers)
+    for worker in quick:
+        worker.finish()
+    for worker in first:
+        worker.die()
+    time.sleep(SETTLE_S)  # the round has its floor, and only the mover's seat keeps it open
+    mover.finish()
+    seal = job.seal(1, timeout=WAIT_S).record
+    assert (seal.quorum, seal.fresh, seal.silent) == (6, 6, 4)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="the seat is silent between the worker's two connections")
+def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, client, hire):
+    leader = client.status().leaders[1]
+    stopping = next(node for node in cluster.names if node != leader)
+    *quick, mover = workers = [hire(node) for node in [leader] * 9 + [stopping]]
+    job = seat_ten(client, workers)
+    for worker in quick:
+        worker.finish()
+    os.kill(cluster.pids(stopping)["supervisor"], signal.SIGTERM)
+    mover.move_when_told(leader)
+    time.sleep(SETTLE_S)
+    mover.finish()
+    seal = job.seal(1, timeout=WAIT_S).record
+    assert (seal.quorum, seal.fresh, seal.silent) == (10, 10, 0)
