@@ -29,14 +29,19 @@ second, and for rounds that a reader has only just had. At the end all history i
 | A key gives one round, which asks that key's input | `one_round_a_key` |
 | 3. In a reader's hands by the deadline plus 1 s, on the reader's clock | `on_time` |
 | 3. No shifted schedule; starts skipped only without a majority, and not replayed | `schedule_holds` |
+| 3. Seals stay on time when a leader that reaches one follower has a stalled disk | `test_faults.py` |
 | 3. No task runs before its round's start, though it is sent ahead | `tasks_wait_for_their_start` |
 | 4. Floor, quorum and status; seats add up; no early close; a short value raises | `status_adds_up` |
 | 4. Away from faults, a round closes within 0.5 s of its quorum, and holding keeps no result out for longer | `closes_at_its_quorum`, `prompt_results_are_fresh` |
 | 4. Silent, owed, failed and unoffered agree with what the workers saw | `seats_are_true` |
 | 4. While no worker or gateway has a fault, a silent seat was offered to someone | `silent_seats_were_offered` |
 | 4. A gateway that is cut from the leader alone keeps its seats | `test_faults.py` |
+| 4. Through up to two failovers, seats that found no worker stay unoffered or go to workers that come free, and lost ones stay silent | `test_seats.py` |
+| 4. Silent seats are offered again for the floor; a seat is owed by its second worker that moved to the gateway of its first | `test_seats.py` |
+| 4. A worker that a node sends away still owes its seat | `test_seats.py`, as an expected failure: [it does not](#a-worker-that-is-sent-away-has-its-seat-sealed-as-silent) |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
-| 6. The count is within what was true in the last 2 s; `unknown` when cut off, and only then; without a fault, no moved worker leaves it | `live_count` |
+| 6. The count is within what was true in the 2 s before its answer; `unknown` when cut off, and never away from a fault; without a fault, no moved worker leaves it | `live_count` |
+| 6. A front that runs answers a call for the count within 1 s | `counts_are_answered` |
 | 7. A restarted replica is in the majority at once, and a rebooted one only when confirmed | `test_majority.py` |
 | 7. A running replica finds rot in its log and history, and keeps its vote; with most disks empty the cluster stops and says so | `test_disks.py` |
 | 7. All of the above through each fault, and every node serves again unaided | `faults.py` |
@@ -44,23 +49,34 @@ second, and for rounds that a reader has only just had. At the end all history i
 
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
 muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed; all
-rebooted. Worker processes are killed and frozen meanwhile. `test_checker.py` plants 47 faults in a real record,
-and each must be caught by the expected rule.
+rebooted. Worker processes are killed and frozen meanwhile. A restart lasts until the new processes listen: one without
+a pause first waits for the old ones' ports to close. `test_checker.py` plants 49 faults in a real record, and each must be
+caught by the expected rule.
+
+Three gaps that earlier checks found are closed by tests elsewhere:
+
+| Gap | Held by |
+| --- | --- |
+| A start on an old, empty or unproven disk logs a line | `tests/replica/test_host.py`. A damaged log's line is written by the same statement, and was seen in the eighth check. |
+| The time spent asking again for a disputed count | `tests/liveness/test_witnesses.py`, which fails with `DISPUTES = 20` |
+| A new leader's wait for claims | `tests/rounds/test_sessions.py`, which fails with `OVERDUE_S = 0.5` |
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
 a flood of late work, five nodes, TLS, the other aggregates, floats, values that are not numbers, HTTP, backups, tokens,
 forced recovery and membership changes. Nor are `decided`, that `grace` is waited out, which round gets a new input,
 tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
 of a snapshot, or that rebalancing ends even, over nodes or a node's gateways. Nor are `after`, pausing, counts filtered by
-handler, that unwanted tasks are cancelled, `explain`, the command line, or memory over more than 90 s. Workers have 256 slots and
-never fill them, so nothing checks that unoffered seats go to workers that come free. The load is under 1% of the contract's, so the native loops see only small
+handler, that unwanted tasks are cancelled, `explain`, the command line, or memory over more than 90 s. Nor are gateway-only nodes,
+programs as workers, that a stopping node is empty within 3 s, or that leadership returns to its preferred node. The long runs put one fault
+on the nodes at a time, and their workers never fill their 256 slots. The load is under 1% of the contract's, so the native loops see only small
 batches. One shard has jobs that allow a tick, but no client can see whether it ticked.
 
 Silence is held to 2 s, where the docs say 1 s, or less for a whole node. A seal may call as many seats silent as there are workers that were
 moving or on a faulty node, whether or not those had its seats. Without such a node, seats that no worker saw may be silent
 only up to the number of moves within 0.5 s of the round.
 A reader pinned to one node is not held to promise 3, and a worker that is changing nodes during a fault is not
-required to be in the count. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
+required to be in the count. A node may say `unknown` within 2 s of any fault of its own, even one that left it a majority.
+Starvation can excuse any finding about a count, and those about a seat's label, as well as lateness. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
 
 ## What the first check found
 
@@ -356,6 +372,97 @@ None lost strictness. The test of tickets passed 6 of 6, and fails when the gate
 accept. Both tests that `67be93e` added or changed fail on the gateway from before it. Three planted changes pass all of
 `tests/gateway/test_core.py`: a vacant seat is remembered when asked for again; it is remembered after its round's seal; and
 `untold` goes in every report.
+
+## The seventh check, at `ee29562`
+
+**It was stopped part-way, and a trial broke promise 4.** It has no figures for results, seals or failover.
+
+| Part | Outcome |
+| --- | --- |
+| Mixed run, unfinished | 6,296 counts, and no finding |
+| Tests changed since `43671d1` | None lost strictness |
+| A seat's second worker moves to the gateway of its frozen first worker | 3 runs of 3 sealed `complete` on 5 fresh, where the quorum should have been 6 |
+
+The gateway spoke for the living one of a seat's two workers only in rounds that it had itself been asked for again. So when the first
+worker's connection closed, it called the seat silent. By reading, a second ask also made it forget a living holder, and a worker
+that had just moved in was silent for a moment. `3ddcc4f` is the fix for all three.
+
+## The eighth check, at `d81055c`
+
+**Both runs and all 395 slow tests passed, and the seventh check's finding is fixed. Trials outside them still break promise 4,
+even by rebalancing alone.** The runs and the slow tests were made once each, in turn, on 16 cores. A simulator sweep had the other 16
+at first. Short trials shared the aimed run's cores for its last 3 minutes, and reading of records shared the slow tests'.
+No process was held up, so no finding was excused.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 19 on processes of workers | 838,460 | 11,994 | 584 ms, as a node was isolated | None |
+| Aimed | 200, of which 187 struck before any reader had the seal | 1,813,000 | 37,236 | 285 ms | None |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 30 and 54 ms | 32 and 54 ms | 25 and 34 ms |
+| Freeze | 143 and 193 ms | 144 and 193 ms | 143 and 152 ms |
+
+The schedule slipped by 9 to 11 ms over the 200 faults. The mixed run drew no fault on a front alone, and no old disk with a reboot.
+
+| Read from the records | |
+| --- | --- |
+| 408 of 18,043 counts were `unknown` | Each came from an isolated or deafened node, or during an outage, or at most 0.55 s after one. The aimed run had none. |
+| 106 calls for the count timed out | Each was to a node that was frozen or down. |
+| Seals that an outage had held up | Readers had them at most 0.19 s after it ended, where the check allows 2 s. |
+| Restarts without a pause | Recorded as 0.53 to 0.72 s. None is too short any more. |
+| Starts on a bad disk | Both damaged logs left a warning, as did the empty and old disks. No node logged an error. |
+
+### A worker that is sent away has its seat sealed as silent
+
+The product is wrong, and was at `ee29562` too. A node that stops or rebalances tells a worker to move. The worker stays in the
+live count, but its seats are silent from the close of one connection until its claim on the next. That lowers the quorum, and
+a round that was waiting for it seals at once.
+
+Take 90 workers of the library and 30 keyed rounds, each with `fanout=90, quorum=1` and one task of 10 s. Each row ran once, and every count was 90.
+
+| Meanwhile | `complete` on 90 | `complete` on 89, with 1 silent | Results refused as `other_question` |
+| --- | --- | --- | --- |
+| Nothing | 30 | 0 | 0 |
+| A node stops on SIGTERM | 20 | 10 | 10 |
+| Workers spread to a node that has returned | 24 | 6 | 6 |
+
+Three runs with 30 workers and a stopping node sealed 9 of 30 rounds so. To see it:
+
+    pytest tests/promises/test_seats.py -k sends_away --runxfail
+
+The long runs have it too, under their allowance for moving workers. More than 2 s from any fault, 22 seals had a silent seat, and in each
+a worker of that round connected again within 0.1 s of the seal. Nine were `complete` only because that seat was out of the base.
+
+The docs do say that a worker whose connection closes is silent at once. But the contract's base has every seat that a live worker
+owes, and the docs also say that a silent seat's worker died, froze or was cut off, and that a moved worker keeps its tasks and
+results. By reading, `Door.in_transit` keeps a moved worker in the count for 0.75 s, and nothing does the same for its seats.
+No receipt or result was wrong.
+
+### Trials of the two fixes
+
+Each ran on real processes, once on each commit unless its row says otherwise.
+
+| Trial | `ee29562` | `d81055c` |
+| --- | --- | --- |
+| The seventh check's, now in `test_seats.py`, with and without a failover, 3 runs each | Fails | Passes |
+| The same with the leader killed during the move, after it, or before and after; with it frozen; with six moves; with the mover's node killed; with the mover silent for 1.5 s | All 7 fail | All pass |
+| The first worker thaws, and the mover dies or gives up the seat | Both fail | Both pass |
+| Both die; both answer; the first moves to the second; the first's gateway is killed; the second moves to a third gateway, with or without a late close | All 6 pass | All pass |
+| The first thaws. The second moves twice between the other two gateways, closes its old connection 0.2 s late, and dies | Fails | **Fails:** `complete` on 5, where the quorum should be 6 |
+| A leader that is cut from one follower has its disk stalled for 4 s, 2 runs | Seals up to 4.0 s past the deadline | 0.48 s at most |
+
+The failure that remains is the [known limit](silent-or-unoffered.md) that a third gateway in a seat displaces the first. No test holds it.
+The last trial is now in `test_faults.py`, where it failed 3 runs of 3 on `ee29562` and passed 3 of 3 here.
+
+### Tests that had been changed
+
+None lost strictness between `ee29562` and `d81055c`. Of the six cases that `3ddcc4f` and `69ba2b2` added, five fail on the source
+of `ee29562`. The sixth, that a refused second seat is vacant, guards the fix itself: it fails when the gateway does not release that seat.
+
+One part of `3ddcc4f` has no test. With `Holdings.add` claiming `SILENT` again for a worker that is not yet live, the default
+tests of `tests/gateway`, `tests/rounds` and `tests/sim` all pass.
 
 ## Wrong guesses
 
