@@ -35,6 +35,8 @@ machines of 4 cores. The earlier runs' files were not kept.
 | Power, partitions | ee29562 | 4 cores | 0 | 3.0 million contributions. Each fault came within 0.6 s of its time. Over 2 s from the three times without a majority, every round was complete: p99 1,099 ms, worst 1,706 ms. With them, p99 6,194 ms and 256 skipped starts. |
 | Disks, clocks, blank | ee29562 | 4 cores | 0 | Void for the blank node, which the same mistake started 30 s late. 3.7 million contributions. p99 949 ms, worst 1,031 ms, failover 161 ms. |
 | Disks, clocks, blank | ee29562 | 4 cores | 0 | The same scenario, on time. 3.7 million contributions. p99 948 ms, worst 1,163 ms, failover 185 ms. The blank node was serving within 4 s, and led its shard after 7 s. |
+| Power, partitions | d81055c | 4 cores | 0 | 3.0 million contributions. Each fault came within 0.5 s of its time. Over 2 s from the three times without a majority, every round was complete: p99 995 ms, worst 1,466 ms. With them, p99 5,348 ms and 220 skipped starts. |
+| Disks, clocks, blank | d81055c | 4 cores | 0 | 3.7 million contributions. Each fault came within 0.3 s of its time, as did the blank node's start. p99 930 ms, worst 1,055 ms, failover 153 ms. The blank node was serving within 2 s, and led its shard after 6.4 s. |
 
 No run lost a receipt, counted anything twice, or showed two versions of a seal.
 
@@ -43,6 +45,9 @@ read from the records of the power run at e437b50. Each node that was cut off st
 The overdue seals were all in their readers' hands 1.8 and 1.6 s after the nodes were due to be started again, and 1.1 s
 after the last heal was due. At ee29562 the counts stopped within 1.1 s, and the seals took 2.5, 2.0 and 0.8 s. The 2.5 s
 includes 1.4 s until the last node was listening.
+
+At d81055c the counts stopped within 1.0 s, and the seals took 1.1, 1.0 and 1.1 s. The first two include 0.6 s until the last
+node was listening. Each node gave a count again within 1.4 s of its heal, and all three gave one throughout the bridge.
 
 ## What they found
 

@@ -32,6 +32,11 @@ replicas goes silent and loses power in the flood, and another is frozen later.
 | storm 0.6 | 4ef6a6f | 3 | 2,407 | 8,285 | 8.3 | They were full in the warm-up, and whenever a node was away. |
 | storm 1 | dde2683 | 9, 9 shards | 0 | 944 | 13.5 | Failover 229 ms. It met every bound but those on CPU and memory. |
 | storm 1 | ee29562 | 9, 9 shards | 4,206 | 5,061 | 20.5 | All of promise 3, and all begun in the warm-up: see [below](#the-storm-at-ee29562). Failover 602 ms. |
+| storm 0.1 | dde2683 | 3 of 4 cores | 0 | 976 | 1.4 | A rehearsal for the next rows. It met every bound. |
+| storm 1 | dde2683 | 9, 9 shards | 0, 2, 0 | 930, 917, 925 | 7.8, 7.8, 7.7 | [Alternated](#both-commits-on-the-same-machines) with the next row. The two are of promise 4, in the warm-up. |
+| storm 1 | d81055c | 9, 9 shards | 0, 0, 0 | 929, 918, 917 | 7.8, 7.6, 7.8 | |
+| storm 1, lossy warm-up | dde2683 | 9, 9 shards | 0 | 918 | 8.1 | The same machines. |
+| storm 1, lossy warm-up | d81055c | 9, 9 shards | 0 | 921 | 8.5 | The same machines. |
 
 "Before c78707c" is that commit's change to the live count on an earlier main, before the inner loops moved to C.
 
@@ -102,10 +107,66 @@ The audit keeps to the first schedule, and finds each later seal 2 or 4 s late.
 own starts, p50 was 1,012 ms, p99 1,818 ms and the worst 2,811 ms, which is inside promise 3. Two nodes again dropped
 about 1,500 packets a second in the 5 s after the freeze.
 
-**Why it was worse than at dde2683 is not settled.** The machines were slow: two tunnels were full at 45,000 packets a
+**It looked as if the code might have got worse since dde2683.** The machines were slow: two tunnels were full at 45,000 packets a
 second, and nodes lost up to 1.1 cores to their hosts. But the load on them was also higher. A worker got 3.0 frames a
-second where it had got 2.1, and a calm node handled 36,000 packets each way where it had handled 33,000. Slow rounds cause
-hurries, so that may be an effect. Only both commits on the same machines would tell.
+second where it had got 2.1, and a calm node handled 36,000 packets each way where it had handled 33,000. The next runs
+found no such difference between the commits.
+
+### Both commits on the same machines
+
+dde2683 and d81055c took turns on one set of machines, laid out as above. Each run had a new cluster, and its own commit's
+build for both nodes and fleet. The node that led the catalog and two shards was cut off, lost power, and came back with its marks
+cleared. Another shard's leader was frozen. Each fault began within 0.3 s of its time, and the power was off within 0.8 s.
+Each run audited 36.6 million contributions, at 495,000 a second, and the fleet's lag was 4 ms at p99. Every round was complete.
+
+Runs 7 and 8 were added after the others had failed to fill the tunnels. In their warm-up, 4% of the packets that each node sent
+were dropped, about the worst share at ee29562.
+
+The timed part. Frames are for each worker-second. Packets, drops and resent segments are a second, for the mean node.
+
+| Run | Commit | Violations | p50, p99, p99.9 ms | Failover ms | Cores | Frames in, out | Packets in | Drops | Resent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | dde2683 | 0 | 851, 930, 1,422 | 746 | 7.8 | 4.71, 2.37 | 32,500 | 0 | 18 |
+| 2 | d81055c | 0 | 850, 929, 1,379 | 209 | 7.8 | 4.59, 2.37 | 32,000 | 0 | 13 |
+| 3 | dde2683 | 0 | 850, 917, 982 | 247 | 7.8 | 4.69, 2.31 | 32,100 | 2 | 9 |
+| 4 | d81055c | 0 | 850, 918, 950 | 171 | 7.6 | 4.58, 2.34 | 31,800 | 1 | 8 |
+| 5 | dde2683 | 0 | 850, 925, 1,617 | 1,080 | 7.7 | 4.71, 2.33 | 32,300 | 3 | 12 |
+| 6 | d81055c | 0 | 850, 917, 951 | 174 | 7.8 | 4.58, 2.34 | 31,800 | 0 | 10 |
+| 7, lossy | dde2683 | 0 | 851, 918, 978 | 223 | 8.1 | 4.67, 2.30 | 32,000 | 0 | 10 |
+| 8, lossy | d81055c | 0 | 853, 921, 996 | 242 | 8.5 | 4.57, 2.36 | 31,900 | 0 | 9 |
+
+The warm-up, for which the drill does not count frames. The peak is the busiest second of any node. Drops leave out the 4%.
+
+| Run | Commit | Violations | p50, p99 ms | Cores | Packets in | Peak | Drops | Resent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | dde2683 | 0 | 854, 922 | 8.5 | 54,800 | 70,500 | 0 | 6 |
+| 2 | d81055c | 0 | 854, 921 | 8.5 | 54,300 | 71,600 | 0 | 4 |
+| 3 | dde2683 | 2 | 854, 923 | 8.2 | 54,400 | 69,600 | 0 | 14 |
+| 4 | d81055c | 0 | 855, 914 | 8.9 | 54,200 | 70,100 | 0 | 0 |
+| 5 | dde2683 | 0 | 854, 914 | 8.6 | 54,400 | 70,100 | 0 | 1 |
+| 6 | d81055c | 0 | 854, 914 | 7.9 | 54,200 | 70,800 | 0 | 0 |
+| 7, lossy | dde2683 | 0 | 890, 1,057 | 9.7 | 56,000 | 72,100 | 0 | 578 |
+| 8, lossy | d81055c | 0 | 894, 1,032 | 10.2 | 57,100 | 74,000 | 0 | 614 |
+
+All eight missed the bounds on CPU and memory (9.0 to 9.2 GB). Runs 1, 2 and 5 also missed that on p99.9, and runs 1 and 5 that on
+failover. Run 2's 19 rounds over 1,250 ms were one shard's, and began as the lost node came back. Run 3's violations are of
+promise 4: two rounds that sealed at the same moment each left 47 live workers' seats out of the base. Neither cause was traced.
+
+**The evidence points to the machines.** The commits cost the same CPU and send the same packets. With either, every node's warm-up
+peaks at about 68,000 packets a second or more, and the tunnels at ee29562 were full at 45,000 to 66,000. The same dde2683 that
+had used 13.5 cores used 7.8 here, so cores cannot be compared between sets of machines. The 3.0 frames did not come back, which
+fits their being hurries that the slow rounds caused.
+
+**What this does not show.** ee29562 itself was not run again, and no tunnel filled, so the commits were not compared under
+that overload. Random loss was a poor stand-in for it: it added 40 ms at the median and broke nothing. A full tunnel also queues.
+Starting 500 jobs at once on a network that cannot carry them should still be expected to break promise 3.
+
+**Gateways cost more with no jobs than at full load.** With all 40,000 workers joined and no round yet begun, they used 20 to
+23 cores in every run, mostly in the kernel. Under load they used 5 to 6. The likely cause is that a quiet gateway adds its sockets'
+epoll to the event loop before each wait, and removes it afterwards. On this kernel, Linux 7.3, adding one epoll to another takes
+time for each socket in it: a loop on one machine measured 2 µs with none, 95 µs with 1,100 and 441 µs with 5,000. Of 150 samples of one
+gateway's kernel stack, 8 were in `epoll_ctl`, and 62 were waiting on io_uring, through which libuv makes that call. No change was tried,
+so the cause is not proved. This is not fixed.
 
 ## What broke
 
