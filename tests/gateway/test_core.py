@@ -328,6 +328,64 @@ def test_a_worker_that_keeps_connecting_again_leaves_few_claims():
     assert bench.claims == [(0, LEFT), (0, OWED)]
 
 
+def sent_away(bench):
+    """The first worker that a closing gateway drops, which is never heard of again."""
+    bench.gateway.door.close_up("stopping", at_once=True)
+    while not bench.dropped:
+        bench.run(0.01)
+    bench.gateway.door.close_up("", at_once=True)
+    bench.frozen.add(bench.dropped[0])
+    return bench.dropped[0]
+
+
+@pytest.mark.parametrize("failover_s", [None, 0, 0.1])
+def test_a_worker_that_is_sent_away_owes_its_seat_for_as_long_as_it_is_counted(failover_s):
+    bench = Bench(1)
+    bench.ask(1, 1)
+    sent_away(bench)
+    if failover_s is not None:
+        bench.run(failover_s)
+        bench.claims, bench.session = [], (2, 1)
+        bench.update(start=[round_key(1, 1)], needs=[NEED])
+    bench.run(0.3)
+    assert (bench.live(), bench.claims[-1]) == (1, (0, OWED))
+    bench.run(0.5)
+    assert (bench.live(), bench.claims[-1]) == (0, (0, SILENT))
+
+
+def test_a_suspected_worker_that_is_sent_away_owes_nothing():
+    bench = Bench(1)
+    bench.ask(1, 1)
+    bench.frozen.add(1)
+    bench.run(1.2)
+    sent_away(bench)
+    bench.run(0.02)
+    bench.claims, bench.session = [], (2, 1)
+    bench.update(start=[round_key(1, 1)], needs=[NEED])
+    bench.run(0.05)
+    assert (bench.live(), bench.claims) == (0, [(0, LEFT)])
+
+
+def test_a_worker_that_is_sent_away_and_comes_back_keeps_its_seat():
+    bench = Bench(1)
+    bench.ask(1, 1)
+    core = bench.workers[sent_away(bench)]
+    core.disconnect()
+    bench.join(2, core)
+    bench.run(1)
+    assert (bench.live(), bench.claims[-1]) == (1, (0, OWED))
+
+
+def test_a_seat_is_owed_by_a_moving_worker_when_its_other_worker_dies():
+    bench = Bench(2)
+    bench.ask(1, 1)
+    bench.ask_again(1, 1)
+    bench.gateway.door.close(other := 3 - sent_away(bench))
+    bench.frozen.add(other)
+    bench.run(0.1)
+    assert bench.claims[-1] == (0, OWED)
+
+
 def test_a_seat_with_two_workers_is_owed_while_either_lives():
     bench = Bench(2)
     [first] = bench.ask(1, 1)

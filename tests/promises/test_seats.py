@@ -200,8 +200,6 @@ def test_a_seat_is_owed_by_its_second_worker_that_moved_to_the_gateway_of_its_fi
     assert (seal.quorum, seal.fresh, seal.silent) == (6, 6, 4)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="the seat is silent between the worker's two connections")
 def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, client, hire):
     leader = client.status().leaders[1]
     stopping = next(node for node in cluster.names if node != leader)

@@ -1,5 +1,7 @@
 """What becomes of a gateway's seats when it falls silent, or is reached by a new route."""
 
+from itertools import permutations
+
 import pytest
 
 from tallyhouse.model.outcome import Code
@@ -129,6 +131,21 @@ def test_a_seat_that_two_gateways_owe_is_owed_until_both_have_let_it_go(claims):
     bench.run(1.2)  # it is given up
     assert not bench.seals
     bench.claim(1, range(5, 10), SILENT)
+    assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(5, 5)]
+
+
+@pytest.mark.parametrize("order", list(permutations(range(4))))
+def test_a_seat_that_four_gateways_owe_is_owed_until_the_last_has_let_it_go(order):
+    bench, gateways = half_answered(), [GATEWAY, (1, "b"), (1, "c"), (1, "d")]
+    for gateway in gateways[1:]:
+        bench.shard.attach(gateway, bench.now)
+    bench.run(0.02)
+    for gateway in gateways + gateways[1:3]:
+        bench.claim(1, range(5, 10), by=gateway)
+    for index in order:
+        assert not bench.seals
+        bench.claim(1, range(5, 10), SILENT, by=gateways[index])
+    bench.run(0.1)
     assert [(seal.fresh, seal.silent) for seal in bench.seals] == [(5, 5)]
 
 

@@ -148,15 +148,16 @@ class Gateway:
         roster, top = self.roster, self.roster.top
         if not self.door.gone and now - self._judged < JUDGE_S:
             return
-        changed, gone = np.zeros((2, top), bool)
+        (changed, gone), awaited = np.zeros((2, top), bool), np.zeros(top)
         if now - self._judged >= JUDGE_S:
             self._judged = now
             live = roster.detector.judge(roster.ready[:top], roster.live[:top], now)
             changed = live != roster.live[:top]
             roster.live[:top] = live
         if self.door.gone:
-            changed[self.door.gone] = gone[self.door.gone] = True
-            self.door.gone = []
+            slots = list(self.door.gone)
+            changed[slots] = gone[slots] = True
+            awaited[slots], self.door.gone = list(self.door.gone.values()), {}
         if changed.any():
             for lane in self.lanes.values():
-                lane.holdings.changed(changed, gone)
+                lane.holdings.changed(changed, gone, awaited)

@@ -20,7 +20,7 @@ from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME
 
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
-TRANSIT_S = 0.75
+TRANSIT_S = 0.75  # after it was last heard here, in which a moving worker is live and owes its seats
 UNEVEN = 0.1  # of the mean; a node or gateway that leads the emptiest by more gives some workers up
 UNEVEN_LEAST = 20
 SIBLINGS_LEAST = 500  # between a node's gateways, where only their CPU is at stake
@@ -45,7 +45,7 @@ class Door:
         self.splitters: dict[int, Splitter] = {}  # of every connection
         self.between_frames = np.zeros(len(roster.worker), bool)  # workers whose next bytes start a frame
         self.drops: list[int] = []  # slots to close once their writes are tried; the owner takes them
-        self.gone: list[int] = []  # workers that left since the last step
+        self.gone: dict[int, float] = {}  # workers that left since the last step; until when each is live
         self.shut = ""  # why no worker is let in
         self.counters: dict[str, float] = defaultdict(float)
         self._node, self._roster, self._mail, self._tickets = node, roster, mail, tickets
@@ -56,7 +56,7 @@ class Door:
         self._moved: set[int] = set()
         self._partial: dict[int, int] = {}  # the bytes in each splitter that has any, oldest frame first
         self._partial_bytes = 0
-        self._transit: deque[tuple[float, int]] = deque()  # when each moved worker was last heard, and its id
+        self._transit: deque[tuple[float, int]] = deque()  # until when each moving worker is live, and its id
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
         self._joins = 0
@@ -118,14 +118,17 @@ class Door:
         self._partial_bytes -= self._partial.pop(slot, 0)
         if self.splitters.pop(slot, None) is None or self._strangers.pop(slot, None) is not None:
             return
-        fate = "moved" if slot in self._moved else "drained" if self._roster.leaving[slot] else "lost"
+        roster, self.gone[slot] = self._roster, 0.0
+        fate = "moved" if slot in self._moved else "drained" if roster.leaving[slot] else "lost"
         self.counters[fate] += 1
+        if slot in self._moved and roster.live[slot]:
+            self.gone[slot] = roster.detector.heard[slot] + TRANSIT_S
+            self._transit.append((self.gone[slot], int(roster.worker[slot])))
         self._moved.discard(slot)
         self.between_frames[slot] = False
         del self._identities[slot]
-        self._roster.leave(slot)
+        roster.leave(slot)
         self._mail.discard(slot)
-        self.gone.append(slot)
 
     def set_nodes(self, nodes: dict[str, str]) -> None:
         """Also drops workers whose tokens are no longer good."""
@@ -184,9 +187,10 @@ class Door:
 
     def in_transit(self, now: float) -> list[int]:
         """Live workers just sent elsewhere, which their next gateway may not have counted yet."""
-        while self._transit and self._transit[0][0] < now - TRANSIT_S:
+        while self._transit and self._transit[0][0] < now:
             self._transit.popleft()
-        return [worker for _, worker in self._transit]
+        live, slot_of = self._roster.live, self._roster.slot_of
+        return [worker for _, worker in self._transit if not live[slot_of.get(worker, 0)]]
 
     def _move(self, slot: int, now: float) -> None:
         targets = (
@@ -194,8 +198,6 @@ class Door:
         )
         self._mail.send(slot, frame(MOVE, encode(targets)), now)
         self._roster.leaving[slot] = True
-        if self._roster.live[slot]:
-            self._transit.append((self._roster.detector.heard[slot], int(self._roster.worker[slot])))
         self._moved.add(slot)
         if self.shut:
             self.close(slot)

@@ -19,6 +19,8 @@ class Holdings:
         self._roster = roster
         self._parts: list[Rows] = [_NONE]
         self._claims: list[bytes] = []
+        self._moving = np.zeros(0, CLAIM)  # seats of workers that are between two connections
+        self._lapses = np.zeros(0)  # and when each stops being owed here
         self._former: dict[int, Column] = {}  # by round, once its seats are offered again
         self._shared: set[int] = set()  # rounds in which a seat may have two workers here
 
@@ -61,14 +63,29 @@ class Holdings:
         )
         return holders
 
-    def changed(self, changed: Column, gone: Column) -> None:
-        """Both are masks by slot: of workers whose liveness changed, and of those that have left."""
+    def changed(self, changed: Column, gone: Column, awaited: Column) -> None:
+        """By slot: whose liveness changed, who has left, and until when a moving worker owes its seats."""
         keys, seats, slots = self._rows()
         hit = true_at(changed.take(slots))
         if len(hit):
-            self._claim_rows(hit, np.where(self._roster.live[slots[hit]], OWED, SILENT))
+            lapses = awaited[slots[hit]]
+            moving, rest = hit[lapses > 0], hit[lapses == 0]
+            if len(moving):
+                claims = self._make_claims(keys[moving], seats[moving], slots[moving], OWED)
+                self._tell(claims)  # a new session may have been told otherwise since it left
+                self._moving = np.concatenate((self._moving, claims))
+                self._lapses = np.concatenate((self._lapses, lapses[lapses > 0]))
+            self._claim_rows(rest, np.where(self._roster.live[slots[rest]], OWED, SILENT))
             slots[hit[gone[slots[hit]]]] = 0
-            self._claim_living(keys[hit], seats[hit])
+            self._claim_living(keys[rest], seats[rest])
+
+    def lapse(self, now: float) -> None:
+        """Give up the seats of workers that have had time to claim them through another connection."""
+        if len(self._lapses) and (over := self._lapses <= now).any():
+            lapsed, self._moving, self._lapses = self._moving[over], self._moving[~over], self._lapses[~over]
+            lapsed["state"] = SILENT
+            self._tell(lapsed)
+            self._claim_living(lapsed["key"], lapsed["seat"])
 
     def restart(self, open_rounds: list[int]) -> None:
         """Claim everything afresh, for a new session."""
@@ -78,6 +95,7 @@ class Holdings:
         live = self._roster.live[slots]
         for picked, state in (slots == 0, LEFT), (~live & (slots != 0), SILENT), (live, OWED):
             self._claim_rows(true_at(picked), state)
+        self._tell(self._moving)
 
     def tidy(self) -> None:
         self._former = {key: holders for key, holders in self._former.items() if key in self.open}
@@ -116,6 +134,8 @@ class Holdings:
         """A seat with two workers is owed while either lives, so the living have the last word."""
         if self._shared and (shared := among(keys, np.array(sorted(self._shared), "u8"))).any():
             held, _ = self.find(keys[shared], seats[shared])
+            if len(moving := self._moving):
+                self._tell(moving[np.isin(moving["key"], keys[shared]) & np.isin(moving["seat"], seats)])
             self._claim_rows(held[self._roster.live[self.slots_at(held)]], OWED)
 
     def _claim_rows(self, rows: Column, state: Column | int) -> None:
@@ -123,8 +143,14 @@ class Holdings:
         self._claim(keys[rows], seats[rows], slots[rows], state)
 
     def _claim(self, keys: Column, seats: Column, slots: Column, state: Column | int) -> None:
-        if len(keys):
-            claims = np.empty(len(keys), CLAIM)
-            claims["key"], claims["seat"], claims["state"] = keys, seats, state
-            claims["zone"] = self._roster.zone[slots]
+        self._tell(self._make_claims(keys, seats, slots, state))
+
+    def _make_claims(self, keys: Column, seats: Column, slots: Column, state: Column | int) -> Column:
+        claims = np.empty(len(keys), CLAIM)
+        claims["key"], claims["seat"], claims["state"] = keys, seats, state
+        claims["zone"] = self._roster.zone[slots]
+        return claims
+
+    def _tell(self, claims: Column) -> None:
+        if len(claims):
             self._claims.append(claims.tobytes())

@@ -159,6 +159,7 @@ class Lane:
         return report
 
     def upkeep(self, now: float) -> None:
+        self.holdings.lapse(now)
         if self._slow:
             self._hurry(now)
         if now - self._retried >= RETRY_S:

@@ -145,4 +145,6 @@ async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
         server.stopping = True
         server.sockets.stop_listening()
         server.mind_door()
-        await linger(lambda: server.core.roster.hellos, 2 * EMPTY_S)
+        await linger(
+            lambda: server.core.roster.hellos or server.core.door.in_transit(monotonic()), 2 * EMPTY_S
+        )

@@ -1,6 +1,6 @@
 /* The loops behind seats.py. A round's chart is a bytearray: its Terms, then a column of each of
- * gateways, rivals, states, whether the seat has been offered, and zones. A rival is a second gateway
- * that owes the seat, because it was offered again or its worker is moving. */
+ * gateways, rivals, states, whether the seat has been offered, and zones. Rivals are other gateways
+ * that owe the seat, the latest first, because it was offered again or its worker is moving. */
 
 #include "runs.h"
 #include <math.h>
@@ -8,6 +8,7 @@
 enum { UNOFFERED, SILENT, OWED, FRESH, FAILED, STATES = FAILED + LAST_FAILURE - FIRST_CODE + 1 };
 #define ZONES 256
 #define BLOCK 64
+#define RIVALS 3 /* with the gateway, enough for two workers that are both moving */
 
 typedef struct {
     double rests_until, floor, share, spare;
@@ -16,18 +17,18 @@ typedef struct {
 typedef struct {
     const Terms *terms;
     size_t seats; /* 0 if there is no such chart */
-    uint32_t *gateway, *rival;
+    uint32_t *gateway, (*rivals)[RIVALS];
     uint8_t *state, *offered, *zone;
 } Chart;
 
 static Chart chart_of(PyObject *data) {
     if (!data || !PyByteArray_Check(data) || (size_t)PyByteArray_GET_SIZE(data) < sizeof(Terms))
         return (Chart){0};
-    size_t seats = (PyByteArray_GET_SIZE(data) - sizeof(Terms)) / (2 * sizeof(uint32_t) + 3);
+    size_t seats = (PyByteArray_GET_SIZE(data) - sizeof(Terms)) / ((1 + RIVALS) * sizeof(uint32_t) + 3);
     Terms *terms = (Terms *)PyByteArray_AS_STRING(data);
     uint32_t *gateway = (uint32_t *)(terms + 1);
-    uint8_t *state = (uint8_t *)(gateway + 2 * seats);
-    return (Chart){terms, seats, gateway, gateway + seats, state, state + seats, state + 2 * seats};
+    uint8_t *state = (uint8_t *)(gateway + (1 + RIVALS) * seats);
+    return (Chart){terms, seats, gateway, (void *)(gateway + seats), state, state + seats, state + 2 * seats};
 }
 
 static PyObject *done(void) { return PyErr_Occurred() ? NULL : Py_NewRef(Py_None); }
@@ -41,18 +42,36 @@ static PyObject *give(PyObject *module, PyObject *args) {
     Chart chart = chart_of(data);
     for (const int64_t *seat = seats.buf, *end = seat + seats.len / sizeof *seat; seat < end; seat++)
         if ((uint64_t)*seat < chart.seats)
-            chart.state[*seat] = OWED, chart.gateway[*seat] = gateway, chart.rival[*seat] = 0;
+            chart.state[*seat] = OWED, chart.gateway[*seat] = gateway, chart.rivals[*seat][0] = 0;
     PyBuffer_Release(&seats);
     return done();
 }
 
+/* A list of rivals ends at its first 0. */
+static void drop_rival(uint32_t *rivals, uint32_t gateway) {
+    for (int k = 0; k < RIVALS && rivals[k]; k++)
+        if (rivals[k] == gateway) {
+            memmove(rivals + k, rivals + k + 1, (RIVALS - 1 - k) * sizeof *rivals);
+            rivals[RIVALS - 1] = 0;
+        }
+}
+
+static void take_over(Chart chart, size_t seat, uint32_t gateway) {
+    uint32_t *rivals = chart.rivals[seat];
+    drop_rival(rivals, gateway);
+    memmove(rivals + 1, rivals, (RIVALS - 1) * sizeof *rivals);
+    rivals[0] = chart.state[seat] == OWED ? chart.gateway[seat] : 0;
+    chart.gateway[seat] = gateway;
+}
+
 static void let_go(Chart chart, size_t seat, uint32_t gateway) {
-    if (chart.rival[seat] && chart.gateway[seat] == gateway)
-        chart.gateway[seat] = chart.rival[seat], chart.rival[seat] = 0;
-    else if (chart.gateway[seat] == gateway && chart.state[seat] == OWED)
+    uint32_t *rivals = chart.rivals[seat];
+    if (chart.gateway[seat] != gateway)
+        drop_rival(rivals, gateway);
+    else if (rivals[0])
+        drop_rival(rivals, chart.gateway[seat] = rivals[0]);
+    else if (chart.state[seat] == OWED)
         chart.state[seat] = chart.offered[seat] ? SILENT : UNOFFERED;
-    else if (chart.rival[seat] == gateway)
-        chart.rival[seat] = 0;
 }
 
 static PyObject *release(PyObject *module, PyObject *args) {
@@ -93,10 +112,8 @@ static PyObject *claim(PyObject *module, PyObject *args) {
         if (one->state == CLAIM_LEFT)
             continue;
         bool owed = one->state == CLAIM_OWED || one->state == CLAIM_QUEUED;
-        if (chart.gateway[seat] != gateway && (owed || !chart.gateway[seat])) {
-            chart.rival[seat] = chart.state[seat] == OWED ? chart.gateway[seat] : 0;
-            chart.gateway[seat] = gateway;
-        }
+        if (chart.gateway[seat] != gateway && (owed || !chart.gateway[seat]))
+            take_over(chart, seat, gateway);
         if (chart.gateway[seat] == gateway)
             chart.zone[seat] = one->zone < zone_count ? zones[one->zone] : 0;
         if (!owed)

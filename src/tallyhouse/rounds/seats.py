@@ -23,7 +23,7 @@ ZONES = 256  # at one time; further zones are reported as unknown
 FLOOR_MARGIN = 1.03
 
 _TERMS = struct.Struct("<dddd")  # a chart's head: see _seats.c
-_SEAT_BYTES = 11
+_GATEWAY_BYTES = 16  # for each seat; its state, whether it was offered, and its zone have one more each
 
 
 @dataclass(slots=True)
@@ -59,7 +59,7 @@ class Seats:
     def add(self, round_: Round, refill_at: float) -> Seating:
         spec = round_.spec
         share = {"quorum": spec.quorum, "decided": 0.0, "deadline": math.inf}[spec.close]
-        chart = self._charts[round_.key] = bytearray(_TERMS.size + spec.fanout * _SEAT_BYTES)
+        chart = self._charts[round_.key] = bytearray(_TERMS.size + spec.fanout * (_GATEWAY_BYTES + 3))
         _TERMS.pack_into(chart, 0, -math.inf, spec.floor_count, share, spare_seats(spec))
         seating = self.open[round_.key] = Seating(round_, chart, refill_at)
         return seating
@@ -88,7 +88,7 @@ class Seats:
 
     def state(self, seating: Seating) -> Column:
         fanout = seating.round.spec.fanout
-        return np.frombuffer(seating.chart, "u1", fanout, _TERMS.size + 8 * fanout)
+        return np.frombuffer(seating.chart, "u1", fanout, _TERMS.size + _GATEWAY_BYTES * fanout)
 
     def unclaimed(self, seating: Seating) -> Column:
         """A mask of the inherited seats that no gateway has spoken for."""
@@ -105,7 +105,7 @@ class Seats:
             _seats.release(chart, gateway)
 
     def claim(self, gateway: int, claims: bytes, zones: list[str]) -> None:
-        """A seat is owed until each of the last two gateways to say so has taken that back."""
+        """A seat is owed until each of the last four gateways to say so has taken that back."""
         known = self._numbered.get(gateway)
         if known is None or known[0] != zones:
             known = self._numbered[gateway] = zones, self._number(zones)
@@ -129,7 +129,7 @@ class Seats:
 
     def _offered(self, seating: Seating) -> Column:
         fanout = seating.round.spec.fanout
-        return np.frombuffer(seating.chart, "?", fanout, _TERMS.size + 9 * fanout)
+        return np.frombuffer(seating.chart, "?", fanout, _TERMS.size + (_GATEWAY_BYTES + 1) * fanout)
 
     def _number(self, zones: list[str]) -> bytes:
         """When the table is full, a zone that no gateway lists and no open seat has gives up its number."""

@@ -11,6 +11,7 @@ from functools import partial
 from itertools import takewhile
 
 from tests.sim.system.crowded import Crowded
+from tests.sim.system.moves import Moving
 from tests.sim.system.world import World, simulate
 
 
@@ -31,9 +32,13 @@ def main():
     parser.add_argument("last", type=int, nargs="?")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--seconds", type=float, default=float("inf"), help="stop early after this long")
-    parser.add_argument("--crowded", action="store_true", help="few slots, and no fault on a gateway")
+    for flag, kind, text in (
+        ("--crowded", Crowded, "few slots, and no fault on a gateway"),
+        ("--moving", Moving, "the same, and gateways send workers away"),
+    ):
+        parser.add_argument(flag, dest="kind", action="store_const", const=kind, default=World, help=text)
     options = parser.parse_args()
-    kind = Crowded if options.crowded else World
+    kind = options.kind
     if options.last is None:
         print(dict(simulate(options.first, verbose=True, kind=kind).tally))
         return 0

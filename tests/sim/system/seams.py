@@ -8,11 +8,11 @@ import random
 import sys
 import time
 from contextlib import ExitStack, contextmanager
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from tallyhouse.gateway import server as gateway_server
+from tallyhouse.gateway.core import Gateway
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
@@ -104,6 +104,11 @@ class InlineArchive(Archive):
 
     def _measure_disk(self):
         self.free_bytes = 1 << 40
+
+
+def _gateway(*arguments):
+    here().gateway = Gateway(*arguments, slots=SLOTS)
+    return here().gateway
 
 
 class Sockets:
@@ -221,7 +226,7 @@ def simulated(ticking=False):
         (replica_shard, "Archive", InlineArchive),
         (replica_shard.Strain, "measure", lambda strain: None),  # it reads the real machine
         (gateway_server, "Sockets", Sockets),
-        (gateway_server, "Gateway", partial(gateway_server.Gateway, slots=SLOTS)),
+        (gateway_server, "Gateway", _gateway),
         (link, "_strangers", {}),  # or the last run's would be left in it
         (link.Link, "__hash__", serial),
         (asyncio.Timeout, "__hash__", serial),

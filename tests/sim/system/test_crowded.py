@@ -1,6 +1,7 @@
 import pytest
 
 from tests.sim.system.crowded import Crowded
+from tests.sim.system.moves import Moving
 from tests.sim.system.world import simulate
 
 FOUND_BUGS = [
@@ -30,3 +31,9 @@ def test_seats_keep_their_labels_when_the_leader_is_lost_between_asks(seed):
 @pytest.mark.parametrize("seed", seeds([237], range(100)))
 def test_seats_keep_their_labels_when_gateways_freeze(seed):
     simulate(seed, only=["pause", "pause", "worker_deaths"], kind=Crowded)
+
+
+# In these, a seat was silent while its worker went from one gateway to the next.
+@pytest.mark.parametrize("seed", seeds([0, 4, 66, 69], range(100)))
+def test_workers_that_are_sent_away_stay_counted_and_owe_their_seats(seed):
+    simulate(seed, kind=Moving)

@@ -24,7 +24,7 @@ SETTLE_S = 15.0
 
 
 class World:
-    faults, slots = Faults, (1, 2, 8, 32)
+    faults, slots, worker = Faults, (1, 2, 8, 32), Worker
 
     def __init__(self, seed, folder, verbose):
         self.random = random = Random(seed)
@@ -52,7 +52,7 @@ class World:
             print(f"{self.clock.now:8.3f} {text}")
 
     def add_worker(self):
-        self.workers.append(Worker(self, f"w{len(self.seen.lives)}"))
+        self.workers.append(self.worker(self, f"w{len(self.seen.lives)}"))
 
     def plan_jobs(self):
         shards = len(self.view.groups) - 1
