@@ -55,7 +55,6 @@ class Busy(ByHand):
         self._thread.join()
 
     def move_when_told(self, node):
-        self.freeze()
         self._next(MOVE)
         self.close()
         time.sleep(0.02)  # the longest that the library waits
@@ -207,7 +206,9 @@ def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, cli
     job = seat_ten(client, workers)
     for worker in quick:
         worker.finish()
-    os.kill(cluster.pids(stopping)["supervisor"], signal.SIGTERM)
+    supervisor = cluster.pids(stopping)["supervisor"]
+    mover.freeze()  # or its thread might read the order first, and pass over it
+    os.kill(supervisor, signal.SIGTERM)
     mover.move_when_told(leader)
     time.sleep(SETTLE_S)
     mover.finish()
