@@ -1,5 +1,6 @@
 """Real sockets on loopback. Plain ones are watched for edges, so no byte and no close may go unnoticed."""
 
+import asyncio
 import socket
 import threading
 import time
@@ -44,6 +45,25 @@ def test_bytes_that_come_with_a_close_are_read_and_the_close_is_seen(port):
     client.close()
     port.until(lambda: port.closed)
     assert (port.got, port.closed) == (b"last words", [slot])
+
+
+def test_a_watcher_is_called_once_for_each_watch_while_there_is_something_to_poll(port):
+    client, _ = port.connect()
+
+    async def calls():
+        called = []
+        port.sockets.watch(lambda: called.append(True))
+        await asyncio.sleep(0.05)
+        return len(called)
+
+    async def main():
+        assert await calls() == 0
+        client.sendall(b"x")
+        assert [await calls(), await calls()] == [1, 1]
+        port.until(lambda: port.got)
+        assert await calls() == 0
+
+    asyncio.run(main())
 
 
 def test_more_than_one_read_holds_is_read_without_more_being_sent(port):

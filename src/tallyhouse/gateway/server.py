@@ -40,7 +40,7 @@ class Server:
         self._view(self.mesh.view)
 
     async def pump(self) -> None:
-        loop, epoll = asyncio.get_running_loop(), self.sockets.epoll.fileno()
+        loop = asyncio.get_running_loop()
         while True:
             began, reads = self._step()
             pause = self.core.next_step(began) - monotonic()
@@ -49,9 +49,9 @@ class Server:
             if self._wake.is_set() or reads > BUSY_READS or (idle <= 0 and pause >= 0.001):
                 continue
             timer = loop.call_later(0.001 if self.sockets.busy else max(0.001, idle), self._wake.set)
-            loop.add_reader(epoll, self._wake.set)
+            self.sockets.watch(self._wake.set)
             await self._wake.wait()
-            loop.remove_reader(epoll)
+            self.sockets.watch(None)
             timer.cancel()
 
     async def take_census(self) -> None:

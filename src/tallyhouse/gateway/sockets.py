@@ -1,5 +1,6 @@
 """Worker connections on one epoll set, read in bulk. A connection's slot is its file descriptor."""
 
+import asyncio
 import contextlib
 import resource
 import select
@@ -31,6 +32,7 @@ SPARE_FILES = 400
 _BLOCKED = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _TCP_INFO = struct.Struct("B51xI")  # its state, and the milliseconds since it last got data
 _TCP_ESTABLISHED = 1
+_ONCE = select.EPOLLIN | select.EPOLLONESHOT
 
 
 def _abandoned(connection: socket.socket) -> bool:
@@ -71,8 +73,10 @@ class Sockets:
         self._listener = socket.create_server(where, family=family, backlog=4096, reuse_port=True)
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._listener.setblocking(False)
-        self.epoll = select.epoll()
-        self.epoll.register(self._listener, select.EPOLLIN)
+        self._epoll = select.epoll()
+        self._epoll.register(self._listener, select.EPOLLIN)
+        self._bell: select.epoll | None = None
+        self._watcher: Callable[[], object] | None = None
         self._open: dict[int, socket.socket] = {}
         self._shaking: dict[int, tuple[ssl.SSLSocket, float]] = {}
         self._backlogs: dict[int, deque[memoryview]] = {}
@@ -85,10 +89,23 @@ class Sockets:
     def busy(self) -> bool:
         return bool(self._backlogs)
 
+    def watch(self, action: Callable[[], object] | None) -> None:
+        """Have the running loop call it once, when there is something to poll.
+
+        Adding our epoll to the loop's takes time for each socket, so it stays in a bell, which is only armed.
+        """
+        self._watcher = action
+        if self._bell is None:
+            self._bell = select.epoll()
+            self._bell.register(self._epoll, _ONCE)
+            asyncio.get_running_loop().add_reader(self._bell, self._ring, self._bell)
+        elif action:
+            self._bell.modify(self._epoll, _ONCE)
+
     def poll(self, now: float) -> Spans:
         """One read from every connection that has something."""
         most = len(self._open) + len(self._shaking) + 1
-        table, data, ready = _bulk.read_ready(self.epoll.fileno(), most, self._modes)
+        table, data, ready = _bulk.read_ready(self._epoll.fileno(), most, self._modes)
         decrypted, others = [], []
         for slot in memoryview(ready).cast("i"):
             if slot not in self._open:
@@ -133,6 +150,10 @@ class Sockets:
 
     def stop_listening(self) -> None:
         self._listener.close()
+
+    def _ring(self, bell: select.epoll) -> None:
+        if bell.poll(0) and self._watcher:
+            self._watcher()
 
     def _lose(self, slot: int) -> None:
         self.close(slot)
@@ -198,7 +219,7 @@ class Sockets:
                     self._shaking[connection.fileno()] = connection, now
             except OSError:
                 return
-            self.epoll.register(connection, select.EPOLLIN if tls else _bulk.EVENTS)
+            self._epoll.register(connection, select.EPOLLIN if tls else _bulk.EVENTS)
             if tls:
                 self._shake(connection.fileno(), now)
             else:

@@ -115,12 +115,6 @@ class Process(asyncio.AbstractEventLoop):
         future.set_result(action(*arguments))
         return future
 
-    def add_reader(self, sockets, action):
-        sockets.watch(action)
-
-    def remove_reader(self, sockets):
-        sockets.watch(None)
-
     async def create_server(self, factory, host, port, **_):
         self.network.listen(self, port, factory, self.feed)
 

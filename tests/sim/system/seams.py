@@ -117,7 +117,6 @@ class Sockets:
     busy = False
 
     def __init__(self, where, tls, slots, opened, closed):
-        self.epoll = SimpleNamespace(fileno=lambda: self)
         self._opened, self._closed, self._process = opened, closed, here()
         self._open, self._waiting, self._watcher = {}, [], None
         here().network.listen(here(), where[1], self._accept, lambda action, *more: action(*more))
