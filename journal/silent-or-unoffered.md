@@ -52,11 +52,37 @@ cluster's, so I doubt that the cores differ. The price is 5 ms, for one rule wit
 I had thought that the worst of offering a seat twice was a handler that runs twice. A review found more. A frozen gateway
 thaws with its old asks and offers them too, and the chart had room for one gateway a seat. When the later claimant let the
 seat go, it was silent while the other's worker ran it: 1 of 2,230 crowded seeds with freezes. Offers for the floor had always had
-that hole. The chart now keeps a seat's last two gateways, and a gateway with two workers in a seat speaks for the living one.
+that hole. The chart now keeps a seat's last few gateways, and a gateway with two workers in a seat speaks for the living one.
 My first version did that only in rounds that had been offered again at that gateway, and the next check moved a second worker there.
-A third gateway in one seat still displaces the first.
 
 **What nobody can know:** whether a lost gateway offered a seat after its last report. Such a seat is offered again, and if no
 worker is free, the seal says unoffered of a seat that a lost worker had for a moment.
 
-The new field changed format 1 of a shard's entries, and its stored sample, under the same number. Nothing had been released.
+## A worker between two connections
+
+The [eighth check](independent-check.md) stopped a node with SIGTERM, and 10 of 30 rounds with `quorum=1` sealed `complete`
+without a worker that was still at work. Plain rebalancing did it in 6 of 30. The live count had long kept a moved worker for
+0.75 s, but its seats were silent from the close of one connection until it claimed them on the next, about 20 ms later. A
+round that lacked only that seat had its quorum at once. Every checker excused workers that were moving, and at a quorum of
+0.9 of 2,000 the effect is a few seats, so 20,000 seeds and every rolling restart had passed.
+
+| Option | Why, or why not |
+| --- | --- |
+| Move only idle workers | In 25 jobs, a worker is never idle. |
+| The worker connects again before it closes | It changes the protocol, and every worker written from it. |
+| The leader times a "moving" claim | It needs a timer for each seat, which a failover would lose. |
+| **The old gateway owes the seats for as long as it counts the worker** | Chosen. One rule serves the count and the seats, and a new leader is told like any other. A stopping gateway stays up to 0.75 s longer. |
+
+Every move now puts two gateways in a seat, so a chart with room for two would often have displaced a living first worker, as the
+same check had done once by hand. It has room for four: two workers, both moving. A fifth still displaces the oldest.
+
+The simulator's `--moving` seeds give a moved worker no excuse. Before the change 41 of 1,000 failed, and after it none of 3,000.
+Their first run failed 28 of 1,000. Those that I traced were the checker's error: it took a second seat in one round, which is
+refused, for one that is owed. A direct test found a real gap: a new leader that arrived in the step of the close was told "silent", and never corrected.
+
+**Not mended:** a new gateway does not know of a seat that a worker has already answered. If the round has vacant seats, it may offer that
+worker another, more than once. The result is refused, so it costs only the handler's time.
+
+## The format
+
+The offered bits changed format 1 of a shard's entries, and its stored sample, under the same number. Nothing had been released.
