@@ -37,6 +37,8 @@ machines of 4 cores. The earlier runs' files were not kept.
 | Disks, clocks, blank | ee29562 | 4 cores | 0 | The same scenario, on time. 3.7 million contributions. p99 948 ms, worst 1,163 ms, failover 185 ms. The blank node was serving within 4 s, and led its shard after 7 s. |
 | Power, partitions | d81055c | 4 cores | 0 | 3.0 million contributions. Each fault came within 0.5 s of its time. Over 2 s from the three times without a majority, every round was complete: p99 995 ms, worst 1,466 ms. With them, p99 5,348 ms and 220 skipped starts. |
 | Disks, clocks, blank | d81055c | 4 cores | 0 | 3.7 million contributions. Each fault came within 0.3 s of its time, as did the blank node's start. p99 930 ms, worst 1,055 ms, failover 153 ms. The blank node was serving within 2 s, and led its shard after 6.4 s. |
+| Power, partitions | 46331f7 | 4 cores | 0 | 3.0 million contributions. Each fault came within 0.4 s of its time. Over 2 s from the three times without a majority, every round was complete: p99 998 ms, worst 1,715 ms. With them, p99 5,326 ms and 224 skipped starts. |
+| Disks, clocks, blank | 46331f7 | 4 cores | 0 | 3.7 million contributions. Each fault came within 0.3 s of its time, as did the blank node's start. p99 943 ms, worst 1,071 ms, failover 252 ms. The blank node gave a count after 0.8 s, and led its shard after 6.2 s. |
 
 No run lost a receipt, counted anything twice, or showed two versions of a seal.
 
@@ -48,6 +50,9 @@ includes 1.4 s until the last node was listening.
 
 At d81055c the counts stopped within 1.0 s, and the seals took 1.1, 1.0 and 1.1 s. The first two include 0.6 s until the last
 node was listening. Each node gave a count again within 1.4 s of its heal, and all three gave one throughout the bridge.
+
+At 46331f7 the counts stopped within 1.0 s, and the seals took 1.3, 1.2 and 0.5 s. The first two include 0.8 and 0.9 s until the last
+node was listening. Each node gave a count again within 1.2 s of its heal, and all three gave one throughout the bridge.
 
 ## What they found
 

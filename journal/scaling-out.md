@@ -37,6 +37,8 @@ replicas goes silent and loses power in the flood, and another is frozen later.
 | storm 1 | d81055c | 9, 9 shards | 0, 0, 0 | 929, 918, 917 | 7.8, 7.6, 7.8 | |
 | storm 1, lossy warm-up | dde2683 | 9, 9 shards | 0 | 918 | 8.1 | The same machines. |
 | storm 1, lossy warm-up | d81055c | 9, 9 shards | 0 | 921 | 8.5 | The same machines. |
+| storm 1 | 46331f7 | 9, 9 shards | 0, 0 | 936, 944 | 14.0, 14.5 | [Slower machines](#the-storm-at-46331f7). Failover 322 and 342 ms, which misses its bound. |
+| storm 1, joining only | d81055c | 9, 9 shards | | | | The same machines. It measured [idle gateways](#idle-gateways), and was stopped as the warm-up began. |
 
 "Before c78707c" is that commit's change to the live count on an earlier main, before the inner loops moved to C.
 
@@ -161,12 +163,57 @@ fits their being hurries that the slow rounds caused.
 that overload. Random loss was a poor stand-in for it: it added 40 ms at the median and broke nothing. A full tunnel also queues.
 Starting 500 jobs at once on a network that cannot carry them should still be expected to break promise 3.
 
-**Gateways cost more with no jobs than at full load.** With all 40,000 workers joined and no round yet begun, they used 20 to
-23 cores in every run, mostly in the kernel. Under load they used 5 to 6. The likely cause is that a quiet gateway adds its sockets'
-epoll to the event loop before each wait, and removes it afterwards. On this kernel, Linux 7.3, adding one epoll to another takes
-time for each socket in it: a loop on one machine measured 2 µs with none, 95 µs with 1,100 and 441 µs with 5,000. Of 150 samples of one
-gateway's kernel stack, 8 were in `epoll_ctl`, and 62 were waiting on io_uring, through which libuv makes that call. No change was tried,
-so the cause is not proved. This is not fixed.
+### The storm at 46331f7
+
+Two runs on another set of machines, with the same layout and faults. Each fault began within 0.4 s of its time, the power was off
+within 0.9 s, and the restart came within 0.6 s. Each run audited 36.6 million contributions, at 495,000 a second, and the fleet's lag was
+5 ms at p99. Every round was complete, and no start was skipped. The columns are as above.
+
+| Run | Part | Violations | p50, p99, p99.9 ms | Failover ms | Cores | Frames in, out | Packets in | Peak | Drops | Resent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Timed | 0 | 866, 936, 979 | 322 | 14.0 | 4.61, 2.38 | 32,300 | | 0 | 9 |
+| 2 | Timed | 0 | 867, 944, 1,085 | 342 | 14.5 | 4.61, 2.38 | 32,300 | | 0 | 8 |
+| 1 | Warm-up | 0 | 931, 1,434 | | 15.3 | | 55,900 | 105,900 | 15 | 229 |
+| 2 | Warm-up | 0 | 969, 1,189 | | 15.0 | | 55,400 | 94,700 | 15 | 244 |
+
+Both missed the bounds on failover (300 ms), CPU and memory (9.1 GB), and met the rest. The warm-up was near the tunnels' limit: the
+fleet resent 4,000 segments a second, and the nodes' busiest seconds ranged from 69,000 packets to the peaks above.
+
+The nodes used 1.8 times the cores of the runs at d81055c. So did the fronts and the fleet, whose code had not changed, and the tunnels
+used 1.4 times as many for the same packets. That points to the machines, which may also account for the failovers. But d81055c was not run
+under load on these, so neither is proved.
+
+### Idle gateways
+
+**Gateways cost more with no jobs than at full load.** e9e2d87 more than halved that cost, but it is still the higher of the two.
+These are the cores of 36 gateways with all 40,000 workers joined, over three seconds just before the first round.
+
+| Machines | Commit | No jobs | Of that, in the kernel | In the storm |
+| --- | --- | --- | --- | --- |
+| The faster set | dde2683 and d81055c | 20 to 23 | Most | 5 to 6 |
+| The slower set | d81055c | 28.4 | 21.6 | Not run |
+| The slower set | 46331f7, run 1 | 12.9 | Not measured | 9.4 |
+| The slower set | 46331f7, run 2 | 12.3 | 1.8 | 9.8 |
+
+A quiet gateway used to add its sockets' epoll to the event loop before each wait, and remove it afterwards. On this kernel, Linux 7.3,
+adding one epoll to another takes time for each socket in it: a loop on one machine measured 2 µs with none, 95 µs with 1,100 and 441 µs
+with 5,000. Of 150 samples of one gateway's kernel stack, 8 were in `epoll_ctl`, and 62 were waiting on io_uring, through which libuv makes
+that call. Since e9e2d87 the sockets' epoll sits inside a second, one-shot epoll, which stays in the event loop and is only re-armed.
+
+What remains is mostly user time. With no round open, a gateway gathers for 1 µs for each of its workers between steps, which is 1.1 ms here.
+In run 2 each gateway waited 700 to 1,000 times a second, so the number of steps is the likely cost. It was not profiled.
+
+Two changes were compared on one machine of 32 cores, without TLS. It ran three nodes, and a drill with one job of fan-out 10 every 4 s.
+The figures are the gateways' cores, and the first two rows' runs alternated.
+
+| Code | 3,000 workers | 12,000 | 40,000 |
+| --- | --- | --- | --- |
+| Before e9e2d87 | 1.96, 2.01, 2.10 | 2.43, 1.96, 2.33 | 1.14, 1.15, 1.30 |
+| After it | 0.74, 0.88, 0.91 | 0.69, 0.70, 0.88 | 1.20, 1.12, 1.20 |
+| Gathering for 8 µs a worker instead; one run, never committed | 0.91 | 0.53 | 0.90 |
+
+Longer gathering was not chosen, because it makes each step of a mid-sized fleet's rounds wait up to 13 ms. With 40,000 workers on
+12 gateways, a step reads enough that it rarely waits on the epoll, which is presumably why e9e2d87 did not change that case.
 
 ## What broke
 
