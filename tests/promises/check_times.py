@@ -177,20 +177,37 @@ def seats_are_true(record):
 
 def silent_seats_were_offered(record):
     """While no worker or gateway has a fault, a task can be lost only to a worker that is moving."""
-    stops = [at for _, _, action, at, _ in record.rows["fleet"] if action in ("kill", "freeze")]
-    for (name, round), seal in record.seals.items():
-        unseen = seal.fanout - seal.unoffered - len({task[1] for task in record.tasks[name, round]})
-        if (untrue := min(seal.silent, unseen)) <= 0:
-            continue
+    for name, round, seal, unseen in _silent_without_a_loss(record):
         began, at = record.starts[name, round], record.sealed_at(name, round)
-        if any(fault.workers for fault in record.faults_in(began - SETTLE_S, at)) or any(
-            began - COUNT_S <= stop <= at for stop in stops
-        ):
-            continue
         moved = sum(began - SETTLE_S <= when <= at + SETTLE_S for _, _, when in record.rows["connected"])
-        if untrue > moved:
+        if (untrue := min(seal.silent, unseen)) > moved:
             detail = f"{name} {round}: {seal.status}, {untrue} seats; {moved=}"
             yield Finding(4, "silent but never offered", detail, at, record.starved(began, at, CLOCK_S))
+
+
+def moved_workers_owe_their_seats(record):
+    """While no worker or gateway has a fault, a seat that reached a worker is never silent."""
+    for name, round, seal, unseen in _silent_without_a_loss(record):
+        began, at = record.starts[name, round], record.sealed_at(name, round)
+        if seal.silent > unseen:
+            detail = f"{name} {round}: {seal.status}, {seal.silent} seats; {unseen=}"
+            yield Finding(4, "a held seat called silent", detail, at, record.starved(began, at, CLOCK_S))
+
+
+def _silent_without_a_loss(record):
+    """Seals with silent seats though no worker or gateway had a fault, and how many seats no worker saw.
+
+    A node that stops in good order only moves its workers.
+    """
+    stops = [at for _, _, action, at, _ in record.rows["fleet"] if action in ("kill", "freeze")]
+    for (name, round), seal in record.seals.items():
+        began, at = record.starts[name, round], record.sealed_at(name, round)
+        if seal.silent and not (
+            any(f.workers and f.kind != "terminate" for f in record.faults_in(began - SETTLE_S, at))
+            or any(began - COUNT_S <= stop <= at for stop in stops)
+        ):
+            seen = {task[1] for task in record.tasks[name, round]}
+            yield name, round, seal, max(0, seal.fanout - seal.unoffered - len(seen))
 
 
 def _long_dead(record, worker, at):
@@ -266,6 +283,7 @@ CHECKS = (
     prompt_results_are_fresh,
     seats_are_true,
     silent_seats_were_offered,
+    moved_workers_owe_their_seats,
     live_count,
     counts_are_answered,
 )

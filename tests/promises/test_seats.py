@@ -7,13 +7,15 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import pytest
 
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
-from tests.promises.by_hand import MOVE, WAIT_S, ByHand
+from tests.promises.by_hand import BEAT, MOVE, WAIT_S, ByHand
+from tests.promises.check_times import COUNT_S
 
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 10, "quorum": 1, "floor": 0.3}
 SCHEDULE = {"every": 600, "deadline": 60, "input": "q", "paused": True}
@@ -53,6 +55,9 @@ class Busy(ByHand):
     def freeze(self):
         self._alive = False
         self._thread.join()
+
+    def beat(self):
+        self._send(BEAT)
 
     def move_when_told(self, node):
         self._next(MOVE)
@@ -214,3 +219,31 @@ def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, cli
     mover.finish()
     seal = job.seal(1, timeout=WAIT_S).record
     assert (seal.quorum, seal.fresh, seal.silent) == (10, 10, 0)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="it is counted as long as those sent before it"
+)
+def test_a_worker_that_froze_just_before_its_node_stopped_leaves_the_count_in_time(cluster, client, hire):
+    """The node has yet to suspect it, and so sends it away with the rest."""
+    until(lambda: all(client.status().leaders), "leaders")
+    leader = client.status().leaders[0]
+    stopping, staying = (node for node in cluster.names if node != leader)
+    supervisor = cluster.pids(stopping)["supervisor"]
+    frozen, movers = [hire(stopping) for _ in range(3)], [hire(stopping) for _ in range(12)]
+    client.wait_for_workers(15, timeout=WAIT_S)
+    for worker in frozen + movers:
+        worker.freeze()
+        for other in frozen + movers:
+            other.beat()
+    froze_at = time.monotonic()
+    while time.monotonic() < froze_at + 0.7:
+        time.sleep(0.02)
+        for worker in movers:
+            worker.beat()
+    os.kill(supervisor, signal.SIGTERM)
+    with ThreadPoolExecutor(len(movers)) as threads:
+        list(threads.map(lambda worker: worker.move_when_told(staying), movers))
+    time.sleep(max(0, froze_at + COUNT_S - time.monotonic()))
+    assert client.live().count == len(movers)
