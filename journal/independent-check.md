@@ -38,9 +38,10 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 4. A gateway that is cut from the leader alone keeps its seats | `test_faults.py` |
 | 4. Through up to two failovers, seats that found no worker stay unoffered or go to workers that come free, and lost ones stay silent | `test_seats.py` |
 | 4. Silent seats are offered again for the floor; a seat is owed by its second worker that moved to the gateway of its first | `test_seats.py` |
-| 4. A worker that a node sends away still owes its seat | `test_seats.py`, as an expected failure: [it does not](#a-worker-that-is-sent-away-has-its-seat-sealed-as-silent) |
+| 4. A worker that a node sends away still owes its seat; while no worker or gateway has a fault, no seat that reached a worker is silent | `test_seats.py`, `moved_workers_owe_their_seats` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
 | 6. The count is within what was true in the 2 s before its answer; `unknown` when cut off, and never away from a fault; without a fault, no moved worker leaves it | `live_count` |
+| 6. A worker that froze just before its node stopped leaves the count in 2 s | `test_seats.py`, as an expected failure: [it may not](#a-frozen-worker-on-a-stopping-node-is-counted-for-over-2-s) |
 | 6. A front that runs answers a call for the count within 1 s | `counts_are_answered` |
 | 7. A restarted replica is in the majority at once, and a rebooted one only when confirmed | `test_majority.py` |
 | 7. A running replica finds rot in its log and history, and keeps its vote; with most disks empty the cluster stops and says so | `test_disks.py` |
@@ -50,7 +51,7 @@ second, and for rounds that a reader has only just had. At the end all history i
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
 muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed; all
 rebooted. Worker processes are killed and frozen meanwhile. A restart lasts until the new processes listen: one without
-a pause first waits for the old ones' ports to close. `test_checker.py` plants 49 faults in a real record, and each must be
+a pause first waits for the old ones' ports to close. `test_checker.py` plants 50 faults in a real record, and each must be
 caught by the expected rule.
 
 Three gaps that earlier checks found are closed by tests elsewhere:
@@ -67,13 +68,13 @@ forced recovery and membership changes. Nor are `decided`, that `grace` is waite
 tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
 of a snapshot, or that rebalancing ends even, over nodes or a node's gateways. Nor are `after`, pausing, counts filtered by
 handler, that unwanted tasks are cancelled, `explain`, the command line, or memory over more than 90 s. Nor are gateway-only nodes,
-programs as workers, that a stopping node is empty within 3 s, or that leadership returns to its preferred node. The long runs put one fault
+programs as workers, that a stopping node is empty within 3 s, a move that takes most of its 0.75 s, or that leadership returns to its preferred node. The long runs put one fault
 on the nodes at a time, and their workers never fill their 256 slots. The load is under 1% of the contract's, so the native loops see only small
 batches. One shard has jobs that allow a tick, but no client can see whether it ticked.
 
-Silence is held to 2 s, where the docs say 1 s, or less for a whole node. A seal may call as many seats silent as there are workers that were
-moving or on a faulty node, whether or not those had its seats. Without such a node, seats that no worker saw may be silent
-only up to the number of moves within 0.5 s of the round.
+Silence is held to 2 s, where the docs say 1 s, or less for a whole node. Near a fault on a gateway or on workers, a seal may call as many seats
+silent as there are workers that were moving, stopped or on a faulty node, whether or not those had its seats. Otherwise only seats that no worker saw may be silent,
+up to the number of moves within 0.5 s of the round. A node that stops on SIGTERM does not count as such a fault.
 A reader pinned to one node is not held to promise 3, and a worker that is changing nodes during a fault is not
 required to be in the count. A node may say `unknown` within 2 s of any fault of its own, even one that left it a majority.
 Starvation can excuse any finding about a count, and those about a seat's label, as well as lateness. After an outage, readers get 2 s from the nodes' return before promise 3 applies again.
@@ -430,7 +431,7 @@ Take 90 workers of the library and 30 keyed rounds, each with `fanout=90, quorum
 
 Three runs with 30 workers and a stopping node sealed 9 of 30 rounds so. To see it:
 
-    pytest tests/promises/test_seats.py -k sends_away --runxfail
+    pytest tests/promises/test_seats.py -k sends_away    # on the source of d81055c
 
 The long runs have it too, under their allowance for moving workers. More than 2 s from any fault, 22 seals had a silent seat, and in each
 a worker of that round connected again within 0.1 s of the seal. Nine were `complete` only because that seat was out of the base.
@@ -463,6 +464,77 @@ of `ee29562`. The sixth, that a refused second seat is vacant, guards the fix it
 
 One part of `3ddcc4f` has no test. With `Holdings.add` claiming `SILENT` again for a worker that is not yet live, the default
 tests of `tests/gateway`, `tests/rounds` and `tests/sim` all pass.
+
+## The ninth check, at `46331f7`
+
+**Both runs and all 493 slow tests passed, and the eighth check's two findings are fixed. The fix, `d92217b`, exposes a small fault in promise 6.**
+The runs and the slow tests were made once each, in turn, on 16 cores. A simulator sweep had the other 16 for most of the runs. Trials shared
+six of the runs' cores for the first 10 minutes, and reading of records shared the slow tests'. One process was held up once, for 0.12 s,
+and no finding was excused.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 16 on processes of workers | 869,695 | 12,453 | 587 ms, as a node was isolated | None |
+| Aimed | 200, of which 189 struck before any reader had the seal | 1,868,775 | 38,442 | 297 ms | None |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 38 and 70 ms | 46 and 70 ms | 34 and 44 ms |
+| Freeze | 147 and 188 ms | 164 and 188 ms | 145 and 169 ms |
+
+The schedule slipped by 16 to 20 ms over the 200 faults. Three of the four medians are 9 to 20 ms over the eighth check's, so both sources then had 40 aimed
+faults, side by side. Both passed, and neither was the slower: a killed node took 52 ms at `5672bf7` and 47 ms here, and a frozen one 157 and 150 ms.
+
+### A frozen worker on a stopping node is counted for over 2 s
+
+The product is wrong. Put 15 workers on one node and freeze three. Send the node SIGTERM 0.7 s later, before it suspects them, and let the other twelve move.
+
+| Source | The last call for the count that still had them, after their last frame |
+| --- | --- |
+| `5672bf7`, 8 runs | 1.35 to 1.49 s |
+| `46331f7`, 7 runs | 1.61 to 2.22 s, and over 2 s in 5 |
+| The same, with `Door.in_transit` leaving out every expired entry, 8 runs | 1.06 s at most |
+
+An eighth run at `46331f7` ended early, on a mistake in the trial. It was first seen with workers of the library, at 2.03 s, in one of five gaps from 0.4 to 0.7 s.
+Another trial, in which all 40 workers froze in turn, showed 1.67 s at most in 5 runs. It could not tell which of them were counted.
+The test that holds it failed 5 runs of 6 at `46331f7`, and none of 5 with that change:
+
+    pytest tests/promises/test_seats.py -k froze_just --runxfail
+
+`Door._transit` is in the order of closing, but each entry lapses 0.75 s after its worker's last frame, and only the head is looked at. On the gateway's bench a frozen
+worker stays in the census for 1.5 s, behind one that was heard later. `LiveCount` assumes 1 s at most, and keeps a gateway's last census for 0.75 s more.
+The bench shows the same on `5672bf7`, but there a stopping gateway left as soon as it was empty. Seats lapse by their own times, so only the count is wrong.
+
+### The eighth check's findings
+
+Each trial ran once on each commit, unless its row says otherwise. `5672bf7` has the source of `d81055c`.
+
+| Trial | Before | `46331f7` |
+| --- | --- | --- |
+| Rounds `complete` without a worker that was sent away, of 30: a node stops; workers spread to one that returned | 10; 6 | 0; 0 |
+| The same with 30 workers and a stopping node, 3 runs of 10 rounds | 9 | 0 |
+| New: the leader's node stops; a gateway stops and the leader is killed; each node restarts in turn | 8; 9; 30 | 0; 0; 0 |
+| A third gateway in a seat, and the 15 other trials of a seat with two workers | 1 fails | All pass |
+| A leader that is cut from one follower has its disk stalled, 2 runs | 0.48 s past the deadline | 0.49 s |
+| In the long runs, seals with a silent seat more than 2 s from any fault | 22 | 0 |
+
+So the allowance for moving workers was narrowed, after the runs. `moved_workers_owe_their_seats` finds 85 and 190 seals in the eighth check's
+two records, and none in these. It and `silent_seats_were_offered` now also apply while a node stops on SIGTERM. Judged again, both records pass.
+
+### Tests that had been changed
+
+None lost strictness between `5672bf7` and `46331f7`.
+
+| Change | As strict? |
+| --- | --- |
+| The mover's thread stops before its node is told to | Yes. It stopped only a moment later before, and the assertion is the same. The test fails on the old source, with 9 fresh and 1 silent. |
+| The simulator's `Mover` need not owe a second seat in a round | Its reason holds, and only the new seeds use it. In seeds 0 to 199 it excuses 178 of 10,468 tasks, and 8 seeds fail without it. All pass if it needs the first seat to have been answered, as in 175 of those. |
+
+Of the 36 new or changed cases in the default run, 22 fail on the old source. The test of `Sockets.watch` does so only because that method is new. The 14 that pass are
+12 of the 24 orders in which four gateways let go, and two guards of the fix: a suspected worker owes nothing, and one that comes back keeps its seat.
+
+The simulator's `--moving` seeds have no stopping node, which the fault above needs. With `Holdings.add` claiming `SILENT`
+in place of `LEFT`, the default tests of `tests/gateway`, `tests/rounds` and `tests/sim` still all pass, as do the slow moving seeds.
 
 ## Wrong guesses
 
