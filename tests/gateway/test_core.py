@@ -353,6 +353,19 @@ def test_a_worker_that_is_sent_away_owes_its_seat_for_as_long_as_it_is_counted(f
     assert (bench.live(), bench.claims[-1]) == (0, (0, SILENT))
 
 
+@pytest.mark.parametrize("frozen", [1, 2])
+def test_a_frozen_worker_that_is_sent_away_is_not_counted_for_as_long_as_a_well_one(frozen):
+    bench = Bench(2)
+    bench.frozen.add(frozen)
+    bench.run(0.6)
+    bench.gateway.door.close_up("stopping", at_once=True)
+    while len(bench.dropped) < 2:
+        bench.run(0.01)
+    bench.frozen.update(bench.dropped)
+    bench.run(0.2)
+    assert bench.live() == 1
+
+
 def test_a_suspected_worker_that_is_sent_away_owes_nothing():
     bench = Bench(1)
     bench.ask(1, 1)

@@ -1,7 +1,7 @@
 """Who comes and goes: greeting workers, sending them elsewhere, and dropping them."""
 
 import random
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from statistics import fmean
 
@@ -56,7 +56,7 @@ class Door:
         self._moved: set[int] = set()
         self._partial: dict[int, int] = {}  # the bytes in each splitter that has any, oldest frame first
         self._partial_bytes = 0
-        self._transit: deque[tuple[float, int]] = deque()  # until when each moving worker is live, and its id
+        self._transit: dict[int, float] = {}  # until when each moving worker is live, by id
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
         self._joins = 0
@@ -122,8 +122,8 @@ class Door:
         fate = "moved" if slot in self._moved else "drained" if roster.leaving[slot] else "lost"
         self.counters[fate] += 1
         if slot in self._moved and roster.live[slot]:
-            self.gone[slot] = roster.detector.heard[slot] + TRANSIT_S
-            self._transit.append((self.gone[slot], int(roster.worker[slot])))
+            until = roster.detector.heard[slot] + TRANSIT_S
+            self.gone[slot] = self._transit[int(roster.worker[slot])] = until
         self._moved.discard(slot)
         self.between_frames[slot] = False
         del self._identities[slot]
@@ -187,10 +187,9 @@ class Door:
 
     def in_transit(self, now: float) -> list[int]:
         """Live workers just sent elsewhere, which their next gateway may not have counted yet."""
-        while self._transit and self._transit[0][0] < now:
-            self._transit.popleft()
+        self._transit = {worker: until for worker, until in self._transit.items() if until >= now}
         live, slot_of = self._roster.live, self._roster.slot_of
-        return [worker for _, worker in self._transit if not live[slot_of.get(worker, 0)]]
+        return [worker for worker in self._transit if not live[slot_of.get(worker, 0)]]
 
     def _move(self, slot: int, now: float) -> None:
         targets = (
