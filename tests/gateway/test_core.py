@@ -399,6 +399,21 @@ def test_a_seat_is_owed_by_a_moving_worker_when_its_other_worker_dies():
     assert bench.claims[-1] == (0, OWED)
 
 
+def test_a_worker_that_brings_a_seat_is_not_called_silent_before_it_is_judged():
+    bench = Bench(1)
+    bench.ask(1, 1)
+    bench.gateway.door.close(1)
+    bench.run(0.02)
+    for ticks in range(1, 5):  # liveness is judged every other tick
+        bench.claims = []
+        bench.join(1, bench.workers[1])
+        bench.run(0.05)
+        assert (0, SILENT) not in bench.claims
+        assert bench.claims[-1] == (0, OWED)
+        bench.gateway.door.close(1)
+        bench.run(0.01 * ticks)
+
+
 def test_a_seat_with_two_workers_is_owed_while_either_lives():
     bench = Bench(2)
     [first] = bench.ask(1, 1)

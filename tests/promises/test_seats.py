@@ -222,9 +222,6 @@ def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, cli
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="it is counted as long as those sent before it"
-)
 def test_a_worker_that_froze_just_before_its_node_stopped_leaves_the_count_in_time(cluster, client, hire):
     """The node has yet to suspect it, and so sends it away with the rest."""
     until(lambda: all(client.status().leaders), "leaders")
