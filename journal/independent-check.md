@@ -41,7 +41,7 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 4. A worker that a node sends away still owes its seat; while no worker or gateway has a fault, no seat that reached a worker is silent | `test_seats.py`, `moved_workers_owe_their_seats` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
 | 6. The count is within what was true in the 2 s before its answer; `unknown` when cut off, and never away from a fault; without a fault, no moved worker leaves it | `live_count` |
-| 6. A worker that froze just before its node stopped leaves the count in 2 s | `test_seats.py`, as an expected failure: [it may not](#a-frozen-worker-on-a-stopping-node-is-counted-for-over-2-s) |
+| 6. A worker that froze just before its node stopped leaves the count in 2 s | `test_seats.py` |
 | 6. A front that runs answers a call for the count within 1 s | `counts_are_answered` |
 | 7. A restarted replica is in the majority at once, and a rebooted one only when confirmed | `test_majority.py` |
 | 7. A running replica finds rot in its log and history, and keeps its vote; with most disks empty the cluster stops and says so | `test_disks.py` |
@@ -54,13 +54,14 @@ rebooted. Worker processes are killed and frozen meanwhile. A restart lasts unti
 a pause first waits for the old ones' ports to close. `test_checker.py` plants 50 faults in a real record, and each must be
 caught by the expected rule.
 
-Three gaps that earlier checks found are closed by tests elsewhere:
+Four gaps that earlier checks found are closed by tests elsewhere:
 
 | Gap | Held by |
 | --- | --- |
 | A start on an old, empty or unproven disk logs a line | `tests/replica/test_host.py`. A damaged log's line is written by the same statement, and was seen in the eighth check. |
 | The time spent asking again for a disputed count | `tests/liveness/test_witnesses.py`, which fails with `DISPUTES = 20` |
 | A new leader's wait for claims | `tests/rounds/test_sessions.py`, which fails with `OVERDUE_S = 0.5` |
+| A worker that brings a seat is not called silent before it is judged | `tests/gateway/test_core.py`, which fails with `Holdings.add` claiming `SILENT` in place of `LEFT` |
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
 a flood of late work, five nodes, TLS, the other aggregates, floats, values that are not numbers, HTTP, backups, tokens,
@@ -68,7 +69,8 @@ forced recovery and membership changes. Nor are `decided`, that `grace` is waite
 tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
 of a snapshot, or that rebalancing ends even, over nodes or a node's gateways. Nor are `after`, pausing, counts filtered by
 handler, that unwanted tasks are cancelled, `explain`, the command line, or memory over more than 90 s. Nor are gateway-only nodes,
-programs as workers, that a stopping node is empty within 3 s, a move that takes most of its 0.75 s, or that leadership returns to its preferred node. The long runs put one fault
+programs as workers, that a stopping node is empty within 3 s, a move that takes most of its 0.75 s, or that leadership returns to its preferred node.
+Nor are that a count's age is true (it is only held to 2 s), a task's seed, `Conflict`, mismatched protocols and formats, metrics or health checks. The long runs put one fault
 on the nodes at a time, and their workers never fill their 256 slots. The load is under 1% of the contract's, so the native loops see only small
 batches. One shard has jobs that allow a tick, but no client can see whether it ticked.
 
@@ -535,6 +537,50 @@ Of the 36 new or changed cases in the default run, 22 fail on the old source. Th
 
 The simulator's `--moving` seeds have no stopping node, which the fault above needs. With `Holdings.add` claiming `SILENT`
 in place of `LEFT`, the default tests of `tests/gateway`, `tests/rounds` and `tests/sim` still all pass, as do the slow moving seeds.
+
+## The tenth check, at `49d6f7a`
+
+**Both runs and all 494 slow tests passed, and the ninth check's finding is fixed. No promise was found broken.**
+The runs and the slow tests were made once each, in turn, on 16 cores. A simulator sweep and other tests had the other 16. Trials shared
+the mixed run's cores, and reading of records shared the first minute of the aimed run and of the slow tests. No process was held up,
+so no finding was excused.
+
+| Run, seed 0 | Faults | Results | Seals | Latest seal, past its deadline | Findings |
+| --- | --- | --- | --- | --- | --- |
+| Mixed | 40, and 22 on processes of workers | 894,410 | 12,820 | 408 ms, as a link was cut one way | None |
+| Aimed | 200, of which 192 struck before any reader had the seal | 1,892,420 | 38,861 | 291 ms | None |
+
+| Failover | Median and worst of 100 | Whole node, 50 times | Replica alone, 50 times |
+| --- | --- | --- | --- |
+| Kill | 38 and 87 ms | 45 and 87 ms | 33 and 44 ms |
+| Freeze | 147 and 199 ms | 162 and 199 ms | 143 and 157 ms |
+
+The schedule slipped by 16 to 19 ms over the 200 faults. No seal had a silent seat more than 2 s from a fault, and no node logged an error.
+The mixed run drew no fault on a front alone.
+
+### The ninth check's finding
+
+`9270631` lets each moved worker lapse at its own time. The frozen mover's test passed 6 runs of 6, and once more among the slow tests.
+Two trials were also made once on each source. The first is that test with the count asked for every 20 ms, and with SIGTERM at six gaps
+from 0.2 to 0.9 s after the freeze, to the catalog's leader and to a follower.
+
+| After a frozen worker's last frame | `f518f3f` | `49d6f7a` |
+| --- | --- | --- |
+| The last call for the count that still had it, 12 cases on real processes | 0.95 to 2.19 s, and over 2 s in 2 | 0.87 to 1.18 s |
+| The last census that still had it once it was sent away, 300 random stops on the gateway's bench | 1.49 s at most | 0.74 s at most |
+
+In neither trial did a well worker drop out early.
+
+### Tests that had been changed
+
+None lost strictness between `f518f3f` and `49d6f7a`. The frozen mover's test only lost its mark as an expected failure.
+
+| Planted in the source | Of the 97 cases in `tests/gateway/test_core.py` |
+| --- | --- |
+| The old `Door` | One of the two new cases of a frozen worker fails. The other has the two workers swapped. |
+| `Holdings.add` claims `SILENT` in place of `LEFT` | The new test of a worker that brings a seat fails. |
+| `Door.in_transit` keeps nobody | 5 fail. |
+| A worker that is sent away twice within 0.75 s keeps its first time | All pass. The source keeps the later time, which is right. |
 
 ## Wrong guesses
 
