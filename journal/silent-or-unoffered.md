@@ -80,6 +80,10 @@ The simulator's `--moving` seeds give a moved worker no excuse. Before the chang
 Their first run failed 28 of 1,000. Those that I traced were the checker's error: it took a second seat in one round, which is
 refused, for one that is owed. A direct test found a real gap: a new leader that arrived in the step of the close was told "silent", and never corrected.
 
+**My fix broke promise 6.** The ninth check froze a worker 0.7 s before its node stopped, and it was counted for up to 2.2 s. Moved
+workers lapsed from the head of a queue, whose order was not that of their last frames. That had been harmless while a stopping
+gateway left at once. Each now lapses at its own time (`9270631`). No simulated node stops on SIGTERM, so no seed could have found it.
+
 **Not mended:** a new gateway does not know of a seat that a worker has already answered. If the round has vacant seats, it may offer that
 worker another, more than once. The result is refused, so it costs only the handler's time.
 
