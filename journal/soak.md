@@ -100,6 +100,26 @@ leader or state alive (none in the first six minutes), and that compressing one 
 worse. It cannot much exceed the 65 MB of seats in it. Closed jobs also stay until they are deleted: 83 more a shard
 here, of at most 20,000. No run was longer than 20 minutes.
 
+## The soak at 49d6f7a
+
+No violation in 604 million contributions, but it was not flat. For ten minutes each minute's p99 was 911 to 928 ms. Then it rose
+to 1,315 ms in the fifteenth, and fell to 973 by the last.
+
+| Minute | 1 | 10 | 11 | 15 | 18 | 20 |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 911 | 912 | 989 | 1,315 | 940 | 973 |
+| Gateways' cores | 1.98 | 2.07 | 3.03 | 3.98 | 2.68 | 2.81 |
+| Replicas' cores | 1.22 | 1.46 | 2.34 | 3.16 | 1.97 | 2.05 |
+| Fronts' cores | 0.12 | 0.12 | 0.18 | 0.23 | 0.15 | 0.15 |
+| The fleet's worst lag, ms | 45 | 36 | 526 | 961 | 396 | 451 |
+
+I put it down to the host. Every kind of process grew and shrank by about the same factor, and the fleet lagged with them. New clusters
+started just afterwards were as slow, and then one run of `uneven.toml` took half the CPU of the one before, in both the fleet and the
+nodes. The soak of the section above kept its p99. But the host's load was not recorded, and this soak was not repeated.
+
+Replicas' memory by quarter was 2,111, 2,252, 2,248 and 2,338 MB. About half of the last step is one replica that held 250 to 330 MB
+after a restart, which fits the hole described above. The rest may be the slow rise that is noted there.
+
 ## One seat in 30 million
 
 One of three full storms with TLS had a single violation: a seat owed by a worker that had been dead for 2 s. The audit

@@ -102,3 +102,27 @@ An overdue round now waits until half a second past its deadline ([later 0.35 s]
 
 The fleet and the cluster together want about 26 of the machine's 32 virtual cores with TLS, so the result follows the
 host: the third pair above ran on a quiet one.
+
+## What the last fixes cost
+
+The fixes for seats' labels and moving workers came after the speed work. Each series alternated with the baseline, on its own machine.
+
+| Storm | p99, ms | Cores | Times Valkey |
+| --- | --- | --- | --- |
+| `8739cf2` | 925, 929, 924 | 4.0, 4.3, 3.8 | 5.3, 5.2, 5.3 |
+| `ee29562` | 949, 926, 934 | 4.2, 3.9, 4.1 | 5.4, 5.7, 5.0 |
+| `d81055c` | 940, 956, 932 | 4.3, 4.9, 4.1 | 5.3, 4.6, 5.4 |
+| `49d6f7a` | 1,149, 935, 934 | 5.4, 4.1, 4.1 | 4.3, 5.0, 5.0 |
+
+In the last two series the worst cores came when the machine waited longest for its host. Valkey needs one core and hardly notices, so the ratio falls then.
+On a quiet host the margin over 5 is within Valkey's own spread, 21,000 to 24,600. [Offering a lost gateway's seats again](silent-or-unoffered.md)
+explains about 5 ms of the p99.
+
+| Alternating, cores | Older | Newer |
+| --- | --- | --- |
+| `calm`, `67be93e` and `d81055c` | 4.0, 3.7, 3.4 | 3.6, 3.5, 3.7 |
+| `uneven`, the same | 5.0, 4.8, 4.8 | 5.1, 4.6, 4.9 |
+| `calm`, `d81055c` and `49d6f7a` | 3.3, 3.3, 3.8 | 3.0, 3.7, 3.9 |
+
+The last row was run because five of six runs at `49d6f7a` had just missed their bounds, and I suspected the gateways' new way of waiting.
+In all six of its runs the nodes took 0.41 or 0.42 of the fleet's cores, so the change costs nothing that shows.
