@@ -17,6 +17,7 @@ from tallyhouse.worker.worker import GRACE_S, Worker
 @click.option("--zone", metavar="TEXT", help="Seats are spread over zones.")
 @click.option("--slots", default=8, show_default=True, help="The most copies of COMMAND to run at once.")
 @click.option("--grace", default=GRACE_S, show_default=True, help="Seconds that a drain may take.")
+@click.option("--relay", metavar="WHERE", help="This machine's relay. Default: TALLYHOUSE_RELAY.")
 @click.argument("command", nargs=-1, required=True)
 def worker(
     profile: str | None,
@@ -27,6 +28,7 @@ def worker(
     zone: str | None,
     slots: int,
     grace: float,
+    relay: str | None,
     command: tuple[str, ...],
 ) -> None:
     """Run COMMAND as a worker, until SIGTERM.
@@ -38,6 +40,6 @@ def worker(
       {"value": ...}  or  {"error": "why"}  or  {"abstain": "why"}
     """
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    runner = Worker(profile, name=name, tags=tags, zone=zone, slots=slots, grace=grace)
+    runner = Worker(profile, name=name, tags=tags, zone=zone, slots=slots, grace=grace, relay=relay)
     runner.command(handler, command, version)
     runner.run()

@@ -1,4 +1,4 @@
-"""Checks nodes' names and addresses."""
+"""Checks the names and addresses of nodes and relays."""
 
 import ipaddress
 import re
@@ -9,6 +9,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.view import PORTS, endpoint
 
 LAST_PORT = 65536 - PORTS
+SOCKET_PATH_BYTES = 107  # the most that Linux takes
 
 
 def check_node(name: str, address: str) -> None:
@@ -17,10 +18,29 @@ def check_node(name: str, address: str) -> None:
     check_address(f"node {name}'s address", address)
 
 
-def check_address(what: str, address: str) -> None:
+def check_address(what: str, address: str, last_port: int = LAST_PORT) -> None:
     match = re.fullmatch(r"(?:(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?|\[[\w:.%]+\]):(\d{1,5})", address, re.ASCII)
-    if not match or not 0 < int(match[1]) <= LAST_PORT:
-        raise Invalid(f"{what} is {address!r}; it must be HOST:PORT, with a port from 1 to {LAST_PORT}")
+    if not match or not 0 < int(match[1]) <= last_port:
+        raise Invalid(f"{what} is {address!r}; it must be HOST:PORT, with a port from 1 to {last_port}")
+
+
+def relay_endpoint(where: str) -> tuple[str, int]:
+    """A relay's host and port, or the path of its Unix socket and 0."""
+    if ":" in where and "/" not in where:
+        check_address("the relay's address", where, 65535)
+        return endpoint(where, 0)
+    if not where.isprintable() or not 0 < len(where.encode()) <= SOCKET_PATH_BYTES:
+        raise Invalid(
+            f"the relay is {where!r}; it must be HOST:PORT, or the path of a Unix socket "
+            f"in at most {SOCKET_PATH_BYTES} bytes"
+        )
+    return where, 0
+
+
+def relay_uses_tls(where: str) -> bool:
+    """Workers' tokens go to a relay in the clear only if they stay on this machine."""
+    _, port = relay_endpoint(where)
+    return port != 0 and not _is_loopback(where)
 
 
 def check_layout(nodes: Mapping[str, str]) -> None:

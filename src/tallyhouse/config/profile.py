@@ -6,12 +6,13 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from tallyhouse.config.addresses import check_node, uses_tls
+from tallyhouse.config.addresses import check_node, relay_endpoint, relay_uses_tls, uses_tls
 from tallyhouse.config.files import read_toml, write_toml
 from tallyhouse.config.tls import client_context
 from tallyhouse.errors import Invalid
 
 VARIABLE = "TALLYHOUSE_PROFILE"
+RELAY_VARIABLE = "TALLYHOUSE_RELAY"
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -19,6 +20,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     token: str
     force_tls: bool | None = field(name="tls", default=None)
     ca: str | None = None  # PEM
+    relay: str | None = None  # for workers: a Unix socket's path, or HOST:PORT
+    relay_ca: str | None = None  # PEM, for a relay that needs TLS; `ca` if left out
     nodes: dict[str, str]  # name to HOST:PORT
 
     def __post_init__(self) -> None:
@@ -28,6 +31,10 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
             check_node(name, address)
         if self.ca is not None:
             client_context(self.ca)
+        if self.relay:
+            relay_endpoint(self.relay)
+        if self.relay_ca is not None:
+            client_context(self.relay_ca)
 
     def __repr__(self) -> str:
         """Leaves out the token, which would otherwise end up in tracebacks and logs."""
@@ -35,6 +42,18 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
     def tls(self) -> ssl.SSLContext | None:
         return client_context(self.ca) if uses_tls(self.force_tls, self.nodes.values()) else None
+
+    def choose_relay(self, given: str | os.PathLike[str] | None) -> str | None:
+        """The relay given, else that of TALLYHOUSE_RELAY, else this profile's. An empty name means none."""
+        if not isinstance(given, str | os.PathLike | None):
+            raise Invalid(f"relay must be the path of a Unix socket, or HOST:PORT, not {given!r}")
+        where = (os.environ.get(RELAY_VARIABLE) or self.relay) if given is None else os.fspath(given)
+        if where:
+            relay_endpoint(where)
+        return where or None
+
+    def relay_tls(self, where: str) -> ssl.SSLContext | None:
+        return client_context(self.relay_ca or self.ca) if relay_uses_tls(where) else None
 
 
 ProfileSource = Profile | str | os.PathLike[str] | None

@@ -1,13 +1,21 @@
-"""Which node a worker dials next, and when. It is handed its time and randomness."""
+"""Which node a worker dials next, and when. It is handed its time and randomness.
+
+A worker that has a relay dials it first, and dials the nodes while it fails. It then probes the relay now
+and then on a second connection, so that it gives up a working node only for a relay that is serving.
+"""
 
 from collections.abc import Mapping
+from math import inf
 from random import Random
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from tallyhouse.config.addresses import relay_endpoint
 from tallyhouse.errors import Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.view import WORKER_PORT, endpoint
-from tallyhouse.wire.worker import Welcome
+from tallyhouse.wire.frames import frame
+from tallyhouse.wire.worker import BEAT, Welcome
 
 CONNECT_S = 1.0  # for TCP alone: a new attempt beats the kernel's ever slower retries
 FIRST_PATIENCE_S = 1.0  # for TLS and the Welcome. A frozen node accepts TCP and then says nothing...
@@ -15,6 +23,11 @@ MOST_PATIENCE_S = 8.0  # ...but so does a crowded one, and leaving its queue was
 FIRST_PAUSE_S = 0.3
 MOST_PAUSE_S = 1.0
 MOVE_PAUSE_S = 0.02
+FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or take a half...
+MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it passes a probe and then gives no Welcome
+
+RELAY = "(relay)"  # in place of a node's name
+PROBE = frame(BEAT)  # a relay that is serving answers with the same bytes
 
 
 class Moved(Unavailable):
@@ -35,7 +48,7 @@ class NoWelcome(Unavailable):
 class Dial(Struct, frozen=True):
     node: str
     host: str
-    port: int
+    port: int  # 0 when `host` is the path of a Unix socket
     at: float  # not before
     patience_s: float  # from the TCP connection to the Welcome
 
@@ -43,27 +56,53 @@ class Dial(Struct, frozen=True):
 class Dialer:
     """`dial` is the attempt to make, or the one in use."""
 
-    __slots__ = ("_failures", "_nodes", "_patience_s", "_random", "_refusers", "_tried", "dial", "profile")
+    __slots__ = (
+        "_failures", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at", "_relay_pause_s",
+        "_returning", "_tried", "dial", "probe_at", "profile", "relay",
+    )  # fmt: skip
 
     dial: Dial
     _patience_s: float
 
-    def __init__(self, profile: Mapping[str, str], random: Random, now: float) -> None:
+    def __init__(
+        self, profile: Mapping[str, str], random: Random, now: float, relay: str | None = None
+    ) -> None:
         self.profile = profile  # node names to addresses. It wins: it may name a proxy.
         self._random = random
         self._nodes: Mapping[str, str] = {}
+        self.relay = Dial(RELAY, *relay_endpoint(relay), now, FIRST_PATIENCE_S) if relay else None
+        self.probe_at = inf  # when to send PROBE to the relay, and hand its reply to `probed`
+        self._relay_at = now  # from then the relay is worth another try
+        self._relay_pause_s = FIRST_RELAY_PAUSE_S
+        self._returning = False  # the relay has passed a probe, and given no Welcome since
         self._forgive()
         self._plan([], now)
 
     def welcomed(self, welcome: Welcome) -> None:
         self._nodes = welcome.nodes
         self._forgive()
+        if self.dial.node == RELAY:
+            self._relay_pause_s, self._returning = FIRST_RELAY_PAUSE_S, False
+        elif self.relay:
+            self.probe_at = self._relay_at
+
+    def probed(self, reply: bytes, now: float) -> bool:
+        """Whether to leave the node now, by hanging up with `Moved([RELAY])`. No reply is an empty one."""
+        if self.probe_at == inf:  # the node's connection ended meanwhile
+            return False
+        self._rest_relay(now)
+        self._returning = reply == PROBE
+        self.probe_at = self._relay_at
+        return self._returning
 
     def failed(self, why: TallyhouseError, now: float) -> Dial:
         """Plan the next attempt, or raise `why` once most nodes have refused this worker for good.
 
         One refusal is not enough, since another cluster's node may have taken over an old address.
         """
+        self.probe_at = inf
+        if self.dial.node == RELAY:
+            return self._leave_relay(why, now)
         self._tried.add(self.dial.node)
         if not isinstance(why, Unavailable | Overloaded):
             self._refusers.add(self.dial.node)
@@ -77,6 +116,17 @@ class Dialer:
         pause_s = min(FIRST_PAUSE_S * self._failures, MOST_PAUSE_S)
         return self._plan([], now + self._random.uniform(0, pause_s))
 
+    def _leave_relay(self, why: TallyhouseError, now: float) -> Dial:
+        """A relay's refusal is never final. If the cluster meant it, the nodes will say the same."""
+        if self._returning:
+            self._relay_pause_s, self._returning = min(2 * self._relay_pause_s, MOST_RELAY_PAUSE_S), False
+        self._rest_relay(now)
+        pause_s = MOVE_PAUSE_S if isinstance(why, Moved) else FIRST_PAUSE_S
+        return self._plan([], now + self._random.uniform(0, pause_s))
+
+    def _rest_relay(self, now: float) -> None:
+        self._relay_at = now + self._relay_pause_s * self._random.uniform(0.5, 1.5)
+
     def _forgive(self) -> None:
         self._failures = 0
         self._patience_s = FIRST_PATIENCE_S
@@ -85,6 +135,9 @@ class Dialer:
 
     def _plan(self, wanted: list[str], at: float) -> Dial:
         """Any node at random, which spreads a fleet evenly, but each one once before any is tried again."""
+        if self.relay and (RELAY in wanted or at >= self._relay_at):
+            self.dial = replace(self.relay, at=at)
+            return self.dial
         nodes = {**self._nodes, **self.profile}
         if self._tried.issuperset(nodes):
             self._tried = {self.dial.node} if len(nodes) > 1 else set()

@@ -14,7 +14,7 @@ from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.wire.worker import ERROR, Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, Dial, Dialer, Moved, NoWelcome
+from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
 from tallyhouse.worker.hub import Hub, log
 from tallyhouse.worker.process import private
 from tallyhouse.worker.results import Result, of_text
@@ -24,6 +24,7 @@ from tallyhouse.worker.task import Task
 DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
 CLOSE_S = 0.2
 COMPLAINT_GAP_S = 10.0
+PROBE_POLL_S = 1.0
 
 Runners = dict[tuple[str, str | None], Runner]  # by handler and version
 
@@ -42,6 +43,7 @@ class Session:
         self,
         hub: Hub,
         source: ProfileSource,
+        relay: str | None,
         hello: Hello,
         runners: Runners,
         report: Callable[[list[Task]], None],
@@ -51,9 +53,10 @@ class Session:
         self._loop = hub.io.loop
         self._source = source
         self._tls = profile.tls()
+        self._relay_tls = profile.relay_tls(relay) if relay else None
         self._report = report
         self._runners = {(name, None): runner for (name, _), runner in runners.items()} | runners
-        self._dialer = Dialer(profile.nodes, Random(), monotonic())
+        self._dialer = Dialer(profile.nodes, Random(), monotonic(), relay)
         self._core = WorkerCore(hello, self._welcomed)
         self._transport: asyncio.Transport | None = None
         self._connection = Connection(self._receive)
@@ -69,6 +72,7 @@ class Session:
         self._hub.members.add(self)
         connecting = self._loop.create_task(self._stay_connected())
         connecting.add_done_callback(lambda _: self.drain(0))
+        returning = self._loop.create_task(self._return_to_relay())
         try:
             await self._leaving.wait()
             await self._wind_down()
@@ -76,6 +80,7 @@ class Session:
                 connecting.result()
         finally:
             connecting.cancel()
+            returning.cancel()
             self._hub.members.discard(self)
 
     def drain(self, grace_s: float) -> None:
@@ -124,6 +129,26 @@ class Session:
                 self._reread_addresses()
             dial = self._dialer.failed(why, monotonic())
 
+    async def _return_to_relay(self) -> None:
+        """While the worker is on a node in place of its relay, ask the relay whether it is serving again."""
+        while relay := self._dialer.relay:
+            await asyncio.sleep(PROBE_POLL_S)
+            if monotonic() >= self._dialer.probe_at and not self._core.draining:
+                reply = await self._probe(relay)
+                if self._dialer.probed(reply, monotonic()):
+                    self._core.hangup = Moved([RELAY])
+                    self._follow()
+
+    async def _probe(self, relay: Dial) -> bytes:
+        replies: asyncio.Queue[bytes] = asyncio.Queue()
+        with suppress(OSError, NoWelcome), ExitStack() as cleanup:
+            transport, _ = await self._open(relay, Connection(replies.put_nowait))
+            cleanup.callback(transport.abort)
+            if not transport.is_closing():
+                transport.write(PROBE)
+            return await asyncio.wait_for(replies.get(), relay.patience_s)
+        return b""
+
     def _reread_addresses(self) -> None:
         """When all nodes have moved, a new profile file is the only way to find them."""
         with suppress(TallyhouseError):
@@ -131,8 +156,9 @@ class Session:
 
     async def _visit(self, dial: Dial) -> TallyhouseError:
         """Use one connection for as long as it lasts, and say why it ended."""
+        self._connection = Connection(self._receive)
         try:
-            transport, give_up_at = await self._open(dial)
+            transport, give_up_at = await self._open(dial, self._connection)
         except ssl.SSLCertVerificationError as error:
             return Unauthorized(
                 f"the certificate of node {dial.node!r} is not trusted: {error.verify_message}"
@@ -152,17 +178,14 @@ class Session:
             transport.abort()
         return self._core.disconnect()
 
-    async def _open(self, dial: Dial) -> tuple[asyncio.Transport, float]:
-        sock = await _connect_tcp(self._loop, dial)
+    async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
+        sock = await connect(self._loop, dial)
         give_up_at = monotonic() + dial.patience_s
-        self._connection = Connection(self._receive)
+        tls = self._relay_tls if dial.node == RELAY else self._tls
         try:
             async with asyncio.timeout(dial.patience_s):
                 transport, _ = await self._loop.create_connection(
-                    lambda: self._connection,
-                    sock=sock,
-                    ssl=self._tls,
-                    server_hostname=dial.host if self._tls else None,
+                    lambda: connection, sock=sock, ssl=tls, server_hostname=dial.host if tls else None
                 )
         except TimeoutError:
             raise NoWelcome from None
@@ -170,7 +193,8 @@ class Session:
 
     def _welcomed(self, welcome: Welcome) -> None:
         self._dialer.welcomed(welcome)
-        log.info("worker %r is connected to node %r", self._core.hello.name, welcome.node)
+        through = " through its relay" if self._dialer.dial.node == RELAY else ""
+        log.info("worker %r is connected to node %r%s", self._core.hello.name, welcome.node, through)
 
     def _receive(self, data: bytes) -> None:
         if self._transport is None:
@@ -230,6 +254,17 @@ class Session:
         if monotonic() - self._complained_at.get(topic, -inf) > COMPLAINT_GAP_S:
             self._complained_at[topic] = monotonic()
             log.warning("worker %r %s", self._core.hello.name, text)
+
+
+async def connect(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
+    if dial.port:
+        return await _connect_tcp(loop, dial)
+    with ExitStack() as unless_connected:
+        sock = unless_connected.enter_context(private(socket.socket(socket.AF_UNIX)))
+        sock.setblocking(False)
+        sock.connect(dial.host)  # a Unix socket connects or fails at once
+        unless_connected.pop_all()
+        return sock
 
 
 async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:

@@ -42,6 +42,7 @@ class Worker:
     """Runs handlers for a cluster, and does the heartbeats, reconnecting, resending and draining.
 
     `slots` is how many tasks run at once. `grace` is the most seconds that a drain may take.
+    `relay` is where this machine's `tallyhouse relay` listens.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class Worker:
         zone: str | None = None,
         slots: int = 32,
         grace: float = GRACE_S,
+        relay: str | os.PathLike[str] | None = None,
     ) -> None:
         if isinstance(tags, str):
             raise Invalid(f"tags must be a list, such as [{tags!r}]")
@@ -60,7 +62,7 @@ class Worker:
             raise Invalid(f"slots must be a whole number from 1 to {limits.SLOTS:,}, not {slots!r}")
         if not isinstance(grace, int | float) or not 0 <= grace < inf:
             raise Invalid(f"grace must be a number of seconds, not {grace!r}")
-        load_profile(profile)
+        self.relay = load_profile(profile).choose_relay(relay)
         self._profile = profile
         self.name = None if name is None else _checked("the worker's name", name)
         self.tags = [_checked("a tag", tag) for tag in tags]
@@ -140,7 +142,8 @@ class Worker:
             for key, build in self._handlers.items():
                 runners[key] = build(hub)
                 cleanup.callback(runners[key].close)
-            self._session = Session(hub, self._profile, self._hello(), runners, partial(self._report, hub))
+            report = partial(self._report, hub)
+            self._session = Session(hub, self._profile, self.relay, self._hello(), runners, report)
             if not self._draining:
                 await _see_through(hub, self._session)
             if self._hook_tasks:
