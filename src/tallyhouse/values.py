@@ -1,12 +1,18 @@
 """Users' inputs and results as bytes, and as JSON. Nothing is pickled.
 
-The encoding is MessagePack with sorted string keys and four extension types, so that equal inputs
-are equal bytes and a worker in any language can take part. docs/aggregates.md has the layout.
+The encoding is MessagePack with string keys and four extension types, so that a worker in any language
+can take part. docs/aggregates.md has the layout.
+
+A dict's keys stay in the order that they were sent in, since a handler may write them into a prompt. So equal
+values can be different bytes, and whatever compares or hashes encoded values must use their `canonical` form.
 """
 
 import base64
+import json
 import math
+import reprlib
 import struct
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -18,6 +24,7 @@ from numpy.typing import NDArray
 FLOAT, INT, BLOB = 1, 2, 3
 MAX_DEPTH = 64
 MAX_INT_BYTES = 512
+SHOWN_CHARS = 120  # of a value in a message
 
 _ARRAY, _BIG_INT, _SCORED, _WEIGHTED = 1, 2, 3, 4
 _DTYPES = {
@@ -33,6 +40,9 @@ _pack = msgspec.msgpack.Encoder().encode
 _unpack = msgspec.msgpack.Decoder().decode
 _unpack_array = msgspec.msgpack.Decoder(tuple[str, list[int], memoryview]).decode
 _unpack_pair = msgspec.msgpack.Decoder(tuple[Any, Any]).decode
+_brief = reprlib.Repr()
+_brief.maxstring = _brief.maxother = SHOWN_CHARS - 20
+_brief.maxlevel, _brief.maxdict = 3, 8
 
 
 class Scored(msgspec.Struct, frozen=True):
@@ -50,11 +60,43 @@ class Weighted(msgspec.Struct, frozen=True):
 
 
 def encode(value: object) -> bytes:
-    """The value's one encoding, or TypeError."""
+    """The value as bytes, or TypeError."""
     try:
         return _pack(_lower(value, MAX_DEPTH))
-    except UnicodeEncodeError:
-        raise TypeError("cannot encode a string that holds a lone surrogate") from None
+    except UnicodeEncodeError as error:
+        around = error.object[max(0, error.start - 30) : error.start + 10]
+        raise TypeError(
+            f"cannot encode the text {around!r}: {error.object[error.start]!r} is a lone surrogate, "
+            "which is half of a character such as an emoji. Remove it, or restore the other half"
+        ) from None
+
+
+def canonical(data: bytes) -> bytes:
+    """An encoded value with the keys of every dict sorted by code point. It never raises.
+
+    Stored keys and seals hold hashes of this form, so it must not change. Bytes that are no value stay as
+    they are.
+    """
+    try:
+        return _sort_keys(data, MAX_DEPTH)
+    except (msgspec.DecodeError, ValueError, TypeError, OverflowError, RecursionError):
+        return data
+
+
+def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
+    """Replicas do this for each input, so only an extension is visited in Python."""
+
+    def sort_extension(code: int, payload: memoryview) -> Ext:
+        holds_values = code in (_SCORED, _WEIGHTED) and depth > 0
+        return Ext(code, _sort_keys(payload, depth - 1) if holds_values else bytes(payload))
+
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(data, ext_hook=sort_extension), order="sorted")
+
+
+def shown(value: object) -> str:
+    """A value as a message quotes it: on one line, and short however large it is."""
+    text = " ".join(map(str.strip, _brief.repr(value).splitlines()))
+    return text if len(text) <= SHOWN_CHARS else text[: SHOWN_CHARS - 3] + "..."
 
 
 def decode(data: bytes) -> Any:
@@ -86,9 +128,10 @@ def _lower(value: Any, depth: int) -> Any:
         raise TypeError(f"cannot encode a value that is circular or nested more than {MAX_DEPTH} deep")
     depth -= 1
     if isinstance(value, dict):
-        if not all(isinstance(key, str) for key in value):
-            raise TypeError("cannot encode a dict whose keys are not all strings")
-        return {str.__str__(key): _lower(value[key], depth) for key in sorted(value)}
+        for key in value:
+            if not isinstance(key, str):
+                raise TypeError(f"cannot encode a dict with the key {shown(key)}: keys must be strings")
+        return {str.__str__(key): _lower(item, depth) for key, item in value.items()}
     if isinstance(value, list | tuple):
         return [_lower(item, depth) for item in value]
     if isinstance(value, np.ndarray):
@@ -195,6 +238,45 @@ def to_json(value: Any) -> Any:
     return value
 
 
+def parse_json(text: str) -> Any:
+    """What JSON text holds, or a ValueError that shows the place."""
+    try:
+        return JSON.decode(text)
+    except (ValueError, RecursionError) as error:
+        raise ValueError(json_fault(error)) from None
+
+
+def json_fault(error: ValueError | RecursionError) -> str:
+    """Why `JSON` refused some text, with the text at fault."""
+    if isinstance(error, RecursionError):
+        return f"the JSON is nested more than {MAX_DEPTH} deep"
+    if not isinstance(error, json.JSONDecodeError):
+        return str(error)
+    before, after = error.doc[max(0, error.pos - 20) : error.pos], error.doc[error.pos : error.pos + 30]
+    found = f"found {after!r}" if after else "found the end of the text"
+    cause = error.msg.removesuffix(" at").removesuffix(" starting")
+    place = f"line {error.lineno}, column {error.colno}"
+    return f"bad JSON at {place}: {cause}; {found}" + (f" after {before!r}" if before else "")
+
+
+def _json_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    members = dict(pairs)
+    if len(members) < len(pairs):
+        ((name, _),) = Counter(name for name, _ in pairs).most_common(1)
+        raise ValueError(f"an object has the key {shown(name)} twice, so one of its values would be lost")
+    return members
+
+
+def _json_float(text: str) -> float:
+    if math.isinf(number := float(text)):
+        raise ValueError(f"the number {text:.40} is too large for a float")
+    return number
+
+
+# It reads NaN and Infinity, which Python programs write, and refuses what it could not pass on whole.
+JSON = json.JSONDecoder(object_pairs_hook=_json_object, parse_float=_json_float)
+
+
 def from_json(data: Any) -> Any:
     """Undo `to_json`, or raise ValueError."""
     try:
@@ -212,7 +294,10 @@ def _from_json(data: Any) -> Any:
     if not _is_tagged(data):
         return _members(data)
     ((tag, body),) = data.items()
-    return _READERS[tag](body)
+    try:
+        return _READERS[tag](body)
+    except (ValueError, TypeError, AttributeError, ArithmeticError) as error:
+        raise ValueError(f"{error}, in {shown(data)}") from None
 
 
 def _is_tagged(data: dict[str, Any]) -> bool:

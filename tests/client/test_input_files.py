@@ -1,54 +1,164 @@
 """Input files as people save them give the same inputs as clean ones, or an error that names the cause."""
 
-import pytest
+import bz2
+import csv
+import datetime
+import decimal
+import gzip
+import io
+import json
+import lzma
+import sys
+import zipfile
 
-from tallyhouse.cli.inputs import csv_records, json_records, keyed
+import pyarrow
+import pyarrow.parquet
+import pytest
+import zstandard
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tallyhouse.cli.inputs import read_inputs
+from tallyhouse.cli.tables import Dialect, table_records
 from tallyhouse.config.profile import load_profile
 from tallyhouse.errors import Invalid
 
-CSV = 'id,text\n007,"Café, ""noir""\nsecond line"\n8,plain\n'
-JSONL = '{"id": "007", "text": "Café, \\"noir\\"\\nsecond line"}\n{"text": "plain", "id": "8"}\n'
-WANTED = [("007", {"id": "007", "text": 'Café, "noir"\nsecond line'}), ("8", {"id": "8", "text": "plain"})]
+ROWS = [{"text": 'Café, "noir"\r\nsecond\rthird\n', "id": "007"}, {"text": " plain ", "id": "8"}]
+CELL = '"Café, ""noir""\r\nsecond\rthird\n"'
+CSV = f"text,id\n{CELL},007\n plain ,8\n"
+JSONL = "".join(json.dumps(row) + "\n" for row in ROWS)
 
 
-def read(tmp_path, kind, content):
-    path = tmp_path / "in"
-    path.write_bytes(content.encode() if isinstance(content, str) else content)
-    records = csv_records(path, None) if kind == "csv" else json_records(path)
-    return [(each.key, each.value) for each in keyed(path, records, "id", None)]
+def parquet(rows):
+    file = io.BytesIO()
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), file)
+    return file.getvalue()
 
 
-@pytest.mark.parametrize(("kind", "text"), [("csv", CSV), ("jsonl", JSONL)])
-@pytest.mark.parametrize(
-    "saved",
-    [
-        str,
-        str.rstrip,
-        lambda text: "\n" + text + "\n\n",
-        lambda text: text.replace("\n", "\r\n").encode("utf-8-sig"),
-        lambda text: text.encode("utf-16"),
-    ],
+def zipped(**files):
+    file = io.BytesIO()
+    with zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, text in files.items():
+            archive.writestr(name.replace("_", "."), text)
+    return file.getvalue()
+
+
+@pytest.fixture
+def inputs(tmp_path):
+    def inputs(name, content, **options):
+        (tmp_path / name).write_bytes(content.encode() if isinstance(content, str) else content)
+        return read_inputs(tmp_path / name, **options)
+
+    return inputs
+
+
+@pytest.fixture
+def read(inputs):
+    return lambda *file, **options: [each.value for each in inputs(*file, **options)]
+
+
+FORMS = [
+    ("a.csv", CSV, {}),
+    ("a.CSV", "\n" + CSV + "\n,\n", {}),
+    ("a.csv", CSV.rstrip("\n"), {}),
+    ("a.csv", f"text,id\r\n{CELL},007\r\n plain ,8\r\n".encode("utf-8-sig"), {}),
+    ("a.csv", f"text,id\r{CELL},007\r plain ,8\r", {}),
+    ("a.csv", CSV.encode("utf-16"), {}),
+    ("a.csv", CSV.encode("cp1252"), {"encoding": "cp1252"}),
+    ("a.csv", f" text , id ,,\n{CELL},007,,\n,,,\n plain ,8\n", {}),
+    ("a.csv", f"text;id\n{CELL};007\n plain ;8\n", {"delimiter": ";"}),
+    ("a.csv", f"sep=;\ntext;id\n{CELL};007\n plain ;8\n", {}),
+    ("a.csv", f"{CELL},007\n plain ,8\n", {"columns": "text,id"}),
+    ("a.tsv", f"text\tid\n{CELL}\t007\n plain \t8\n", {}),
+    ("a.tsv", f"text\tid\n{CELL}\t007\n plain \t8\n", {"format": "csv"}),
+    ("a.txt", CSV, {"format": "csv"}),
+    ("a.jsonl", JSONL, {}),
+    ("a.jsonl", ("\n" + JSONL).replace("\n", "\r\n").encode("utf-16"), {}),
+    ("a.json", JSONL, {}),
+    ("a.json", json.dumps(ROWS), {}),
+    ("a.json", json.dumps(ROWS, indent=2), {}),
+    ("stdin", json.dumps(ROWS, indent=2), {}),
+    ("stdin", "\n".join(json.dumps(row, indent=2) for row in ROWS), {}),
+    ("a.json", json.dumps({"version": 1, "examples": ROWS}), {"records_field": "examples"}),
+    ("a.jsonl.gz", gzip.compress(JSONL.encode()), {}),
+    ("a.csv.bz2", bz2.compress(CSV.encode()), {}),
+    ("a.json.xz", lzma.compress(json.dumps(ROWS).encode()), {}),
+    ("a.jsonl.zst", b"".join(map(zstandard.compress, JSONL.encode().splitlines(keepends=True))), {}),
+    ("a.zip", zipped(test_csv=CSV), {}),
+    ("a.parquet", parquet(ROWS), {}),
+]
+
+
+@pytest.mark.parametrize(("name", "content", "options"), FORMS, ids=[form[0] for form in FORMS])
+def test_every_form_gives_the_same_cells_in_the_same_order(read, name, content, options):
+    assert repr(read(name, content, **options)) == repr(ROWS)
+
+
+cells = st.text(st.sampled_from('a ,;|\t"\r\n\\é\u2028\x85'), max_size=5)
+
+
+@given(
+    st.lists(st.tuples(cells, cells), min_size=1, max_size=4),
+    st.sampled_from(",;\t|"),
+    st.sampled_from(["b", "b, c", "b;c", "b|c"]),
+    st.sampled_from([None, "\t"]),
 )
-def test_encodings_and_line_ends_change_nothing(tmp_path, kind, text, saved):
-    assert read(tmp_path, kind, saved(text)) == WANTED
+def test_whatever_wrote_a_table_its_cells_are_read_unchanged_or_refused(rows, written_with, name, named_for):
+    rows = [("x" + first, second) for first, second in rows]
+    file = io.StringIO(newline="")
+    csv.writer(file, delimiter=written_with).writerows([("a", name), *rows])
+    wanted = [{"a": first, name: second} for first, second in rows]
+    told = table_records(file.getvalue(), Dialect(written_with, quotes=True))
+    assert [record for _, record in told] == wanted
+    if (named_for == "\t") != (written_with == "\t"):
+        return
+    try:
+        untold = table_records(file.getvalue(), Dialect(named_for))
+    except Invalid:
+        return
+    assert untold == told
 
 
 @pytest.mark.parametrize(
-    "text",
+    ("name", "content", "options", "wanted"),
     [
-        'id;text\n007;"Café, ""noir""\nsecond line"\n8;plain\n',
-        'sep=;\nid;text\n007;"Café, ""noir""\nsecond line"\n8;plain\n',
-        'id\ttext\n007\t"Café, ""noir""\nsecond line"\n8\tplain\n',
-        'id, text\n007, "Café, ""noir""\nsecond line"\n8, plain\n',
-        ' id , text ,,\n007,"Café, ""noir""\nsecond line",,\n,,,\n8,plain\n',
+        (
+            "a.tsv",
+            "id\tlast, first, middle\n1\tDoe, J, Q\n",
+            {},
+            [{"id": "1", "last, first, middle": "Doe, J, Q"}],
+        ),
+        ("a.tsv", "a, b\nc, d\n", {}, [{"a, b": "c, d"}]),
+        ("a.csv", "id,a;b;c\n1,x\n", {}, [{"id": "1", "a;b;c": "x"}]),
+        ("a.csv", "id, code\n1,    return\n", {}, [{"id": "1", "code": "    return"}]),
+        ("a.csv", ",text\n0,a\n", {}, [{"": "0", "text": "a"}]),
+        ("a.csv", 't\n"a, b"\n""\nt\ne; f\n', {}, [{"t": "a, b"}, {"t": ""}, {"t": "t"}, {"t": "e; f"}]),
+        ("a.csv", "$bytes\nAAE=\n", {}, [{"$bytes": "AAE="}]),
+        ("a.tsv", 'q\ta\n"Hi," he said\t1\n"open\t2\n', {"input_field": "q"}, ['"Hi," he said', '"open']),
+        ("a.tsv", 'q\ta\n"Hi"\t1\n', {"input_field": "q", "quotes": False}, ['"Hi"']),
+        ("a.tsv", 'q\ta\n"Hi"\t1\n', {"input_field": "q", "quotes": True}, ["Hi"]),
+        ("a.jsonl", '{"n": NaN, "t": "a\u2028b"}', {}, [{"n": float("nan"), "t": "a\u2028b"}]),
+        ("a.jsonl", "[1, 2]\n", {}, [[1, 2]]),
+        ("a.jsonl", '[{"role": "user"}]\n', {"format": "jsonl"}, [[{"role": "user"}]]),
+        ("a.jsonl", '{"q": "a", "unused": "\\ud83d"}', {"input_field": "q"}, ["a"]),
+        (
+            "a.parquet",
+            parquet(
+                [{"on": datetime.date(2020, 1, 2), "n": decimal.Decimal("1.10"), "raw": [b"\0"], "z": None}]
+            ),
+            {},
+            [{"on": "2020-01-02", "n": "1.10", "raw": [b"\0"], "z": None}],
+        ),
     ],
+    ids=range(15),
 )
-def test_spreadsheets_dialects_change_nothing(tmp_path, text):
-    assert read(tmp_path, "csv", text) == WANTED
+def test_nothing_in_a_record_is_taken_for_something_else(read, name, content, options, wanted):
+    assert repr(read(name, content, **options)) == repr(wanted)
 
 
-def test_one_column_may_hold_delimiters(tmp_path):
-    assert [key for key, _ in read(tmp_path, "csv", 'id\n"a, b"\n"c, d"\ne; f\n')] == ["a, b", "c, d", "e; f"]
+def test_a_records_hash_is_the_one_that_the_first_release_gave_it_in_any_order(inputs):
+    first, second = inputs("a.jsonl", '{"b": 1, "a": {"d": 2, "c": 3}}\n{"a": {"c": 3, "d": 2}, "b": 1}')
+    assert (first.key, second.key) == ("05f7fc3714334518", "05f7fc3714334518-2")
 
 
 def test_an_invisible_character_in_a_profile_is_named_and_its_token_is_not(tmp_path):
@@ -58,29 +168,55 @@ def test_an_invisible_character_in_a_profile_is_named_and_its_token_is_not(tmp_p
     assert "secret" not in str(raised.value)
 
 
-@pytest.mark.parametrize(
-    ("kind", "content", "told"),
-    [
-        ("csv", "Essays, \n" + CSV, "line 2: .* do not fit the header on line 1"),
-        ("csv", "Essays\nid;text\n1;a\n", r"most lines have a ';', but the first \('Essays'\)"),
-        ("csv", "# Exported today\n# By hand\n" + CSV + "9,more\n", "above the header"),
-        ("jsonl", '{"id": 1, "n": NaN}', "line 1: .*at 'NaN}'"),
-        ("csv", "id,text\n1,a,b\n", "line 2: its 3 cells"),
-        ("csv", "id,text\n1\n", "line 2: its 1 cells"),
-        ("csv", 'id,text\n1,"open\n2,b\n', "line 2: .*quotes"),
-        ("csv", "id,id\n1,2\n", "two columns"),
-        ("csv", CSV + CSV, "line 5: the header is repeated"),
-        ("csv", "ID,text\n1,a\n", r"no field 'id', only \['ID', 'text'\]"),
-        ("csv", "id,text\n,a\n", "line 2: a key must be"),
-        ("csv", "id,text\n", "no inputs"),
-        ("csv", CSV.encode("cp1252"), "not UTF-8"),
-        ("jsonl", '[{"id": 1}, {"id": 2}]', "one JSON array"),
-        ("jsonl", '{\n  "id": 1\n}', "line 1: .*one whole JSON value"),
-        ("jsonl", '{"id": 1.5}', "line 1: a key must be"),
-        ("jsonl", '{"id": 1}\n{"id": 2, "text": "%s"}' % ("x" * 2**20), "line 2: .*the limit is 1,048,576"),
-    ],
-    ids=range(17),
-)
-def test_what_cannot_be_read_safely_is_refused_with_its_line(tmp_path, kind, content, told):
-    with pytest.raises(Invalid, match=told):
-        read(tmp_path, kind, content)
+REFUSED = [
+    ("a.csv", "Essays, \n" + CSV, r"line 2: .*\['text', 'id'\] do not fit the header on line 1"),
+    ("a.csv", "Essays\nid;text\n1;a\n", r"most lines have a ';', but the first \('Essays'\)"),
+    ("a.csv", "# Exported today\n# By hand\n" + CSV, "above the header"),
+    ("a.csv", "id;text\n1;a\n", "split by ';': 'id;text'. Give --delimiter ';'"),
+    ("a.csv", "id;score, mean\n1;3,5\n", "--delimiter ';'"),
+    ("a.csv", "id\ttext\n1\ta, b\n", "--delimiter tab"),
+    ("a.csv", "id,text\n1,a,b\n", r"line 2: its 3 cells \['1', 'a', 'b'\]"),
+    ("a.csv", "id,text\n1\n", "line 2: its 1 cell "),
+    ("a.csv", 'id,text\n1,"open\n2,b\n', 'line 2: a quoted cell is not closed .*1,"open'),
+    ("a.csv", "id,id\n1,2\n", "two columns named 'id'"),
+    ("a.csv", CSV + CSV, "the header .* is repeated"),
+    ("a.csv", "ID,text\n1,a\n", r"no field 'id', only \['ID', 'text'\]"),
+    ("a.csv", "id,text\n,a\n", "line 2: a key must be"),
+    ("a.csv", "id,text\n", "no inputs"),
+    ("a.csv", CSV.encode("cp1252"), r"line 2 is not UTF-8 text: it has b'\\xe9'.*--encoding"),
+    ("a.csv", "id\n1".encode("utf-16-le"), "zero bytes.*--encoding"),
+    ("a.tsv", 'id\tq\n1\t"Hi"\n', "line 2: the cell '\"Hi\"' .*--quotes.*--no-quotes"),
+    ("a.tsv", 'id\tq\n1\t"One.\n2\tTwo."\n', "line 2: the cell '\"One.'"),
+    ("a.jsonl", '[{"id": 1}, {"id": 2}]', "one JSON array.*--format json "),
+    ("a.jsonl", '{"id": 1}\n{"id": 2, "t": "cut \\ud83d"}', r"line 2: .*'cut \\ud83d'.*half of a character"),
+    ("a.jsonl", '{"id": 1}\n{"id": 2, "t": "cut', "line 2: .*Unterminated string; found '\"cut'"),
+    ("a.jsonl", '{"id": 1},\n{"id": 2}', "line 1: found ','?.* after the JSON value"),
+    ("a.jsonl", "007\n", "line 1: found '07"),
+    ("a.jsonl", '{"id": 1, "t": 1, "t": 2}', "line 1: .*the key 't' twice"),
+    ("a.jsonl", '{"id": 1, "n": 1e999}', "1e999 is too large"),
+    ("a.jsonl", '{"id": 1, "b": {"$bytes": "!"}}', r"line 1: .*\{'\$bytes': '!'\}"),
+    ("a.jsonl", '{"id": 1.5}', "line 1: a key must be .*not 1.5"),
+    ("a.jsonl", "[" * 100_000, "nested more than"),
+    ("a.jsonl", '{"id": 1}\n{"id": 2, "text": "%s"}' % ("x" * 2**20), "line 2: .*the limit is 1,048,576"),
+    ("a.json", '[\n{"id": 1},\n{"id": 2,}\n]', "line 3, column 10: .*found '}"),
+    ("a.json", '[{"id": 1}, {"id": 1}]', "item 2: key '1' is also on item 1"),
+    ("a.json", '{"id": 1, "data": [{"id": 1}]}', "--records 'data'"),
+    ("a.json", '{"id": {"0": 1, "1": 2}}', 'orient="records"'),
+    ("a.jsonl.gz", gzip.compress(JSONL.encode())[:-9], "cannot unpack it as .gz"),
+    ("a.jsonl.zst", zstandard.compress(JSONL.encode())[:-9], "cut short"),
+    ("a.jsonl.zst", JSONL, "cannot unpack it as .zst"),
+    ("a.zip", zipped(dev_csv=CSV, test_csv=CSV), r"one file, and has \['dev.csv', 'test.csv'\]"),
+    ("a.parquet", parquet(ROWS)[:-9], "cannot read it as Parquet"),
+]
+
+
+@pytest.mark.parametrize(("name", "content", "told"), REFUSED, ids=[case[0] for case in REFUSED])
+def test_what_cannot_be_read_safely_is_refused_with_its_place_and_value(read, name, content, told):
+    with pytest.raises(Invalid, match=f"{name}: .*{told}"):
+        read(name, content, key_field="id")
+
+
+def test_parquet_without_its_library_says_what_to_install(read, monkeypatch):
+    monkeypatch.setitem(sys.modules, "pyarrow", None)
+    with pytest.raises(Invalid, match=r"pip install 'tallyhouse\[parquet\]'"):
+        read("a.parquet", b"")

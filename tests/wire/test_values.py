@@ -20,6 +20,7 @@ from tallyhouse.values import (
     INT,
     Scored,
     Weighted,
+    canonical,
     decode,
     encode,
     from_json,
@@ -60,6 +61,7 @@ def test_a_value_survives_bytes_and_strict_json(value):
 def test_damaged_bytes_decode_or_raise_value_error(value, offset, byte):
     data = bytearray(encode(value))
     data[offset % len(data)] = byte
+    assert isinstance(canonical(bytes(data)), bytes)
     with contextlib.suppress(ValueError):
         encode(decode(bytes(data)))
 
@@ -72,9 +74,32 @@ def test_types_come_back():
     assert math.isnan(from_json(to_json(math.nan)))
 
 
+def rekeyed(value, order):
+    """The value with the keys of each dict put in that order."""
+    if isinstance(value, dict):
+        return {key: rekeyed(value[key], order) for key in order(value)}
+    if isinstance(value, Scored):
+        return Scored(value.score, rekeyed(value.item, order))
+    return [rekeyed(item, order) for item in value] if isinstance(value, list) else value
+
+
+@seeded
+@given(values)
+def test_any_order_of_keys_has_the_sorted_encoding_as_its_canonical_form(value):
+    in_order = encode(rekeyed(value, sorted))
+    assert canonical(encode(value)) == canonical(encode(rekeyed(value, reversed))) == in_order
+    assert canonical(in_order) == in_order
+
+
+def test_keys_keep_their_order_at_any_depth():
+    value = {"z": [{"b": 1, "a": 2}], "\U0001f600": Scored(1, {"y": 1, "x": 2}), "\uffff": 0}
+    assert repr(from_json(to_json(decode(encode(value))))) == repr(value)
+    assert list(decode(canonical(encode(value)))) == ["z", "\uffff", "\U0001f600"]
+
+
 def test_equal_inputs_encode_equally():
     grade = enum.Enum("Grade", {"PASS": "pass"}, type=str).PASS
-    assert encode({"b": (np.int8(1), np.float32(0.5)), "a": grade}) == encode({"a": "pass", "b": [1, 0.5]})
+    assert encode({"b": (np.int8(1), np.float32(0.5)), "a": grade}) == encode({"b": [1, 0.5], "a": "pass"})
 
 
 def test_split():
@@ -119,6 +144,7 @@ def test_unencodable(value):
 def test_malformed(data):
     with pytest.raises(ValueError, match="malformed"):
         decode(data)
+    assert canonical(data) == data
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates.base import Base, Footprint, Values, judge_number, whole
-from tallyhouse.values import BLOB, FLOAT, Scored, decode, encode
+from tallyhouse.values import BLOB, FLOAT, Scored, canonical, decode, encode
 
 MAX_K = 1000
 
@@ -92,7 +92,8 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
     def combine(self, values: Values, missing: int) -> bytes:
         scored = [_scored(decode(blob)) for blob in values.blobs]
         cutoff = heapq.nlargest(self.k, [each.score for each in scored])[-1]
-        ranks = [(-it.score, encode(it.item), row) for row, it in enumerate(scored) if it.score >= cutoff]
+        best = [(row, each) for row, each in enumerate(scored) if each.score >= cutoff]
+        ranks = [(-each.score, canonical(encode(each.item)), row) for row, each in best]
         rows = [row for _, _, row in heapq.nsmallest(self.k, ranks)]
         return _pack(values, rows, [msgspec.Raw(values.blobs[row]) for row in rows])
 

@@ -72,7 +72,7 @@ class Vote(Base, frozen=True, tag="vote"):
 
     def combine(self, values: Values, missing: int) -> bytes:
         counts = self._count(values)
-        return encode([counts, _decided(counts, missing)])
+        return encode([dict(sorted(counts.items())), _decided(counts, missing)])
 
     def decided(self, values: Values, missing: int) -> bool:
         return _decided(self._count(values), missing)

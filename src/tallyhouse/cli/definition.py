@@ -57,8 +57,8 @@ def given(options: dict[str, Any]) -> dict[str, Any]:
 
 def parse_input(text: str) -> Any:
     try:
-        return values.from_json(msgspec.json.decode(text))
-    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        return values.from_json(values.parse_json(text))
+    except ValueError as error:
         raise Invalid(f"""--input must be JSON, such as '{{"n": 1}}' or '"text"': {error}""") from None
 
 

@@ -1,24 +1,22 @@
-"""Reads a JSON Lines or CSV file of inputs. All of it is checked before any of it is submitted."""
+"""Turns a file's records into keyed inputs. All of it is checked before any of it is submitted."""
 
-import csv
 import hashlib
-import io
-import re
-import sys
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import click
-import msgspec
 
 from tallyhouse import values
-from tallyhouse.config.files import read_text
+from tallyhouse.cli.formats import FORMATS, Layout, json_values, read_records, unpacked
+from tallyhouse.cli.tables import Dialect
+from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
 
-DELIMITERS = ",;\t|"
+F = TypeVar("F", bound=Callable[..., Any])
 
 file_argument = click.argument(
     "file", type=click.Path(), callback=lambda _, __, name: Path("/dev/stdin" if name == "-" else name)
@@ -26,116 +24,101 @@ file_argument = click.argument(
 
 
 class Input(NamedTuple):
-    line: int
+    place: str  # such as "line 3"
     key: str
     value: Any
 
 
-def json_lines(path: Path) -> Iterator[tuple[int, Any]]:
-    """Each value with its line's number."""
-    for number, line in enumerate(read_text(path).split("\n"), 1):
-        try:
-            if line.strip():
-                yield number, msgspec.json.decode(line)
-        except (msgspec.DecodeError, RecursionError) as error:
-            place = re.search(r"byte (\d+)", str(error))
-            found = line.encode()[int(place[1]) if place else 0 :].decode(errors="replace")
-            raise Invalid(
-                f"{path}, line {number}: {error}, at {found[:30]!r}. Each line must be one whole JSON value: "
-                "no comments, NaN or Infinity, and no value spread over several lines"
-            ) from None
+def file_options(command: F) -> F:
+    """The options whose values `read_inputs` takes."""
+    options = (
+        click.option(
+            "--key", "key_field", metavar="FIELD", help="The field that names each input. Default: its hash."
+        ),
+        click.option(
+            "--input", "input_field", metavar="FIELD", help="Send only this field. Default: the record."
+        ),
+        click.option("--format", type=click.Choice(FORMATS), help="Default: the file's extension, or jsonl."),
+        click.option("--encoding", metavar="NAME", help="Default: UTF-8, or UTF-16 with a byte-order mark."),
+        click.option(
+            "--records", "records_field", metavar="FIELD", help="The field of a JSON object that lists them."
+        ),
+        click.option(
+            "--delimiter", metavar="CHAR", callback=_delimiter, help="Default: a comma, or for TSV `tab`."
+        ),
+        click.option("--quotes/--no-quotes", default=None, help="Whether quotes wrap a table's cells."),
+        click.option("--columns", metavar="A,B,C", help="The columns' names, for a table with no header."),
+    )
+    for option in reversed(options):
+        option(command)
+    return command
 
 
-def json_records(path: Path) -> list[tuple[int, Any]]:
-    records = list(json_lines(path))
-    match records:
-        case [(_, [dict(), *_])]:
-            raise Invalid(
-                f"{path} is one JSON array; put each item on a line of its own, as jq -c '.[]' does"
-            )
-    return records
+def _delimiter(context: click.Context, option: click.Parameter, given: str | None) -> str | None:
+    if given in ("tab", r"\t"):
+        return "\t"
+    if given is not None and (len(given) != 1 or given in '"\r\n'):
+        raise click.BadParameter(f"it must be `tab` or one character that is not a quote, not {given!r}")
+    return given
 
 
-def csv_records(path: Path, delimiter: str | None) -> Iterator[tuple[int, dict[str, str]]]:
-    """Each row as a dict by the header's names. Cells stay text, as only the handler knows their types."""
-    rows = _csv_rows(path, delimiter)
-    start, header = next(rows, (0, []))
-    names = [name.strip() for name in header]
-    if twice := [name for name, count in Counter(names).items() if name and count > 1]:
-        raise Invalid(f"{path}, line {start}: two columns are named {twice[0]!r}; rename one")
-    width = len("".join("x" if name else " " for name in names).rstrip())
-    for number, cells in rows:
-        stray = any(cell.strip() for at, cell in enumerate(cells) if at >= width or not names[at])
-        if stray or len(cells) < width:
-            raise Invalid(
-                f"{path}, line {number}: its {len(cells)} cells do not fit the header on line {start} "
-                f"({header!r:.100}). The first row must name every column; check quotes and --delimiter"
-            )
-        if cells == header:
-            raise Invalid(f"{path}, line {number}: the header is repeated; remove it")
-        yield number, {name: cell for name, cell in zip(names, cells, strict=False) if name}
-
-
-def _csv_rows(path: Path, delimiter: str | None) -> Iterator[tuple[int, list[str]]]:
-    text = read_text(path)
-    first = text.lstrip("\n").partition("\n")[0]
-    csv.field_size_limit(sys.maxsize)
-    delimiter = delimiter or _delimiter(path, text, first)
-    padded = f"{delimiter} " in first
-    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=padded, strict=True)
-    number = 1
-    try:
-        for cells in reader:
-            if any(map(str.strip, cells)) and not (number == 1 and first.startswith("sep=")):
-                yield number, cells
-            number = reader.line_num + 1
-    except csv.Error as error:
-        raise Invalid(f"{path}, line {number}: {error}; check its quotes") from None
-
-
-def _delimiter(path: Path, text: str, first: str) -> str:
-    """A title above a table would otherwise pass for the header of a single column."""
-    delimiter = max(DELIMITERS, key=first.count)
-    lines = [line for line in text.split("\n") if line.strip()][1:]
-    for other in DELIMITERS if delimiter not in first else ():
-        if 2 * sum(other in line and not line.startswith('"') for line in lines) > len(lines):
-            raise Invalid(
-                f"{path}: most lines have a {other!r}, but the first ({first!r:.60}) has none. Remove what "
-                "is above the header or, if there is only one column, give a --delimiter that is not in it"
-            )
-    return delimiter
-
-
-def keyed(
-    path: Path, records: Iterable[tuple[int, Any]], key_field: str | None, input_field: str | None
+def read_inputs(
+    path: Path,
+    *,
+    key_field: str | None = None,
+    input_field: str | None = None,
+    format: str | None = None,
+    encoding: str | None = None,
+    records_field: str | None = None,
+    delimiter: str | None = None,
+    quotes: bool | None = None,
+    columns: str | None = None,
 ) -> list[Input]:
     """Without a key field an input's key is its hash, so that editing the file repeats nothing else."""
+    dialect = Dialect(delimiter, quotes, None if columns is None else columns.split(","))
     inputs: dict[str, Input] = {}
     copies: Counter[str] = Counter()
-    for number, record in records:
-        try:
-            value = values.from_json(record if input_field is None else _field(record, input_field))
-            data = encode_input(value)
-            key = _hashed(data, copies) if key_field is None else _key(_field(record, key_field))
-            if key in inputs:
-                raise Invalid(f"key {key!r} is also on line {inputs[key].line}")
-        except ValueError as error:
-            raise Invalid(f"{path}, line {number}: {error}") from None
-        inputs[key] = Input(number, key, value)
-    if not inputs:
-        raise Invalid(f"{path} has no inputs")
+    with _naming(path):
+        format, records = read_records(path, Layout(format, encoding, records_field, dialect))
+        for place, record in records:
+            with _naming(place):
+                value = record if input_field is None else _field(record, input_field)
+                if format in ("json", "jsonl"):
+                    value = values.from_json(value)
+                data = encode_input(value)
+                key = _hashed(data, copies) if key_field is None else _key(_field(record, key_field))
+                if key in inputs:
+                    raise Invalid(f"key {key!r} is also on {inputs[key].place}")
+            inputs[key] = Input(place, key, value)
+        if not inputs:
+            raise Invalid("it has no inputs")
     return list(inputs.values())
 
 
+def json_lines(path: Path) -> Iterator[tuple[int, Any]]:
+    """Each value with its line's number."""
+    with _naming(path):
+        _, data = unpacked(path)
+        yield from ((each.first_line, each.value) for each in json_values(decode_text(data)))
+
+
+@contextmanager
+def _naming(place: object) -> Iterator[None]:
+    try:
+        yield
+    except ValueError as error:
+        raise Invalid(f"{place}: {error}") from None
+
+
 def _hashed(data: bytes, copies: Counter[str]) -> str:
-    key = hashlib.sha256(data).hexdigest()[:16]
+    key = hashlib.sha256(values.canonical(data)).hexdigest()[:16]
     copies[key] += 1
     return key if copies[key] == 1 else f"{key}-{copies[key]}"
 
 
 def _key(value: object) -> str:
     if type(value) not in (str, int):
-        raise Invalid(f"a key must be text or a whole number, not {value!r:.40}")
+        raise Invalid(f"a key must be text or a whole number, not {values.shown(value)}")
     key = str(value).strip()
     check_name("a key", key)
     return key
@@ -143,7 +126,7 @@ def _key(value: object) -> str:
 
 def _field(record: Any, name: str) -> Any:
     if not isinstance(record, dict):
-        raise Invalid(f"it is not an object, so it has no field {name!r}")
+        raise Invalid(f"{values.shown(record)} is not an object, so it has no field {name!r}")
     if name not in record:
         raise Invalid(f"there is no field {name!r}, only {list(record)!r:.200}")
     return record[name]

@@ -4,6 +4,7 @@ import shlex
 import sys
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import click
 from rich.console import Console
@@ -11,7 +12,7 @@ from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, T
 
 from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
-from tallyhouse.cli.inputs import DELIMITERS, Input, csv_records, file_argument, json_records, keyed
+from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs
 from tallyhouse.cli.seals import HEADING, seal_line
 from tallyhouse.client.sync import Job
 from tallyhouse.client.window import WINDOW
@@ -21,38 +22,16 @@ from tallyhouse.text import counted
 @click.command()
 @click.argument("name", metavar="JOB")
 @file_argument
-@click.option(
-    "--key", "key_field", metavar="FIELD", help="The field that names each input. Default: its hash."
-)
-@click.option("--input", "input_field", metavar="FIELD", help="Send only this field. Default: the record.")
-@click.option("--format", type=click.Choice(["jsonl", "csv"]), help="Default: csv for .csv and .tsv files.")
-@click.option(
-    "--delimiter", metavar="CHAR", help=f"Default: whichever of {DELIMITERS!r} the header has most."
-)
+@file_options
 @click.option("--window", type=int, default=WINDOW, help=f"Rounds to keep open. Default: {WINDOW}.")
 @profile_option
 @json_option
-def submit(
-    name: str,
-    file: Path,
-    key_field: str | None,
-    input_field: str | None,
-    format: str | None,
-    delimiter: str | None,
-    window: int,
-    profile: str | None,
-    as_json: bool,
-) -> None:
-    """Run a round for each record of a JSON Lines or CSV file, and print the seals in order.
+def submit(name: str, file: Path, window: int, profile: str | None, as_json: bool, **reading: Any) -> None:
+    """Run a round for each record of a JSON, CSV, TSV or Parquet file, and print the seals in order.
 
     If it is interrupted, run it again: no key is run twice. FILE may be - for standard input.
     """
-    if delimiter is not None and (len(delimiter) != 1 or delimiter in '"\r\n'):
-        raise click.BadParameter("it must be one character, and not a quote", param_hint="--delimiter")
-    is_csv = format == "csv" if format else file.suffix.lower() in (".csv", ".tsv")
-    inputs = keyed(
-        file, csv_records(file, delimiter) if is_csv else json_records(file), key_field, input_field
-    )
+    inputs = read_inputs(file, **reading)
     with connected(profile) as client:
         statuses, short = _run(attach(client, name), inputs, window, as_json)
     counts = ", ".join(f"{count:,} {status}" for status, count in sorted(statuses.items()))

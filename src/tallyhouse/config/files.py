@@ -17,16 +17,28 @@ T = TypeVar("T")
 
 
 def read_text(path: Path) -> str:
-    """UTF-8 or UTF-16 text, less any byte-order mark, with plain line ends."""
+    """A file of settings, with plain line ends."""
     try:
-        raw = path.read_bytes()
-        wide = raw.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-        text = raw.decode("utf-16" if wide else "utf-8-sig")
+        text = decode_text(path.read_bytes())
     except OSError as error:
         raise Invalid(f"cannot read {path}: {error.strerror}") from None
-    except UnicodeDecodeError as error:
-        raise Invalid(f"{path} is not UTF-8 text, at byte {error.start}") from None
+    except Invalid as error:
+        raise Invalid(f"{path}: {error}") from None
     return text.replace("\r\n", "\n").replace("\r", "\n")
+
+
+def decode_text(raw: bytes | bytearray, encoding: str | None = None) -> str:
+    """Text, less any byte-order mark. By default it is UTF-8, or UTF-16 where such a mark says so."""
+    marked_wide = raw.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    encoding = encoding or ("UTF-16" if marked_wide else "UTF-8")
+    try:
+        return raw.decode(encoding).removeprefix("\ufeff")
+    except LookupError:
+        raise Invalid(f"there is no text encoding named {encoding!r}") from None
+    except UnicodeDecodeError as error:
+        line = raw[: error.start].decode(encoding, "replace").count("\n") + 1
+        found = bytes(raw[error.start : error.end])
+        raise Invalid(f"line {line} is not {encoding} text: it has {found!r} at byte {error.start}") from None
 
 
 def read_toml(path: Path, kind: type[T]) -> T:

@@ -1,6 +1,6 @@
 """Turns a request's JSON body into its shape: a small one here, and a large one in a process of its own.
 
-Decoding JSON, sorting keys and freeing the result are single calls that keep the interpreter from every
+Decoding JSON and freeing the result are single calls that keep the interpreter from every
 thread, so on a large body a thread would not spare the loop.
 """
 
@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from tallyhouse import limits, values
+from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
 
@@ -27,7 +28,7 @@ def parse(data: bytearray, shape: type) -> Any:
     limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
     limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
     try:
-        body: Any = msgspec.json.decode(data.removeprefix(b"\xef\xbb\xbf"), type=shape)
+        body: Any = msgspec.convert(values.parse_json(decode_text(data)), shape)
         given = body.input is not msgspec.UNSET
         value = values.from_json(body.input) if given else None
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
