@@ -1,0 +1,204 @@
+"""Writes 0.1.0.tar.xz: a stopped three-node cluster, a backup of it, and what 0.1.0 itself says they hold.
+
+It must be run by 0.1.0, and the sample need never be made again:
+
+    mkdir old && git archive 50255a9 | tar -x -C old && make -C old .venv/.runtime
+    cp -r tests/upgrade old/tests && cd old && .venv/bin/python -m tests.upgrade.make_sample
+
+Nodes a and b have a snapshot and a log after it. Node c has the whole log and no snapshot. The cluster's
+secret is all zeros, and it has no private keys.
+"""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+import time
+from pathlib import Path
+from unittest.mock import patch
+
+from msgspec.msgpack import decode, encode
+
+import tallyhouse as th
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.rounds.entry import Entry
+from tallyhouse.rounds.machine import Machine
+from tallyhouse.rounds.records import seal_decoder
+from tests.promises.by_hand import ByHand
+from tests.upgrade import summary
+from tests.worker.hosts import eventually, serving
+
+SAMPLE = Path(__file__).with_name("0.1.0.tar.xz")
+LONG_S = 3600  # a deadline that keeps a round open until the upgrade
+
+# The only change to 0.1.0: a replica takes a snapshot when a file appears, not after 20,000 entries.
+SNAPSHOT_ON_DEMAND = """
+import os
+from tallyhouse.consensus.machine import Machine
+usual = Machine.next_save
+def next_save(self, now):
+    self.snapshot_wanted |= not self.snapshot_index and os.path.exists({flag!r})
+    return usual(self, now)
+Machine.next_save = next_save
+"""
+
+
+class Hand(ByHand):
+    """Stays live between the steps that it is told to take."""
+
+    def join(self):
+        self.connect("a")
+        threading.Thread(target=self._beat, daemon=True).start()
+        return self
+
+    def _beat(self):
+        with contextlib.suppress(OSError):
+            while True:
+                self._send(2)
+                time.sleep(0.1)
+
+
+async def grade(task):
+    if task.input == "raise":
+        raise ValueError("no grade")
+    return task.input["grade"]
+
+
+def graders(profile):
+    workers = [th.Worker(profile, name=f"old{number}") for number in range(3)]
+    for worker in workers:
+        worker.handler("grade", version="1")(grade)
+    return serving(*workers)
+
+
+def job_of(client, name, **settings):
+    usual = {"handler": "grade", "aggregate": th.Sum(), "fanout": 3, "quorum": 1, "deadline": 5}
+    return client.job(name, **usual | settings)
+
+
+def refused(error, job, *arguments, **options):
+    try:
+        job.submit(*arguments, **options)
+    except error:
+        return
+    raise AssertionError(f"{job.name} took a submit that it should refuse")
+
+
+def ask(client, half):
+    """Sealed rounds and queued inputs. The keys of these inputs are not in sorted order."""
+    for name in "graded", "pinned", "retired":
+        job = client.job(name)
+        job.submit({"reasoning": half, "grade": 2}, key=half).result(10)
+        job.submit({"grade": 3}).result(10)
+    assert client.job("graded").submit("raise", key=f"{half}-short").result(10).status == "short"
+    client.job("graded").submit("raise", key=f"{half}-short")
+    client.job("queued").submit({"reasoning": half, "grade": 4}, key=half)
+    client.job("queued").submit({"grade": 5})
+    refused(th.Conflict, client.job("queued"), {"grade": 6}, after=99)
+    refused(th.Conflict, client.job("graded"), {"grade": 6}, key=half)
+
+
+def leave_open(client, profile, name):
+    """A round with a receipt, a seat that is running, and a seat offered again after its worker died."""
+    job = job_of(client, name, handler=name, floor=1, deadline=LONG_S)
+    answered, running, dying = (Hand(profile, name).join() for _ in range(3))
+    client.wait_for_workers(3, handler=name, timeout=10)
+    job.submit("open", key="open")
+    answered.answer(answered.ticket(1), 10)
+    assert answered.outcome(answered.ticket(1)) == 1
+    dying.ticket(1)
+    dying.close()
+    hands = {"answered": answered, "running": running, "offered again": Hand(profile, name).join()}
+    return {role: [hand._identity, hand.ticket(1)] for role, hand in hands.items()}
+
+
+def reach_limits(client):
+    """What 0.1.0 accepts and refuses at its limits, which a later release may set otherwise."""
+    many = job_of(client, "many", handler="later", fanout=1, deadline=LONG_S)
+    for number in range(260):
+        many.submit(number, key=str(number))
+    bulky, large = job_of(client, "bulky", handler="absent", deadline=10), bytes(1_000_000)
+    for _ in range(4):
+        bulky.submit(large)
+    bulky.pause()
+    for _ in range(67):  # only these count toward the shard's 64 MiB, and not the open rounds' inputs
+        bulky.submit(large)
+    refused(th.Overloaded, bulky, large)
+    bulky.update(fanout=1000)
+    refused(th.TooLarge, bulky, large)
+    assert bulky.info().sealed == 0 and bulky.info().submitted == 71
+    bulky.close()
+    refused(th.JobClosed, bulky, 1)
+    bulky.seal(4, timeout=20)
+
+
+def use(cluster, client, take_snapshots):
+    profile = cluster.profile("worker")
+    client.wait_for_workers(3, timeout=20)
+    job_of(client, "graded", keep_values=True)
+    job_of(client, "pinned", version="1")
+    job_of(client, "retired", deadline=1, late_window=0)
+    job_of(client, "queued", paused=True)
+    job_of(client, "periodic", every=1, deadline=1, input={"grade": 1})
+    job_of(client, "deleted").submit({"grade": 1}).result(10)
+    ask(client, "first")
+    hands = {"open-first": leave_open(client, profile, "open-first")}
+    take_snapshots()
+    ask(client, "second")
+    hands["open-second"] = leave_open(client, profile, "open-second")
+    client.job("deleted").delete()
+    updated = job_of(client, "updated", version="1")
+    updated.submit({"grade": 1}, key="key").result(10)
+    updated.update(version="2")
+    assert updated.submit({"grade": 1}, key="key").round == 1
+    reach_limits(client)
+    seals = {job.name: summary.seals_of(client.job(job.name), job.sealed) for job in client.jobs()}
+    return {"cluster": client.cluster, "hands": hands, "seals": seals}
+
+
+def replay(node, cluster):
+    stored, machine = summary.stored_by(node, cluster), Machine()
+    assert stored.snapshot is None
+    entries = [decode(entry.data, type=Entry) for entry in stored.entries if entry.data]
+    answers = [list(map(summary.answer_of, machine.apply(entry))) for entry in entries]
+    records = [summary.record_of(record, seal_decoder) for record in machine.records]
+    return {"answers": answers, "records": records, "state": summary.state_of(machine)}
+
+
+def main(home):
+    flag, root = home / "take-snapshots", home / "sample"
+    (home / "sitecustomize.py").write_text(SNAPSHOT_ON_DEMAND.format(flag=str(flag)))
+    with patch("secrets.token_bytes", bytes):
+        cluster = LocalCluster(root / "cluster", shards=1, gateways=1)
+    with patch.dict(os.environ, PYTHONPATH=str(home)):
+        cluster.restart("a")
+        cluster.restart("b")
+
+    def take_snapshots():
+        flag.touch()
+        eventually(lambda: len(list(root.glob("cluster/*/data/group-*/snapshot"))) == 4)
+
+    admin = cluster.profile("admin")
+    with cluster, graders(cluster.profile("worker")), th.connect(admin) as client:
+        expected = use(cluster, client, take_snapshots)
+        backup = [sys.executable, "-m", "tallyhouse", "backup", root / "backup.thb", "--profile", admin]
+        subprocess.run(backup, check=True)
+        client.job("periodic").seal(client.job("periodic").info().opened + 1)
+        time.sleep(0.3)  # between two of its rounds, so that the three logs end alike
+        cluster.stop()
+    for pattern in "**/*.key", "**/node.pem", "**/node.log":
+        for path in root.glob(pattern):
+            path.unlink()
+    shutil.copytree(root / "cluster" / "c", home / "c")  # opening a log may change it
+    (root / "expected.msgpack").write_bytes(encode(expected | replay(home / "c", expected["cluster"])))
+    with tarfile.open(SAMPLE, "w:xz") as archive:
+        archive.add(root, ".")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder:
+        main(Path(folder))

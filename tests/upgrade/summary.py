@@ -1,0 +1,82 @@
+"""What a replay and a reader see, as plain data. Both 0.1.0 and the present release run this module."""
+
+import hashlib
+import tempfile
+from pathlib import Path
+
+from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.store import Store
+
+SHARD = 1
+SEAL_FIELDS = (
+    "cluster", "round", "key", "question", "status", "closed_by", "quorum", "fresh", "owed", "silent",
+    "failed", "unoffered", "late", "errors", "result", "contributors", "digest",
+)  # fmt: skip
+
+
+def stored_by(node, cluster):
+    """The snapshot and the log of the shard's replica in a node's folder."""
+    with tempfile.TemporaryDirectory() as marks:
+        folder = DiskFolder(node / "data" / f"group-{SHARD}")
+        return Store(folder, DiskFolder(Path(marks)), cluster, SHARD, node.name).open()
+
+
+def answer_of(answer):
+    if isinstance(answer, Exception):
+        return type(answer).__name__
+    return answer if isinstance(answer, int) else answer.state
+
+
+def record_of(record, seal_decoder):
+    """A seal is given by its digest, since later releases add fields that the digest leaves out."""
+    is_seal = record.key[4:5] == b"s" and any(record.key[:4])
+    body = seal_decoder.decode(record.body).digest if is_seal else record.body
+    return [record.seq, record.key, body, record.expires]
+
+
+def state_of(machine):
+    return {
+        "clock": machine.clock,
+        "seq": machine.seq,
+        "retiring": [list(pair) for pair in sorted(machine.retiring)],
+        "jobs": {job.name: _job(job) for job in machine.jobs.values()},
+        "rounds": {key: _round(round_, machine.sheets[key]) for key, round_ in machine.rounds.items()},
+    }
+
+
+def seals_of(job, count):
+    """The job's first seals, each with its contributors."""
+    seals = [job.seal(number) for number in range(1, count + 1)]
+    return [
+        {name: getattr(seal.record, name) for name in SEAL_FIELDS}
+        | {"people": [list(each) for each in seal.contributors()]}
+        for seal in seals
+    ]
+
+
+def _job(job):
+    return {
+        "counts": [job.id, job.opened, job.sealed, job.retired, job.skipped, job.short, job.partial],
+        "state": job.state,
+        "spec": [job.spec.fanout, job.spec.version],
+        "next_start": job.next_start,
+        "input": job.input,
+        "queue": [_asked(asked) for asked in job.queue],
+        "labels": {label: list(known[:2]) for label, known in job.labels.items()},
+    }
+
+
+def _round(round_, sheet):
+    return {
+        "asked": _asked(round_.asked),
+        "question": round_.question,
+        "started": round_.started,
+        "sealed": round_.sealed,
+        "offered": round_.offered,
+        "mixed": sheet.mixed,
+        "cells": bytes(sheet.cells),
+    }
+
+
+def _asked(asked):
+    return [hashlib.sha256(asked.input).digest()[:8], asked.key, asked.label]

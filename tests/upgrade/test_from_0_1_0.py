@@ -1,0 +1,170 @@
+"""What 0.1.0 stored opens whole. `make_sample.py` says what the sample holds, and how 0.1.0 made it."""
+
+import contextlib
+import re
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from msgspec.msgpack import decode
+
+import tallyhouse as th
+from tallyhouse.model.seal import digest_of
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.node.ports import free_block
+from tallyhouse.rounds import records, snapshot
+from tallyhouse.rounds.entry import Entry
+from tallyhouse.rounds.machine import Machine
+from tests.operations.helpers import restored, run
+from tests.promises.by_hand import ByHand
+from tests.upgrade import summary
+from tests.worker.hosts import serving
+
+WAIT_S = 30
+
+pytestmark = pytest.mark.xdist_group("upgrade")
+
+
+@pytest.fixture(scope="module")
+def sample(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("sample")
+    with tarfile.open(Path(__file__).with_name("0.1.0.tar.xz")) as archive:
+        archive.extractall(folder)
+    yield folder
+    shutil.rmtree(folder)  # 220 MB, nearly all zeros
+
+
+@pytest.fixture(scope="module")
+def expected(sample):
+    return decode((sample / "expected.msgpack").read_bytes())
+
+
+@pytest.fixture
+def upgraded(sample, tmp_path):
+    """The sample's nodes, started by this release on ports that are free now."""
+    root = shutil.copytree(sample / "cluster", tmp_path / "cluster")
+    with contextlib.ExitStack() as stack:
+        blocks = {name: stack.enter_context(contextlib.closing(free_block())) for name in "abc"}
+        for path in root.rglob("*.toml"):
+            text = path.read_text()
+            for name, block in blocks.items():
+                text = re.sub(rf'(?m)^{name} = ".*"$', f'{name} = "{block.address}"', text)
+            path.write_text('marks = "marks"\n' + text if path.name == "node.toml" else text)
+    with LocalCluster(root) as cluster:
+        yield cluster
+    for logs in root.glob("*/data/group-1"):
+        shutil.rmtree(logs)
+
+
+@contextlib.contextmanager
+def new_workers(cluster, handler, version=None):
+    async def grade(task):
+        return task.input["grade"] if handler == "grade" else 1
+
+    workers = [th.Worker(cluster.profile("worker"), name=f"new{n}", slots=100) for n in range(3)]
+    for worker in workers:
+        worker.handler(handler, version=version)(grade)
+    with serving(*workers), th.connect(cluster.profile()) as client:
+        client.wait_for_workers(3, handler=handler, timeout=WAIT_S)
+        yield
+
+
+def replay(machine, entries):
+    decoded = [decode(entry.data, type=Entry) for entry in entries if entry.data]
+    answers = [list(map(summary.answer_of, machine.apply(entry))) for entry in decoded]
+    return answers, [summary.record_of(record, records.seal_decoder) for record in machine.records]
+
+
+def test_the_whole_log_replays_as_0_1_0_applied_it(sample, expected):
+    stored, machine = summary.stored_by(sample / "cluster" / "c", expected["cluster"]), Machine()
+    assert stored.snapshot is None
+    answers, history = replay(machine, stored.entries)
+    assert answers == expected["answers"]
+    assert history == expected["records"]
+    assert summary.state_of(machine) == expected["state"]
+    assert summary.state_of(snapshot.restore(snapshot.capture(machine)())) == expected["state"]
+
+
+def test_a_snapshot_and_the_log_after_it_give_the_same_state(sample, expected):
+    stored = summary.stored_by(sample / "cluster" / "a", expected["cluster"])
+    machine = snapshot.restore(stored.snapshot.data)
+    answers, history = replay(machine, stored.entries)
+    assert answers == expected["answers"][-len(answers) :]
+    assert history == expected["records"][-len(history) :]
+    assert summary.state_of(machine) == expected["state"]
+
+    entries = [decode(entry.data, type=Entry) for entry in stored.entries if entry.data]
+    assert any(entry.offered for entry in entries) and any(entry.mixed for entry in entries)
+    refusals = {answer for some in answers for answer in some}
+    assert refusals >= {"Conflict", "JobClosed", "Overloaded", "TooLarge"}
+
+
+def check_old_seals(cluster, expected, tmp_path):
+    for node in cluster.names:
+        with th.connect(cluster.profile(), node=node) as client:
+            assert sorted(job.name for job in client.jobs()) == sorted(expected["seals"])
+            for name, seals in expected["seals"].items():
+                assert summary.seals_of(client.job(name), len(seals)) == seals
+    with th.connect(cluster.profile()) as client:
+        for seal in client.job("graded").seals(follow=False):
+            assert digest_of(seal.record) == seal.record.digest
+        assert client.job("graded").seal(1).values() == [2, 2, 2]
+    (tmp_path / "export").write_text(run("job", "export", "graded", "--profile", cluster.profile()))
+    assert "and 0 failed" in run("verify", tmp_path / "export")
+
+
+def check_old_keys(client, expected):
+    for name in "graded", "pinned", "retired":
+        job = client.job(name)
+        for seal in expected["seals"][name]:
+            if seal["key"] in ("first", "second"):
+                for asked in {"reasoning": seal["key"], "grade": 2}, {"grade": 2, "reasoning": seal["key"]}:
+                    assert job.submit(asked, key=seal["key"]).round == seal["round"]
+                with pytest.raises(th.Conflict):
+                    job.submit({"grade": 9}, key=seal["key"])
+        assert job.info().submitted == len(expected["seals"][name])
+
+
+def check_work_goes_on(cluster, client):
+    with new_workers(cluster, "grade", "1"):
+        queued = client.job("queued")
+        assert queued.submit({"reasoning": "second", "grade": 4}, key="second").round == 3
+        queued.resume()
+        seals = [queued.seal(number, timeout=WAIT_S) for number in range(1, 5)]
+        assert [(s.key, s.value) for s in seals] == [("first", 12), (None, 15), ("second", 12), (None, 15)]
+        periodic = client.job("periodic")
+        later = periodic.seals(after=periodic.info().opened, timeout=WAIT_S)
+        assert next(seal for seal in later if seal.status == "complete").value == 3
+    with new_workers(cluster, "later"):
+        many = client.job("many")
+        many.seal(260, timeout=WAIT_S)
+        assert [(s.key, s.value) for s in many.seals(follow=False)] == [(str(n), 1) for n in range(260)]
+
+
+def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path):
+    check_old_seals(upgraded, expected, tmp_path)
+    with th.connect(upgraded.profile()) as client:
+        check_old_keys(client, expected)
+        for name, hands in expected["hands"].items():  # each worker comes back with the task that it had
+            for role, (identity, ticket) in hands.items():
+                with contextlib.closing(ByHand(upgraded.profile("worker"), "no longer offered")) as hand:
+                    hand._identity = identity
+                    hand.connect("b")
+                    hand.answer(ticket, 10 if role == "answered" else 100)
+                    assert hand.outcome(ticket) == 1
+            seal = client.job(name).submit("open", key="open").result(WAIT_S)
+            assert (seal.round, seal.status, seal.value) == (1, "complete", 210)
+        check_work_goes_on(upgraded, client)
+
+
+def test_a_backup_is_restored_and_goes_on(sample, expected, tmp_path):
+    with restored(sample / "backup.thb", tmp_path / "new") as cluster:
+        cluster.start()
+        check_old_seals(cluster, expected, tmp_path)
+        with th.connect(cluster.profile()) as client:
+            check_old_keys(client, expected)
+            with new_workers(cluster, "open-first"):
+                seal = client.job("open-first").submit("open", key="open").result(WAIT_S)
+                assert (seal.round, seal.status, seal.value) == (1, "complete", 3)
+            check_work_goes_on(cluster, client)
