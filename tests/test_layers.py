@@ -21,7 +21,8 @@ def package_of(path):
 
 def imports_of(path):
     if path.suffix != ".py":
-        yield from (["tallyhouse", name] for name in re.findall(r'#include "\.\./(\w+)', path.read_text()))
+        for include in re.findall(r'#include "(.*)"', path.read_text()):
+            yield ["tallyhouse", package_of((path.parent / include).resolve())]
         return
     for node in ast.walk(ast.parse(path.read_text())):
         if isinstance(node, ast.Import):

@@ -12,7 +12,8 @@ from tallyhouse import limits, values
 from tallyhouse.drill import records
 from tallyhouse.gateway import core, dispatch, mail
 from tallyhouse.model import outcome, seal
-from tallyhouse.rounds import seats, sheets
+from tallyhouse.rounds.leading import seats
+from tallyhouse.rounds.replicated import sheets
 from tallyhouse.wire import frames, mesh, spans, worker
 from tests.test_layers import SOURCE
 
@@ -61,7 +62,7 @@ FACTS = {
         f"MOST_OFFERS >= {dispatch.STACK}",
         f"1 << 8 * sizeof(((Result *)0)->slot) >= {core.SLOTS}",
     ],
-    "rounds/_seats.c": [
+    "rounds/leading/_seats.c": [
         *equal(seats, "UNOFFERED SILENT OWED FRESH FAILED ZONES"),
         *laid_out("Terms", packed(seats._TERMS), "rests_until floor share spare"),
         *laid_out("Cell", sheets.CELL),

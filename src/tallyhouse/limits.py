@@ -13,6 +13,7 @@ ERROR_BYTES = 2000  # the text of a handler's error
 NAME_CHARS = 200  # a job, key, handler, version, worker, tag or zone
 TAGS = 64  # tags, and handlers, of one worker or job
 FANOUT = 65_000
+ATTEMPTS = 16  # workers that one seat is offered to
 SLOTS = 30_000  # tasks that one worker runs at once
 OPEN_ROUNDS = 256  # of one job; further inputs queue
 QUEUED_INPUTS = 10_000  # of one job

@@ -1,4 +1,5 @@
 import asyncio
+import importlib
 import json
 import random
 import sys
@@ -47,7 +48,7 @@ def release(cluster, name, change):
 
 def test_nodes_that_speak_different_protocols_say_so_and_the_others_go_on(cluster):
     cluster.terminate("c")
-    with release(cluster, "c", "from tallyhouse.wire import frames; frames.PROTOCOL += 1"):
+    with release(cluster, "c", "from tallyhouse.wire import frames; frames.LINK_PROTOCOL += 1"):
         alarms = eventually(lambda: status_of(cluster, "--node", "a")["nodes"][2]["alarms"], 20)
         assert "incompatible versions" in alarms[0] and "upgrade the older one" in alarms[0]
         assert "incompatible versions" in cluster.log("a").read_text()
@@ -64,7 +65,7 @@ def test_nodes_that_speak_different_protocols_say_so_and_the_others_go_on(cluste
     [
         "storage.record.VERSION",
         "storage.history_file.VERSION",
-        "rounds.entry.FORMAT",
+        "rounds.replicated.entry.FORMAT",
         "catalog.commands.FORMAT",
     ],
 )
@@ -77,7 +78,8 @@ def test_data_of_another_format_is_named_and_left_untouched(cluster, constant):
         module, name = f"tallyhouse.{constant}".rsplit(".", 1)
         with release(cluster, "c", f"import {module} as module; module.{name} += 1") as process:
             line = next(line for line in map(json.loads, process.stderr) if line["level"] == "error")
-            assert "format 1" in line["message"] and "Traceback" not in str(line)
+            stored = getattr(importlib.import_module(module), name)
+            assert f"format {stored}" in line["message"] and "Traceback" not in str(line)
         cluster.restart("c")
         eventually(lambda: is_ready(cluster, "c"), 20)
         assert "damaged" not in cluster.log("c").read_text()

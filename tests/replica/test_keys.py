@@ -4,7 +4,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse.replica.keys import Keys
 from tallyhouse.replica.recent import MOST_BYTES, RecentSeals
-from tallyhouse.rounds import records
+from tallyhouse.rounds.replicated import records
 from tallyhouse.wire.history import Record
 from tests.rounds.bench import Bench
 

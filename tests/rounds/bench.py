@@ -10,10 +10,10 @@ from tallyhouse import values
 from tallyhouse.aggregates import Sum
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds import records
-from tallyhouse.rounds.entry import CheckedSubmit
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import CLAIM, OWED, RESULT, Report, round_key
 

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from tallyhouse.rounds.gateways import SPREAD, Session, preferred
+from tallyhouse.rounds.leading.gateways import SPREAD, Session, preferred
 
 
 @pytest.mark.parametrize(("gateways", "shards"), [(13, 3), (18, 3), (40, 3), (14, 30), (180, 30)])

@@ -1,4 +1,4 @@
-from tallyhouse.rounds.names import GENERATION_S, Names
+from tallyhouse.rounds.replicated.names import GENERATION_S, Names
 
 
 def test_a_retold_name_is_held_once_and_the_others_are_forgotten():

@@ -1,7 +1,7 @@
 import pytest
 
-from tallyhouse.rounds.pace import MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
-from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.rounds.leading.pace import MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
+from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.mesh import TICK_S
 from tests.rounds.bench import Bench
 

@@ -9,9 +9,9 @@ from msgspec.msgpack import decode, encode
 from tallyhouse.aggregates import Collect
 from tallyhouse.errors import Invalid
 from tallyhouse.model.outcome import Code
-from tallyhouse.rounds import records
-from tallyhouse.rounds.entry import FORMAT
-from tallyhouse.rounds.sheets import CELL
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.sheets import CELL
 from tests.rounds.bench import Bench, new_shard
 
 SAMPLES = Path(__file__).parent

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Collect, Stats
 from tallyhouse.model.outcome import Code
-from tallyhouse.rounds.entry import Entry
+from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.wire.mesh import VACANT
 from tests.rounds.bench import Bench
 

@@ -1,6 +1,6 @@
 import numpy as np
 
-from tallyhouse.rounds.seats import ZONES
+from tallyhouse.rounds.leading.seats import ZONES
 from tallyhouse.wire.mesh import CLAIM, OWED, round_key
 from tests.rounds.bench import Bench
 

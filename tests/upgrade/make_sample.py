@@ -22,12 +22,12 @@ from pathlib import Path
 from unittest.mock import patch
 
 from msgspec.msgpack import decode, encode
-
-import tallyhouse as th
-from tallyhouse.node.local import LocalCluster
 from tallyhouse.rounds.entry import Entry
 from tallyhouse.rounds.machine import Machine
 from tallyhouse.rounds.records import seal_decoder
+
+import tallyhouse as th
+from tallyhouse.node.local import LocalCluster
 from tests.promises.by_hand import ByHand
 from tests.upgrade import summary
 from tests.worker.hosts import eventually, serving

@@ -13,9 +13,9 @@ import tallyhouse as th
 from tallyhouse.model.seal import digest_of
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
-from tallyhouse.rounds import records, snapshot
-from tallyhouse.rounds.entry import Entry
-from tallyhouse.rounds.machine import Machine
+from tallyhouse.rounds.replicated import records, snapshot
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.machine import Machine
 from tests.operations.helpers import restored, run
 from tests.promises.by_hand import ByHand
 from tests.upgrade import summary

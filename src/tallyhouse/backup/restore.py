@@ -19,9 +19,9 @@ from tallyhouse.consensus.membership import VACANT, Membership
 from tallyhouse.consensus.messages import Position
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import CATALOG
-from tallyhouse.rounds import records, snapshot
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.state import Job
+from tallyhouse.rounds.replicated import records, snapshot
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.store import Store

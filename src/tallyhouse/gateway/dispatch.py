@@ -12,7 +12,6 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.job import Need
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import HURRY_S, QUEUED, VACANT, Ask
-from tallyhouse.wire.worker import Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
@@ -127,4 +126,4 @@ def _encode_offer(item: _Asked, now: float) -> bytes:
     in_time = ask.lull + item.zero - now > HURRY_S  # or else the round's hurry may have passed already
     moments = ask.due, ask.hold, ask.expires, min(ask.lull, ask.due) if in_time else ask.due
     times = (max(0, int((t + item.zero - now) * 1000) - start_ms) for t in moments)
-    return encode(Offer(ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times))
+    return encode((ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times))

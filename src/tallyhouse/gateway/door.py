@@ -14,7 +14,7 @@ from tallyhouse.gateway.mail import Mail
 from tallyhouse.gateway.roster import Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.wire.columns import true_at
-from tallyhouse.wire.frames import Splitter, check_protocol, decode, frame
+from tallyhouse.wire.frames import PROTOCOL, Splitter, check_protocol, decode, frame
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
 
@@ -85,7 +85,7 @@ class Door:
     def greet(self, slot: int, kind: int, payload: bytes, now: float) -> None:
         if kind != HELLO:
             raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
-        check_protocol(payload)
+        check_protocol(payload, PROTOCOL)
         hello = decode(_hello, payload)
         self._authorize(hello.token)
         check_hello(hello)

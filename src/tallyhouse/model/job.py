@@ -12,6 +12,7 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.errors import Invalid
 
 DAY = 86_400.0
+ANY_VERSION = "*"
 
 
 class Need(Struct, frozen=True, array_like=True):
@@ -29,7 +30,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     aggregate: Aggregate
     fanout: int
     deadline: float
-    version: str | None = None
+    version: str | None = None  # with None, each round uses workers of one version; ANY_VERSION mixes them
     needs: tuple[str, ...] = ()
     quorum: float = 0.9
     floor: float = 0.5
@@ -42,6 +43,9 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     keep: float | None = None  # seals; None keeps them until the job is deleted
     keep_contributors: float = DAY
     keep_values: bool = False  # for as long as the contributors
+    priority: int = 0  # a higher one gets free slots first
+    weight: float = 1.0  # jobs of one priority share busy workers in this proportion
+    attempts: int = 3  # the most workers that one seat is offered to
 
     def __post_init__(self) -> None:
         check_name("handler", self.handler)
@@ -82,6 +86,9 @@ _RANGES = (
     ("late_window", 0, 3600),
     ("late_share", 0, 16),
     ("grace", 0, DAY),
+    ("priority", -1000, 1000),
+    ("weight", 0.001, 1000),
+    ("attempts", 1, limits.ATTEMPTS),
     ("keep", 0.1, 36_500 * DAY),
     ("keep_contributors", 0.1, 36_500 * DAY),
 )

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from tallyhouse.model._packing import unpack
 
 Status = Literal["complete", "partial", "short"]
+ClosedBy = Literal["quorum", "deadline", "decided", "exhausted"]
 SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
 CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial number
@@ -24,7 +25,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     key: str | None
     question: bytes  # a hash of the input, key and handler version
     status: Status
-    closed_by: Literal["quorum", "deadline", "decided"]
+    closed_by: ClosedBy  # "exhausted": every seat had answered or failed for good
     fanout: int
     floor: int
     quorum: int
@@ -47,12 +48,24 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     names: dict[int, str]  # of the workers that the result names
     contributors: bytes  # SHA-256 of the CONTRIBUTOR rows, sorted by origin and seat
     digest: bytes = b""  # see digest_of
+    # A seal of format 1 ends here, and is read with these defaults.
+    version: str | None = None  # of its workers' handler; "*" if the job mixes versions
+    waiting: int = 0  # the owed seats that had no worker yet,
+    unknown: int = 0  # and those whose workers could not be judged. The other owed seats were running.
+    retried: int = 0  # seats that were offered to more than one worker
+    sealed_at: float | None = None  # Unix time on the leader's machine, for people only
+
+
+_DIGEST_AT = SealRecord.__struct_fields__.index("digest")
+_FORMAT_1_DEFAULTS = SealRecord.__struct_defaults__[1:]
 
 
 def digest_of(seal: SealRecord) -> bytes:
-    """SHA-256 over every other field of the seal."""
-    fields = msgspec.structs.astuple(seal)[:-1]
-    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
+    """SHA-256 over every other field that the seal was stored with."""
+    fields = msgspec.structs.astuple(seal)
+    before, after = fields[:_DIGEST_AT], fields[_DIGEST_AT + 1 :]
+    stored = before if after == _FORMAT_1_DEFAULTS else before + after
+    return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
 
 
 class KeptValues(Struct, array_like=True):

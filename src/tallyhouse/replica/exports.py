@@ -8,8 +8,8 @@ from msgspec.msgpack import encode
 from tallyhouse import limits
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica.archive import Archive
-from tallyhouse.rounds.entry import FORMAT
-from tallyhouse.rounds.rewind import rewound
+from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.rewind import rewound
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_work import LAST_SEQ
 from tallyhouse.wire.backup import ExportHistory, ExportJobs, HistoryPage, JobPage

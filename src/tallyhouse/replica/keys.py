@@ -5,8 +5,8 @@ from collections import Counter
 
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica.archive import Archive
-from tallyhouse.rounds import records
-from tallyhouse.rounds.state import Job
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.state import Job
 
 
 class Keys:

@@ -13,9 +13,9 @@ from tallyhouse.errors import Expired, Invalid, NotFound, NotLeader
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
-from tallyhouse.rounds import records
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.rounds.state import Job
 from tallyhouse.wire.calls import ReadDetail, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT
 

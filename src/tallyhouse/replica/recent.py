@@ -3,7 +3,7 @@
 from collections import OrderedDict
 
 from tallyhouse import limits
-from tallyhouse.rounds import records
+from tallyhouse.rounds.replicated import records
 from tallyhouse.wire.history import Record
 
 MOST_SEALS = 4096

@@ -10,9 +10,9 @@ from dataclasses import dataclass, field
 from time import monotonic
 
 from tallyhouse.replica.app import Replica
-from tallyhouse.replica.relay import Relay
-from tallyhouse.rounds.gateways import Name
-from tallyhouse.rounds.leader import Leader
+from tallyhouse.replica.forwarding import Forwarder
+from tallyhouse.rounds.leading.gateways import Name
+from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import (
@@ -21,9 +21,9 @@ from tallyhouse.wire.mesh import (
     Deaf,
     Hail,
     Reach,
-    Relayed,
     Report,
     Update,
+    ViaFollower,
     Witness,
 )
 
@@ -56,42 +56,42 @@ class _Route:
 class Routes:
     """The shard is told of each gateway that some replica is linked to, and again when its route changes."""
 
-    notices = Report | Hail | Deaf | Reach | Relayed
+    notices = Report | Hail | Deaf | Reach | ViaFollower
 
     def __init__(self, replica: Replica, shard: Shard) -> None:
         self._replica, self._shard = replica, shard
         self._direct: dict[Name, Link] = {}
         self._reach: dict[Link, list[Name]] = {}  # by the link from each other replica
         self._routes: dict[Name, _Route] = {}
-        self._relay = Relay(replica, self._direct)
+        self._forwarder = Forwarder(replica, self._direct)
         self._serials = itertools.count()
 
     def opened(self, link: Link) -> None:
         if link.greeting.role == "gateway":
             self._direct[_name(link)] = link
             self._switch(_name(link), link)
-            self._relay.announce()
+            self._forwarder.announce()
 
     def closed(self, link: Link) -> None:
         if link.greeting.role == "gateway":
             del self._direct[_name(link)]
-            self._relay.announce()
+            self._forwarder.announce()
             self._mend()
         elif self._reach.pop(link, None) is not None:
             self._mend()
 
-    def notice(self, link: Link, message: Report | Hail | Deaf | Reach | Relayed) -> None:
+    def notice(self, link: Link, message: Report | Hail | Deaf | Reach | ViaFollower) -> None:
         leader = self._shard.leader
         if isinstance(message, Report | Hail):
             term = message.term if isinstance(message, Hail) else message.session[0]
             if leader and leader.term == term:
                 self._hear(_name(link), link, message)
             else:
-                self._relay.to_leader(_name(link), term, message)
+                self._forwarder.to_leader(_name(link), term, message)
         elif isinstance(message, Reach):
             self._reach[link] = message.gateways
             self._mend()
-        elif isinstance(message, Relayed):
+        elif isinstance(message, ViaFollower):
             self._hear(message.gateway, link, message.message)
         elif leader and not self._is_hailed(_name(link), monotonic()):
             self._hail(_name(link), leader.term, strict=True)
@@ -106,13 +106,13 @@ class Routes:
         now, quiet_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
         for name, route in self._routes.items():
             hailing, heard = route.hailing, self._heard(name)
-            relayed = route.via is not self._direct.get(name)
+            forwarded = route.via is not self._direct.get(name)
             if hailing and self._follow_answers(name, hailing, heard):
                 continue
             if hailing and now - hailing.at < REHAIL_S and (heard < hailing.at or now - heard < quiet_s):
                 continue
-            if relayed or now - heard > quiet_s:
-                self._hail(name, leader.term, strict=relayed)
+            if forwarded or now - heard > quiet_s:
+                self._hail(name, leader.term, strict=forwarded)
 
     def is_gone(self, name: Name) -> bool:
         """Whether its whole node is silent here, and a majority of the replicas cannot raise it either."""
@@ -192,14 +192,14 @@ class Routes:
 
     def _paths(self, name: Name) -> list[Link]:
         """Its own link comes first."""
-        relays = [link for link, names in self._reach.items() if name in names]
-        return [self._direct[name], *relays] if name in self._direct else relays
+        followers = [link for link, names in self._reach.items() if name in names]
+        return [self._direct[name], *followers] if name in self._direct else followers
 
     def _make_majority(self, others: int) -> bool:
         return 2 * (others + 1) > len(self._replica.mesh.view.groups[self._replica.group])
 
     def _send(self, name: Name, via: Link, message: Update | Hail) -> None:
-        via.send(message if via.greeting.role == "gateway" else Relayed(name, message))
+        via.send(message if via.greeting.role == "gateway" else ViaFollower(name, message))
 
 
 def _name(link: Link) -> Name:

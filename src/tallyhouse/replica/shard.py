@@ -20,14 +20,14 @@ from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.strain import Strain
-from tallyhouse.rounds import records
-from tallyhouse.rounds.entry import CheckedSubmit, Command
-from tallyhouse.rounds.jobs import changed_spec, repeated
-from tallyhouse.rounds.leader import Leader
-from tallyhouse.rounds.machine import Answer
+from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command
+from tallyhouse.rounds.replicated.jobs import changed_spec, repeated
+from tallyhouse.rounds.replicated.machine import Answer
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.rounds.state import Job
-from tallyhouse.rounds.surroundings import Surroundings
 from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,

@@ -9,12 +9,12 @@ from msgspec.msgpack import Decoder, encode
 
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.rounds import snapshot
-from tallyhouse.rounds.entry import Entry
-from tallyhouse.rounds.gateways import Name
-from tallyhouse.rounds.leader import Leader
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.rounds.leading.gateways import Name
+from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated import snapshot
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import Report
 
 _entry = Decoder(Entry)

@@ -7,7 +7,8 @@ import msgspec
 
 from tallyhouse.errors import ProtocolError
 
-PROTOCOL = 1
+PROTOCOL = 1  # between workers and nodes
+LINK_PROTOCOL = 2  # between nodes, and between clients and nodes
 HEADER = struct.Struct("<IHH")  # payload bytes, frame type, a count that the type defines
 
 T = TypeVar("T")
@@ -31,12 +32,12 @@ class _Versioned(msgspec.Struct):
 _versioned = msgspec.msgpack.Decoder(_Versioned)
 
 
-def check_protocol(hello: bytes) -> None:
+def check_protocol(hello: bytes, ours: int) -> None:
     """Read only a greeting's version, since the rest of it may differ between versions."""
     theirs = decode(_versioned, hello).protocol
-    if theirs != PROTOCOL:
+    if theirs != ours:
         raise ProtocolError(
-            f"incompatible versions: this node speaks protocol {PROTOCOL} and the caller speaks {theirs}; "
+            f"incompatible versions: this node speaks protocol {ours} and the caller speaks {theirs}; "
             "upgrade the older one"
         )
 

@@ -14,7 +14,7 @@ from msgspec.msgpack import Decoder, encode
 
 from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
-from tallyhouse.wire.frames import PROTOCOL, Splitter, check_protocol, decode, frame
+from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
 
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
 GREET_S = 3.0
@@ -28,7 +28,7 @@ _strangers: "dict[Link, None]" = {}  # this process's accepted links that have n
 
 
 class Greeting(Struct, kw_only=True):
-    protocol: int = PROTOCOL
+    protocol: int = LINK_PROTOCOL
     token: str
     role: str = "client"  # between nodes: replica, gateway, front or watcher
     node: str = ""  # the caller's node
@@ -179,7 +179,7 @@ class Link(asyncio.Protocol):
         if kind != (READY if self._dials else GREET):
             raise ProtocolError(f"expected a greeting, not frame type {kind}; is this the right port?")
         if not self._dials:
-            check_protocol(payload)
+            check_protocol(payload, LINK_PROTOCOL)
             self.greeting = decode(decoder(Greeting), payload)
             self.handler.admit(self)
             self._splitter.limit = self.handler.frame_bytes

@@ -160,7 +160,7 @@ class Witness(Notice):
     serial: int
 
 
-class Relayed(Notice):
+class ViaFollower(Notice):
     """Between a leader and a follower, for a gateway or about it."""
 
     gateway: tuple[int, str]

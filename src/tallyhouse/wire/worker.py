@@ -47,6 +47,7 @@ class Hello(Struct, kw_only=True):
     slots: int = 32
     busy: int = 0  # tasks still running from an earlier connection
     identity: bytes = b""  # from the first Welcome, so that a worker that reconnects stays the same worker
+    keys: bool = False  # asks for each round's key in its offers
 
 
 class Welcome(Struct, kw_only=True):
@@ -73,3 +74,4 @@ class Offer(Struct, array_like=True, gc=False):
     hold_ms: int  # until then a result cannot decide the answer time, and may wait for the next frame
     expires_ms: int  # after this a result would be refused
     lull_ms: int  # from then the round has usually sealed, and a result may wait again
+    key: str | None = None  # left out unless the round has one and the worker's Hello asked for keys

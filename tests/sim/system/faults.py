@@ -2,7 +2,7 @@
 
 from msgspec.msgpack import decode
 
-from tallyhouse.rounds.entry import Entry
+from tallyhouse.rounds.replicated.entry import Entry
 from tests.sim.system.seen import Span
 
 LOOK_S = 0.05

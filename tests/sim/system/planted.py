@@ -14,9 +14,10 @@ from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import FIRST_CODE
-from tallyhouse.replica.relay import Relay
-from tallyhouse.rounds import _sheet, machine, records, sheets, snapshot, verdicts
-from tallyhouse.rounds.leader import Leader
+from tallyhouse.replica.forwarding import Forwarder
+from tallyhouse.rounds.leading import verdicts
+from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.replicated import _sheet, machine, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
 from tests.sim.system.promises import Broken
@@ -105,7 +106,7 @@ def deaths_lower_the_floor(quorum_count, spec, base):
     return min(quorum_count(spec, base), max(base, 1))
 
 
-@bug(Relay, "to_leader", "bridge")
+@bug(Forwarder, "to_leader", "bridge")
 def followers_never_relay(to_leader, relay, name, term, message):
     pass
 

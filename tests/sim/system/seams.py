@@ -16,7 +16,7 @@ from tallyhouse.gateway.core import Gateway
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
-from tallyhouse.rounds.pace import PACE_S, Pacer
+from tallyhouse.rounds.leading.pace import PACE_S, Pacer
 from tallyhouse.wire import link
 from tallyhouse.wire.spans import Spans
 from tests.sim.replica import SimReplica

@@ -9,8 +9,8 @@ import math
 from collections.abc import Iterable
 
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S
 
 PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner

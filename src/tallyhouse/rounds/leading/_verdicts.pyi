@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from tallyhouse.rounds._sheet import Sheet
+from tallyhouse.rounds.replicated._sheet import Sheet
 
 def decide(
     sheets: dict[int, Sheet],

@@ -98,7 +98,7 @@ static PyMethodDef methods[] = {
 
 static PyTypeObject SheetType = {
     PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "tallyhouse.rounds._sheet.Sheet",
+    .tp_name = "tallyhouse.rounds.replicated._sheet.Sheet",
     .tp_basicsize = sizeof(Sheet),
     .tp_new = sheet_new,
     .tp_dealloc = (destructor)sheet_free,

@@ -2,7 +2,7 @@
  * gateways, rivals, states, whether the seat has been offered, and zones. Rivals are other gateways
  * that owe the seat, the latest first, because it was offered again or its worker is moving. */
 
-#include "runs.h"
+#include "../replicated/runs.h"
 #include <math.h>
 
 enum { UNOFFERED, SILENT, OWED, FRESH, FAILED, STATES = FAILED + LAST_FAILURE - FIRST_CODE + 1 };

@@ -3,9 +3,9 @@
 from collections.abc import Iterable, Iterator
 
 from tallyhouse.model.job import Need
-from tallyhouse.rounds.gateways import Name, Session
-from tallyhouse.rounds.seats import Seating, Seats
-from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.rounds.leading.gateways import Name, Session
+from tallyhouse.rounds.leading.seats import Seating, Seats
+from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.state import Job
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import round_key
 
 

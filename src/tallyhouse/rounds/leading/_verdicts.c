@@ -1,6 +1,6 @@
 /* Decides each result's outcome, an origin round at a time. It reads the sheets and changes none. */
 
-#include "runs.h"
+#include "../replicated/runs.h"
 #include <math.h>
 
 #define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
@@ -349,7 +349,7 @@ static PyMethodDef functions[] = {
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_verdicts", .m_methods = functions};
 
 PyMODINIT_FUNC PyInit__verdicts(void) {
-    OWNED sheets = PyImport_ImportModule("tallyhouse.rounds._sheet");
+    OWNED sheets = PyImport_ImportModule("tallyhouse.rounds.replicated._sheet");
     sheet_type = sheets ? (PyTypeObject *)PyObject_GetAttrString(sheets, "Sheet") : NULL;
     return sheet_type ? PyModule_Create(&definition) : NULL;
 }

@@ -1,18 +1,18 @@
 """A follower's part in reaching gateways: it says which it is linked to, and carries a leader's traffic."""
 
 from tallyhouse.replica.app import Replica
-from tallyhouse.rounds.gateways import Name
+from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import Hail, Reach, Relayed, Report, Update, Witness
+from tallyhouse.wire.mesh import Hail, Reach, Report, Update, ViaFollower, Witness
 
 
-class Relay:
+class Forwarder:
     """Both ways use the link that this replica dialled, so nothing is lost unless that link ends."""
 
     def __init__(self, replica: Replica, gateways: dict[Name, Link]) -> None:
         self._gateways = gateways
         self._group = replica.group
-        self._terms: dict[Link, int] = {}  # to each other replica, with the term that it last relayed for
+        self._terms: dict[Link, int] = {}  # to each other replica, with the term that it last forwarded for
         mesh = replica.mesh
         mesh.on_opened, mesh.on_closed, mesh.on_notice = self._opened, self._closed, self._to_gateway
 
@@ -23,7 +23,7 @@ class Relay:
     def to_leader(self, name: Name, term: int, message: Report | Hail) -> None:
         for link, its_term in self._terms.items():
             if its_term == term:
-                link.send(Relayed(name, message))
+                link.send(ViaFollower(name, message))
 
     def _opened(self, group: int, link: Link) -> None:
         if group == self._group:
@@ -33,12 +33,12 @@ class Relay:
     def _closed(self, group: int, link: Link) -> None:
         self._terms.pop(link, None)
 
-    def _to_gateway(self, group: int, link: Link, relayed: Relayed) -> None:
-        message = relayed.message
+    def _to_gateway(self, group: int, link: Link, forwarded: ViaFollower) -> None:
+        message = forwarded.message
         if isinstance(message, Hail):
             self._terms[link] = message.term
-            link.send(Relayed(relayed.gateway, Witness(message.serial)))
+            link.send(ViaFollower(forwarded.gateway, Witness(message.serial)))
         elif isinstance(message, Update):
             self._terms[link] = message.session[0]
-        if gateway := self._gateways.get(relayed.gateway):
+        if gateway := self._gateways.get(forwarded.gateway):
             gateway.send(message)

@@ -14,18 +14,18 @@ from dataclasses import dataclass, field
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Overloaded
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds import capacity, sealing
-from tallyhouse.rounds.entry import FORMAT, CheckedSubmit, Command, Entry, Open
-from tallyhouse.rounds.gateways import Name, Session
-from tallyhouse.rounds.machine import Answer, Machine
-from tallyhouse.rounds.offers import REFILL_S, Deal, Offers
-from tallyhouse.rounds.pace import Pacer
-from tallyhouse.rounds.schedule import Schedule, starts
-from tallyhouse.rounds.seats import Seating, Seats
-from tallyhouse.rounds.sessions import TAKEOVER_S, Sessions
-from tallyhouse.rounds.state import Job
-from tallyhouse.rounds.surroundings import Surroundings
-from tallyhouse.rounds.verdicts import Routes, decide
+from tallyhouse.rounds.leading import capacity, sealing
+from tallyhouse.rounds.leading.gateways import Name, Session
+from tallyhouse.rounds.leading.offers import REFILL_S, Deal, Offers
+from tallyhouse.rounds.leading.pace import Pacer
+from tallyhouse.rounds.leading.schedule import Schedule, starts
+from tallyhouse.rounds.leading.seats import Seating, Seats
+from tallyhouse.rounds.leading.sessions import TAKEOVER_S, Sessions
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.leading.verdicts import Routes, decide
+from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Command, Entry, Open
+from tallyhouse.rounds.replicated.machine import Answer, Machine
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update
 

@@ -5,12 +5,12 @@ import random
 import numpy as np
 
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.gateways import Session, deal, preferred
-from tallyhouse.rounds.hurry import Hurry, hold_s
-from tallyhouse.rounds.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats, spare_seats
-from tallyhouse.rounds.sessions import Sessions
-from tallyhouse.rounds.state import Job
-from tallyhouse.rounds.surroundings import Surroundings
+from tallyhouse.rounds.leading.gateways import Session, deal, preferred
+from tallyhouse.rounds.leading.hurry import Hurry, hold_s
+from tallyhouse.rounds.leading.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats, spare_seats
+from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import Ask
 

@@ -3,7 +3,7 @@
 from tallyhouse.errors import Overloaded
 from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.state import load_of
+from tallyhouse.rounds.replicated.state import load_of
 
 SHARD_SEATS_PER_S = 700_000  # about two thirds of a core, for its leader
 GATEWAY_SEATS_PER_S = 120_000  # so that two gateways can carry three's when a node is lost

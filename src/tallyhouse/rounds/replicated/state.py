@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.msgpack import encode
 
 from tallyhouse import limits
-from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
@@ -41,6 +41,7 @@ class Job(Struct, array_like=True):
     partial: int = 0
     recent: list[tuple[str, float]] = []
     last_labels: dict[int, bytes] = {}  # the furthest key and request id sealed, by their first byte
+    awaits_workers: bool = False  # it was restored, and opens no round until its floor of workers is live
 
     @property
     def ended(self) -> bool:
@@ -96,6 +97,7 @@ class Round(Struct, array_like=True):
     sealed: bool = False
     errors: list[str] = []  # samples, from failed seats
     offered: bytes = b""  # as last logged, until the seal
+    version: str | None = ANY_VERSION  # of its workers; None is that of a handler that states no version
 
     @property
     def number(self) -> int:

@@ -7,12 +7,12 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.seal import Detail, KeptValues, SealRecord
-from tallyhouse.rounds import _sheet, records
-from tallyhouse.rounds.entry import CheckedSubmit, Command, Entry, Open, Skip
-from tallyhouse.rounds.jobs import Jobs
-from tallyhouse.rounds.names import Names
-from tallyhouse.rounds.sheets import CELL, Image, contributions, new_sheet
-from tallyhouse.rounds.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
+from tallyhouse.rounds.replicated import _sheet, records
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Open, Skip
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.names import Names
+from tallyhouse.rounds.replicated.sheets import CELL, Image, contributions, new_sheet
+from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
@@ -117,6 +117,7 @@ class Machine:
         question = short_hash(asked.input, asked.key, job.spec.version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
+        round_.version, job.awaits_workers = job.spec.version or opening.version, False
         self.admit(round_, Image(), bytes(job.spec.fanout * CELL.itemsize))
         job.unreported_skips = 0
 

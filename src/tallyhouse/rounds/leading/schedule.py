@@ -4,9 +4,9 @@ import heapq
 import math
 from collections.abc import Iterator
 
-from tallyhouse.rounds.entry import Skip
-from tallyhouse.rounds.jobs import Jobs
-from tallyhouse.rounds.state import Job
+from tallyhouse.rounds.replicated.entry import Skip
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.state import Job
 
 AHEAD_S = 0.16  # a periodic round opens this early at most, so that its tasks can wait to share frames
 ELECTION_S = 1.0  # starts delayed by less than this all run; after a longer gap at most the last one does

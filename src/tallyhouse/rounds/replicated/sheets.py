@@ -11,8 +11,8 @@ from tallyhouse.aggregates import Values
 from tallyhouse.model.job import share_of
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import CONTRIBUTOR
-from tallyhouse.rounds._sheet import Sheet, gather
-from tallyhouse.rounds.state import Round
+from tallyhouse.rounds.replicated._sheet import Sheet, gather
+from tallyhouse.rounds.replicated.state import Round
 
 CELL = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
 

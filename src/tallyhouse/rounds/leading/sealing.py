@@ -9,10 +9,10 @@ from msgspec.structs import force_setattr
 from tallyhouse.model._packing import pack
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.model.seal import SealRecord, Status, digest_of
-from tallyhouse.rounds.entry import Entry
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.seats import FAILED, FRESH, OWED, Seating, Seats
-from tallyhouse.rounds.sheets import Contributions, contributions
+from tallyhouse.rounds.leading.seats import FAILED, FRESH, OWED, Seating, Seats
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.sheets import Contributions, contributions
 from tallyhouse.wire.mesh import NO_ANSWER, Sealed
 
 Cause = Literal["quorum", "deadline", "decided"]

@@ -1,7 +1,7 @@
 /* The layouts and helpers that a shard's native modules share. */
 
-#include "../model/outcome.h"
-#include "../wire/mesh.h"
+#include "../../model/outcome.h"
+#include "../../wire/mesh.h"
 #include <stdbool.h>
 
 #define MAX_SEATS 0xFFFF

@@ -8,12 +8,12 @@ from msgspec import Raw, Struct
 from msgspec.msgpack import decode, encode
 
 from tallyhouse.errors import Invalid
-from tallyhouse.rounds.entry import FORMAT
-from tallyhouse.rounds.jobs import inputs_size
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.names import Names
-from tallyhouse.rounds.sheets import CELL, Image, image_of
-from tallyhouse.rounds.state import Job, Round
+from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.jobs import inputs_size
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.names import Names
+from tallyhouse.rounds.replicated.sheets import CELL, Image, image_of
+from tallyhouse.rounds.replicated.state import Job, Round
 
 PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
 
@@ -67,5 +67,5 @@ def restore(data: bytes) -> Machine:
 
 
 def check_format(version: int) -> None:
-    if version != FORMAT:
+    if version not in (1, FORMAT):
         raise Invalid(f"the shard's data has format {version}, and this release reads {FORMAT}: upgrade it")

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tallyhouse.rounds.gateways import Name
+from tallyhouse.rounds.leading.gateways import Name
 
 
 @dataclass(slots=True)

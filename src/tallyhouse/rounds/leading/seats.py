@@ -12,9 +12,9 @@ import numpy as np
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.rounds import _seats
-from tallyhouse.rounds.sheets import CELL
-from tallyhouse.rounds.state import Round
+from tallyhouse.rounds.leading import _seats
+from tallyhouse.rounds.replicated.sheets import CELL
+from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire.columns import Column, true_at
 
 # A seat's states. From FAILED up, each stands for one failure code.

@@ -6,9 +6,9 @@ A round that is still open by then hurries them.
 import math
 import statistics
 
-from tallyhouse.rounds.seats import OWED, SILENT, Seating, Seats
-from tallyhouse.rounds.sessions import Sessions
-from tallyhouse.rounds.state import Job
+from tallyhouse.rounds.leading.seats import OWED, SILENT, Seating, Seats
+from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.columns import true_at
 from tallyhouse.wire.mesh import HURRY_S
 

@@ -5,9 +5,9 @@ import msgspec
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.job import JobSpec, check_name
-from tallyhouse.rounds.entry import CheckedSubmit
-from tallyhouse.rounds.records import label_of
-from tallyhouse.rounds.state import Job, Queued, short_hash
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.rounds.replicated.records import label_of
+from tallyhouse.rounds.replicated.state import Job, Queued, short_hash
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
 CLIENTS_REMEMBERED = 32

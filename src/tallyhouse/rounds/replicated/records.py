@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from tallyhouse.model._packing import pack, unpack
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.rounds._sheet import Sheet
+from tallyhouse.rounds.replicated._sheet import Sheet
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.history import DROP, Record
 

@@ -2,10 +2,11 @@
 
 from msgspec import Struct
 
+from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
-FORMAT = 1  # of entries and snapshots
+FORMAT = 2  # of entries and snapshots. Format 1 lacks only last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
@@ -14,6 +15,7 @@ class Open(Struct, array_like=True):
     job: int
     started: float
     eligible: int
+    version: str | None = ANY_VERSION  # of the workers that it will use
 
 
 class Skip(Struct, array_like=True):

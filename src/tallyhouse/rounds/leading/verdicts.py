@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from tallyhouse import limits
 from tallyhouse.model.outcome import Code
-from tallyhouse.rounds import _verdicts
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.state import ERROR_SAMPLES, Round
+from tallyhouse.rounds.leading import _verdicts
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import ERROR_SAMPLES, Round
 from tallyhouse.wire.mesh import Report
 
 
