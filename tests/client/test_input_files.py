@@ -189,7 +189,7 @@ REFUSED = [
     ("a.tsv", 'id\tq\n1\t"One.\n2\tTwo."\n', "line 2: the cell '\"One.'"),
     ("a.jsonl", '[{"id": 1}, {"id": 2}]', "one JSON array.*--format json "),
     ("a.jsonl", '{"id": 1}\n{"id": 2, "t": "cut \\ud83d"}', r"line 2: .*'cut \\ud83d'.*half of a character"),
-    ("a.jsonl", '{"id": 1}\n{"id": 2, "t": "cut', "line 2: .*Unterminated string; found '\"cut'"),
+    ("a.jsonl", '{"id": 1}\n{"id": 2, "t": "cut', "line 2, column 16: Unterminated string; found '\"cut'"),
     ("a.jsonl", '{"id": 1},\n{"id": 2}', "line 1: found ','?.* after the JSON value"),
     ("a.jsonl", "007\n", "line 1: found '07"),
     ("a.jsonl", '{"id": 1, "t": 1, "t": 2}', "line 1: .*the key 't' twice"),

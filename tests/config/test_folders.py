@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tallyhouse.config.init import found_groups, init_cluster, init_node
 from tallyhouse.config.node import GATEWAYS, load_node
-from tallyhouse.config.profile import load_profile, up_link
+from tallyhouse.config.profile import load_profile, marked_up, up_link
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import NodeInfo
 
@@ -143,6 +143,7 @@ def test_profiles_fall_back_on_the_environment_and_then_on_up(root, monkeypatch)
         load_profile()
     up_link().parent.mkdir(parents=True)
     up_link().symlink_to(root / "admin.toml")
-    assert load_profile() == load_profile(root / "admin.toml")
+    with marked_up(root / "admin.toml"):
+        assert load_profile() == load_profile(root / "admin.toml")
     monkeypatch.setenv("TALLYHOUSE_PROFILE", str(root / "worker.toml"))
     assert load_profile() == load_profile(root / "worker.toml")

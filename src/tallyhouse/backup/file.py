@@ -15,6 +15,7 @@ from msgspec.msgpack import Decoder, encode
 from xxhash import xxh3_64_intdigest
 
 from tallyhouse import limits
+from tallyhouse.config.private import ignore_in_checkout
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.wire.backup import HistoryPage, JobPage
@@ -42,6 +43,7 @@ def write(path: Path, parts: Iterable[Part]) -> None:
     """The file gets its name only when it is whole and synced, and never replaces another."""
     try:
         _check_free(path)
+        ignore_in_checkout(path)
         descriptor, draft = tempfile.mkstemp(".partial", f".{path.name}.", path.parent)
         try:
             with open(descriptor, "wb") as file:

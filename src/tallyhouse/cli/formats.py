@@ -6,6 +6,7 @@ The file's name or an option gives its compression and its format. Its content n
 import bz2
 import gzip
 import io
+import json
 import lzma
 import re
 import zipfile
@@ -132,7 +133,9 @@ def json_values(text: str) -> Iterator[JsonValue]:
         try:
             value, end = values.JSON.raw_decode(text, start)
         except (ValueError, RecursionError) as error:
-            raise Invalid(f"line {first_line}: {values.json_fault(error)}") from None
+            names_its_line = isinstance(error, json.JSONDecodeError) and error.lineno == first_line
+            place = "" if names_its_line else f"line {first_line}: "
+            raise Invalid(place + values.json_fault(error)) from None
         line = first_line + text.count("\n", start, end)
         if not _LINE_END.match(text, end):
             value_text, rest = text[start:end], text[end : end + 30]

@@ -10,7 +10,8 @@ from pathlib import Path
 import click
 
 from tallyhouse.config.node import load_node
-from tallyhouse.config.profile import up_link
+from tallyhouse.config.private import ignore_names
+from tallyhouse.config.profile import marked_up, up_link
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import HTTP_PORT
 
@@ -116,6 +117,7 @@ def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | Non
     Its files are in DIR, by default .tallyhouse. A cluster that is already there is resumed with its own
     settings. While it runs, commands and the library need no profile.
     """
+    from tallyhouse.config.init import cluster_files
     from tallyhouse.node.local import LocalCluster
 
     for number in signal.SIGINT, signal.SIGTERM:
@@ -125,6 +127,7 @@ def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | Non
         LocalCluster(dir, nodes, tls, shards, gateways) as cluster,
         _advertised(cluster.profile("admin")),
     ):
+        ignore_names(dir, cluster_files(cluster.names))  # a resumed folder may have lost its .gitignore
         config = cluster.config(cluster.names[0])
         host, port = config.listen(HTTP_PORT)
         click.echo(f"Nodes {', '.join(cluster.names)} are up. Ctrl-C stops them.")
@@ -147,7 +150,8 @@ def _advertised(profile: Path) -> Iterator[None]:
     except OSError as error:
         click.echo(f"Cannot write {link} ({error.strerror}), so set TALLYHOUSE_PROFILE={profile}", err=True)
     try:
-        yield
+        with marked_up(profile):
+            yield
     finally:
         if link.resolve() == profile.resolve():
             link.unlink()

@@ -82,7 +82,7 @@ def _tab_records(text: str, dialect: Dialect) -> Records:
         raise refusals[0]
     for (place, quoted), (_, plain) in zip(readings[0], readings[-1], strict=False):
         if quoted != plain:
-            cell = next(cell for pair in plain.items() for cell in pair if cell.startswith('"'))
+            cell = next(cell for cell in (*plain.values(), *plain) if cell.startswith('"'))
             raise Invalid(
                 f"{place}: the cell {shown(cell)} starts with a quote, which TSV files use in two ways. Give "
                 "--quotes if they wrap cells, as in files from pandas and spreadsheets, "

@@ -2,7 +2,7 @@
 
 import os
 import secrets
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -22,12 +22,18 @@ from tallyhouse.config.node import (
     NodeSettings,
     read_secret,
 )
+from tallyhouse.config.private import ignore_folder, ignore_names
 from tallyhouse.config.profile import Profile, load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import View, endpoint
 
 PROFILES = {"admin": "admin", "client": "submitter", "worker": "worker"}  # file and token id: role
 CA_CERT, CA_KEY = "ca.pem", "ca.key"
+
+
+def cluster_files(nodes: Iterable[str]) -> list[str]:
+    """The names of all that `init_cluster` writes into its folder."""
+    return [SECRET_FILE, CA_CERT, CA_KEY, *nodes, *(f"{name}.toml" for name in PROFILES)]
 
 
 def init_cluster(
@@ -54,7 +60,7 @@ def init_cluster(
         nodes=dict(nodes),
     )
     secret, ca = secrets.token_bytes(SECRET_BYTES), make_ca(settings.cluster)
-    with _creating(root, [SECRET_FILE, CA_CERT, CA_KEY, *nodes, *(f"{name}.toml" for name in PROFILES)]):
+    with _creating(root, cluster_files(nodes)):
         write_file(root / SECRET_FILE, f"{secret.hex()}\n")
         write_file(root / CA_CERT, ca.cert)
         write_file(root / CA_KEY, ca.key)
@@ -129,7 +135,11 @@ def _creating(root: Path, names: list[str]) -> Iterator[None]:
         if os.path.lexists(root / name):
             raise Conflict(f"{root / name} already exists, and is never overwritten; choose another folder")
     try:
-        root.mkdir(parents=True, exist_ok=True)
+        if root.exists():
+            ignore_names(root, names)
+        else:
+            root.mkdir(parents=True)
+            ignore_folder(root)
         yield
     except OSError as error:
         raise Invalid(f"cannot write under {root}: {error.strerror}") from None
@@ -139,6 +149,7 @@ def _write_node(root: Path, settings: NodeSettings, secret: bytes, ca: Pair) -> 
     pair = make_node_cert(ca, settings.name, endpoint(settings.nodes[settings.name], 0)[0])
     folder = root / settings.name
     folder.mkdir(mode=0o700)
+    ignore_folder(folder)
     write_file(folder / SECRET_FILE, f"{secret.hex()}\n")
     write_file(folder / settings.tls_ca, ca.cert)
     write_file(folder / settings.tls_cert, pair.cert)

@@ -1,13 +1,17 @@
 """A profile: one file with all that a client or a worker needs to reach a cluster."""
 
+import fcntl
 import os
 import ssl
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec import Struct, field
 
 from tallyhouse.config.addresses import check_node, relay_endpoint, relay_uses_tls, uses_tls
 from tallyhouse.config.files import read_toml, write_toml
+from tallyhouse.config.private import ignore_in_checkout
 from tallyhouse.config.tls import client_context
 from tallyhouse.errors import Invalid
 
@@ -67,15 +71,46 @@ def load_profile(source: ProfileSource = None) -> Profile:
         source = os.environ.get(VARIABLE) or None
     if source is None:
         source = up_link()
-        if not source.exists():
+        if not _is_up(source):
             raise Invalid(f"no profile: name one, set {VARIABLE}, or start a cluster with `tallyhouse up`")
     return read_toml(Path(source).expanduser(), Profile)
 
 
 def write_profile(path: str | os.PathLike[str], profile: Profile) -> None:
-    write_toml(Path(path), profile)
+    try:
+        ignore_in_checkout(Path(path))
+        write_toml(Path(path), profile)
+    except OSError as error:
+        raise Invalid(f"cannot write {error.filename or path}: {error.strerror}") from None
 
 
 def up_link() -> Path:
     """While `tallyhouse up` runs, this links to its admin profile."""
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "tallyhouse/up.toml"
+
+
+@contextmanager
+def marked_up(profile: Path) -> Iterator[None]:
+    """Show that the cluster of this profile runs, by a lock that ends with this process however it ends."""
+    with _opened(profile.parent) as folder:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        yield
+
+
+def _is_up(link: Path) -> bool:
+    """A killed `up` leaves its link, and whoever took its ports next would be handed the admin token."""
+    try:
+        with _opened(link.resolve(strict=True).parent) as folder:
+            fcntl.flock(folder, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+@contextmanager
+def _opened(folder: Path) -> Iterator[int]:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tallyhouse.config.certs import Pair, make_node_cert, renew_ca
 from tallyhouse.config.files import read_text, write_file
 from tallyhouse.config.init import CA_CERT, CA_KEY, PROFILES
+from tallyhouse.config.private import ignore_folder
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import endpoint
@@ -22,6 +23,7 @@ def renew_certificates(root: Path) -> list[Path]:
         for name, address in admin.nodes.items():
             pair = make_node_cert(ca, name, endpoint(address, 0)[0])
             (root / name).mkdir(mode=0o700, exist_ok=True)
+            ignore_folder(root / name)
             for file, text in (CA_CERT, ca.cert), ("node.key", pair.key), ("node.pem", pair.cert):
                 write_file(root / name / file, text)
         for path in filter(Path.exists, (root / f"{name}.toml" for name in reversed(PROFILES))):

@@ -18,21 +18,27 @@ log = logging.getLogger(__name__)
 
 @lru_cache(maxsize=16)  # thousands of workers may share a process
 def client_context(ca: str | None) -> ssl.SSLContext:
-    """Trusts that PEM text, or else the system's authorities.
+    """Trusts only that PEM text or, given None, the system's authorities.
 
     A cluster's private CA signs nothing but its nodes, so the chain proves enough and nodes can move.
     Any other CA signs for strangers too, so the host name must match.
     """
-    try:
-        context = ssl.create_default_context(cadata=ca)
-    except (ssl.SSLError, TypeError):
-        raise Invalid("the CA is not a PEM certificate") from None
+    context = ssl.create_default_context() if ca is None else _trusting_only(ca)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     # With OpenSSL 3.0, a node spends 0.5 ms on a handshake with this key exchange and 3.3 ms with X25519.
     context.set_ecdh_curve("prime256v1")
     subjects = [str(cert["subject"]) for cert in context.get_ca_certs()]
     context.check_hostname = not subjects or not all(PRIVATE_CA in subject for subject in subjects)
     return context
+
+
+def _trusting_only(ca: str) -> ssl.SSLContext:
+    if not ca.strip():  # which `ssl` would take as a request for the system's authorities
+        raise Invalid("the CA is empty; it must be a PEM certificate")
+    try:
+        return ssl.create_default_context(cadata=ca)
+    except (ssl.SSLError, TypeError, ValueError):
+        raise Invalid("the CA is not a PEM certificate") from None
 
 
 class Renewable:
