@@ -65,7 +65,7 @@ FACTS = {
     "rounds/leading/_seats.c": [
         *equal(seats, "UNOFFERED SILENT OWED FRESH FAILED ZONES"),
         *laid_out("Terms", packed(seats._TERMS), "rests_until floor share spare"),
-        *laid_out("Cell", sheets.CELL),
+        *laid_out("SeatOutcome", sheets.SEAT_OUTCOME),
         *laid_out("Person", seal.CONTRIBUTOR, "number seat worker"),
         f"MAX_SEATS >= {limits.FANOUT}",
     ],

@@ -11,7 +11,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import FORMAT
-from tallyhouse.rounds.replicated.sheets import CELL
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tests.rounds.bench import Bench, new_shard
 
 SAMPLES = Path(__file__).parent
@@ -70,7 +70,7 @@ def test_writing_a_snapshot_takes_far_less_memory_than_the_seats_in_it():
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert peak_bytes < bench.shard.machine.seats_held * CELL.itemsize / 2
+    assert peak_bytes < bench.shard.machine.seats_held * SEAT_OUTCOME.itemsize / 2
 
 
 def test_the_stored_sample_of_format_1_keeps_opening():

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Collect, Stats
 from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.replicated._sheet import seats_by_outcome
 from tallyhouse.rounds.replicated.entry import Entry
-from tallyhouse.wire.mesh import VACANT
+from tallyhouse.wire.mesh import round_key
 from tests.rounds.bench import Bench
 
 
@@ -50,12 +51,9 @@ def test_a_failed_seat_may_be_filled_by_another_worker_and_both_outcomes_stay():
     assert bench.send(1, [0], "text") == [Code.WRONG_TYPE]
 
 
-def test_a_worker_counts_once_in_a_round_whose_seats_were_offered_again():
+def test_a_worker_counts_once_in_a_round():
     bench = Bench()
     bench.submit()
-    bench.claim(1, [1], VACANT)
-    bench.run(0.1)
-    assert len(bench.asks) == 2
     assert bench.send(1, [0], worker=7) == [1]
     assert bench.send(1, [1], worker=7) == [Code.SECOND_SEAT]
 
@@ -136,8 +134,6 @@ def test_a_seat_past_the_fan_out_is_refused():
 def test_a_worker_counts_once_even_within_one_batch():
     bench = Bench()
     bench.submit()
-    bench.claim(1, [1], VACANT)
-    bench.run(0.1)
     assert bench.send(1, [0, 1], worker=7) == [1, Code.AGAIN]
 
 
@@ -177,6 +173,15 @@ def test_blobs_are_read_as_far_as_their_array_is_whole(size):
     assert bench.deliver(rows, blobs, cut=1) == [1] * 16 + [Code.MALFORMED]
     [seal] = bench.seals
     assert [each.item for each in Collect().read(seal.result, seal.names)] == ["x" * size] * 16
+
+
+def test_a_run_s_seats_become_a_bitmap():
+    bench = Bench(fanout=20, workers=20)
+    bench.submit()
+    bench.send(1, [0, 9, 16])
+    runs, key = decode(bench.entries[-1], type=Entry).runs, round_key(1, 1)
+    assert seats_by_outcome(runs, {key: None}) == [(key, 1, b"\x01\x02\x01")]
+    assert seats_by_outcome(runs, {key + 1: None}) == []
 
 
 def test_a_cut_run_is_refused():

@@ -73,7 +73,6 @@ def _round(round_, sheet):
         "started": round_.started,
         "sealed": round_.sealed,
         "offered": round_.offered,
-        "mixed": sheet.mixed,
         "cells": bytes(sheet.cells),
     }
 

@@ -37,7 +37,10 @@ def sample(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def expected(sample):
-    return decode((sample / "expected.msgpack").read_bytes())
+    told = decode((sample / "expected.msgpack").read_bytes())
+    for round_ in told["state"]["rounds"].values():
+        round_.pop("mixed", None)  # every round now has the check that this turned on
+    return told
 
 
 @pytest.fixture

@@ -3,11 +3,13 @@
 `python -m tests.sim.system.planted` prints how many of 40 seeds catch each one.
 """
 
+import copy
 import struct
 from collections import Counter
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse.consensus.leader import Leader as RaftLeader
@@ -15,11 +17,13 @@ from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.replica.forwarding import Forwarder
+from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading import verdicts
 from tallyhouse.rounds.leading.leader import Leader
-from tallyhouse.rounds.replicated import _sheet, machine, records, sheets, snapshot
+from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
+from tallyhouse.wire.mesh import RESULT
 from tests.sim.system.promises import Broken
 from tests.sim.system.world import simulate
 
@@ -90,9 +94,18 @@ def old_resend_is_not_looked_up(recall, number, detail, ledger, rows):
     return recall(number + 1, detail, ledger, rows)
 
 
-@bug(machine.Machine, "apply", "worker_moves")
-def worker_counts_twice(apply, state, entry):
-    return apply(state, replace(entry, mixed=[]))
+@bug(leading.leader, "decide", "worker_moves")
+def worker_counts_twice(decide, state, reports, *more):
+    """It forgets who gave the results of the seats that these reports do not answer."""
+    rows = np.frombuffer(b"".join(report.results for report in reports), RESULT)
+    forgetful = copy.copy(state)
+    forgetful.sheets = dict(state.sheets)
+    for key in set(rows["key"].tolist()) & state.sheets.keys():
+        cells = np.frombuffer(state.sheets[key].cells, sheets.SEAT_OUTCOME).copy()
+        cells["worker"][~np.isin(np.arange(len(cells)), rows["seat"][rows["key"] == key])] = 0
+        image = sheets.image_of(state.sheets[key])
+        forgetful.sheets[key] = sheets.new_sheet(state.rounds[key], image, cells.tobytes())
+    return decide(forgetful, reports, *more)
 
 
 @bug(verdicts, "destination", "worker_pauses")

@@ -44,7 +44,7 @@ static size_t blob_bytes(const Item *item) {
     return item->result->kind == KIND_BLOB ? item->blob.size : 0;
 }
 
-static uint32_t judge(const Sheet *sheet, Blob blob, Good *good) {
+static uint32_t judge(const RoundResults *sheet, Blob blob, Good *good) {
     for (const Blob *known = good->blobs; known < good->blobs + good->count; known++)
         if (known->size == blob.size && !memcmp(known->data, blob.data, blob.size))
             return 0;
@@ -59,7 +59,7 @@ static uint32_t judge(const Sheet *sheet, Blob blob, Good *good) {
 }
 
 /* Why the value fails its seat, or 0. */
-static uint32_t fault_of(const Sheet *sheet, const Item *item, Good *good) {
+static uint32_t fault_of(const RoundResults *sheet, const Item *item, Good *good) {
     const Result *result = item->result;
     if (result->kind == KIND_FLOAT || result->kind == KIND_INT) {
         union { uint64_t bits; int64_t whole; double real; } word = {result->word};
@@ -76,8 +76,8 @@ static uint32_t fault_of(const Sheet *sheet, const Item *item, Good *good) {
 }
 
 /* What this worker was told about this seat before, or 0. */
-static uint32_t told_before(const Sheet *sheet, const Result *result) {
-    const Cell *cell = cells_of(sheet) + result->seat;
+static uint32_t told_before(const RoundResults *sheet, const Result *result) {
+    const SeatOutcome *cell = cells_of(sheet) + result->seat;
     if (!cell->outcome || cell->worker == result->worker)
         return cell->outcome;
     PyObject *pair = Py_BuildValue("(IK)", result->seat, (unsigned long long)result->worker);
@@ -87,7 +87,7 @@ static uint32_t told_before(const Sheet *sheet, const Result *result) {
 }
 
 /* A resend gets its first outcome, whatever it would get now. A seat counts once, and is logged once an entry. */
-static void check_seats(Batch *batch, const Sheet *sheet, uint32_t goes, Item *items, size_t count) {
+static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, Item *items, size_t count) {
     Good good = {0};
     uint8_t seen[MAX_SEATS / 8 + 1];
     memset(seen, 0, sheet->fanout / 8 + 1);
@@ -125,8 +125,8 @@ static Item **place_of(Item **table, int bits, uint64_t worker) {
     return table + at;
 }
 
-/* A worker counts once. Only in a mixed round can it hold two seats: see wire.mesh.Ask. */
-static void check_workers(const Sheet *sheet, Item *items, size_t count) {
+/* A worker counts once for an origin, however many of its seats it was offered. */
+static void check_workers(const RoundResults *sheet, Item *items, size_t count) {
     int bits = 8;
     while ((size_t)1 << bits < 8 * count)
         bits++;
@@ -145,7 +145,7 @@ static void check_workers(const Sheet *sheet, Item *items, size_t count) {
         else
             *place = item, any = true;
     }
-    for (const Cell *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
+    for (const SeatOutcome *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
         Item *item = *place_of(table, bits, cell->worker);
         if (item && is_receipt(cell->outcome))
             *item->outcome = SECOND_SEAT;
@@ -154,7 +154,7 @@ static void check_workers(const Sheet *sheet, Item *items, size_t count) {
 }
 
 /* Late work gets only half of a round's bytes, so that it cannot crowd out fresh work. */
-static bool has_room(const Sheet *target, Load load, size_t more_bytes, bool late) {
+static bool has_room(const RoundResults *target, Load load, size_t more_bytes, bool late) {
     if (late && load.late >= target->late_room)
         return false;
     Py_ssize_t share = late ? 2 : 1, size = load.blob_bytes + more_bytes;
@@ -165,7 +165,7 @@ static bool has_room(const Sheet *target, Load load, size_t more_bytes, bool lat
 
 static void check_room(Batch *batch, uint64_t origin, uint32_t receipt, Item *items, size_t count) {
     uint64_t key = target_of(origin, receipt);
-    const Sheet *target = (Sheet *)lookup(batch->sheets, key, sheet_type);
+    const RoundResults *target = (RoundResults *)lookup(batch->sheets, key, sheet_type);
     if (!target || target->sealed) {
         PyErr_SetString(PyExc_ValueError, "results were routed to a round that is not open");
         return;
@@ -223,7 +223,7 @@ static void note_errors(Batch *batch, const Item *items, size_t count) {
 }
 
 /* Where a good result goes whose origin is not open. */
-static uint32_t route(const Batch *batch, const Sheet *sheet, uint64_t origin) {
+static uint32_t route(const Batch *batch, const RoundResults *sheet, uint64_t origin) {
     if (sheet && batch->clock > sheet->expires)
         return TOO_OLD;
     PyObject *of_job = sheet ? lookup(batch->known, origin >> 32, &PyDict_Type) : NULL;
@@ -235,14 +235,14 @@ static uint32_t route(const Batch *batch, const Sheet *sheet, uint64_t origin) {
 
 /* Starts from where the origin's results would go, and takes away what may not go there. */
 static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t count) {
-    Sheet *sheet = (Sheet *)Py_XNewRef(lookup(batch->sheets, origin, sheet_type));
+    RoundResults *sheet = (RoundResults *)Py_XNewRef(lookup(batch->sheets, origin, sheet_type));
     uint32_t goes = sheet && !sheet->sealed ? origin : route(batch, sheet, origin);
     for (size_t i = 0; i < count; i++)
         *items[i].outcome = goes;
     if (!sheet)
         return;
     check_seats(batch, sheet, goes, items, count);
-    if (sheet->mixed && is_receipt(goes) && !PyErr_Occurred())
+    if (is_receipt(goes) && !PyErr_Occurred())
         check_workers(sheet, items, count);
     if (is_receipt(goes) && !PyErr_Occurred())
         check_room(batch, origin, goes, items, count);
@@ -350,6 +350,6 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_verdicts", .
 
 PyMODINIT_FUNC PyInit__verdicts(void) {
     OWNED sheets = PyImport_ImportModule("tallyhouse.rounds.replicated._sheet");
-    sheet_type = sheets ? (PyTypeObject *)PyObject_GetAttrString(sheets, "Sheet") : NULL;
+    sheet_type = sheets ? (PyTypeObject *)PyObject_GetAttrString(sheets, "RoundResults") : NULL;
     return sheet_type ? PyModule_Create(&definition) : NULL;
 }

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 
-from tallyhouse.rounds.replicated._sheet import Sheet
+from tallyhouse.rounds.replicated._sheet import RoundResults
 
 def decide(
-    sheets: dict[int, Sheet],
+    sheets: dict[int, RoundResults],
     reports: tuple[tuple[bytes, bytes], ...],
     known: dict[int, dict[int, int]],
     route: Callable[[int], int],

@@ -13,7 +13,7 @@ import numpy as np
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.rounds.leading import _seats
-from tallyhouse.rounds.replicated.sheets import CELL
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire.columns import Column, true_at
 
@@ -67,7 +67,7 @@ class Seats:
     def inherit(self, round_: Round, cells: bytes, refill_at: float) -> None:
         """An earlier leader may have given out any seat, so gateway 0 owes them until the others speak."""
         seating = self.add(round_, refill_at)
-        state, outcome = self.state(seating), np.frombuffer(cells, CELL)["outcome"]
+        state, outcome = self.state(seating), np.frombuffer(cells, SEAT_OUTCOME)["outcome"]
         state[:] = OWED
         if round_.offered:
             self._offered(seating)[:] = np.unpackbits(np.frombuffer(round_.offered, "u1"), count=len(state))

@@ -3,68 +3,68 @@
 #include "runs.h"
 #include <structmember.h>
 
-/* The haul only grows at its end, so whoever has a view of it sees no change. */
-static int add_to_haul(Sheet *sheet, const Run *run) {
-    Py_ssize_t size = sheet->haul_bytes + run_bytes(run);
-    if (size > PyBytes_GET_SIZE(sheet->haul)) {
+/* Accepted runs are only added at the end, so whoever has a view of them sees no change. */
+static int accept_run(RoundResults *sheet, const Run *run) {
+    Py_ssize_t size = sheet->accepted_bytes + run_bytes(run);
+    if (size > PyBytes_GET_SIZE(sheet->accepted_runs)) {
         Py_ssize_t usual = sheet->fanout * sizeof(Row) * 5 / 4;
         PyObject *larger = PyBytes_FromStringAndSize(NULL, Py_MAX(usual, size * 2));
         if (!larger)
             return -1;
-        memcpy(PyBytes_AS_STRING(larger), PyBytes_AS_STRING(sheet->haul), sheet->haul_bytes);
-        Py_SETREF(sheet->haul, larger);
+        memcpy(PyBytes_AS_STRING(larger), PyBytes_AS_STRING(sheet->accepted_runs), sheet->accepted_bytes);
+        Py_SETREF(sheet->accepted_runs, larger);
     }
-    memcpy(PyBytes_AS_STRING(sheet->haul) + sheet->haul_bytes, run, run_bytes(run));
-    sheet->haul_bytes = size;
+    memcpy(PyBytes_AS_STRING(sheet->accepted_runs) + sheet->accepted_bytes, run, run_bytes(run));
+    sheet->accepted_bytes = size;
     *(run->outcome == (uint32_t)run->origin ? &sheet->load.fresh : &sheet->load.late) += run->count;
     sheet->load.blob_bytes += run->blob_bytes;
     return 0;
 }
 
 static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    Sheet given = {0};
-    BORROWED(haul);
-    int mixed, sealed;
-    if (!PyArg_ParseTuple(args, "(SO!y*p)p(ddd)(ddnnnnO!O)", &given.cells, &PyDict_Type, &given.others, &haul,
-                          &mixed, &sealed, &given.started, &given.deadline, &given.expires, &given.low,
+    RoundResults given = {0};
+    BORROWED(accepted_runs);
+    int sealed;
+    if (!PyArg_ParseTuple(args, "(SO!y*)p(ddd)(ddnnnnO!O)", &given.cells, &PyDict_Type, &given.others, &accepted_runs,
+                          &sealed, &given.started, &given.deadline, &given.expires, &given.low,
                           &given.high, &given.late_room, &given.blob_room, &given.result_room, &given.growth,
                           &PySet_Type, &given.passed, &given.judge))
         return NULL;
-    given.mixed = mixed, given.sealed = sealed;
-    given.fanout = PyBytes_GET_SIZE(given.cells) / sizeof(Cell);
+    given.sealed = sealed;
+    given.fanout = PyBytes_GET_SIZE(given.cells) / sizeof(SeatOutcome);
     REQUIRE(given.fanout >= 1 && given.fanout <= MAX_SEATS);
-    Sheet *sheet = (Sheet *)type->tp_alloc(type, 0);
+    RoundResults *sheet = (RoundResults *)type->tp_alloc(type, 0);
     if (!sheet)
         return NULL;
     given.ob_base = sheet->ob_base;
     *sheet = given;
-    sheet->haul = PyBytes_FromString("");
+    sheet->accepted_runs = PyBytes_FromString("");
     Py_INCREF(given.cells), Py_INCREF(given.others), Py_INCREF(given.passed), Py_INCREF(given.judge);
-    for (const Run *run = NULL; (run = next_run(&haul, run)) && add_to_haul(sheet, run) == 0;)
+    for (const Run *run = NULL; (run = next_run(&accepted_runs, run)) && accept_run(sheet, run) == 0;)
         continue;
     if (PyErr_Occurred())
         Py_CLEAR(sheet);
     return (PyObject *)sheet;
 }
 
-static PyObject *sheet_haul(Sheet *sheet, void *unused) {
-    OWNED all = PyMemoryView_FromObject(sheet->haul);
-    return all ? PySequence_GetSlice(all, 0, sheet->haul_bytes) : NULL;
+static PyObject *sheet_accepted_runs(RoundResults *sheet, void *unused) {
+    OWNED all = PyMemoryView_FromObject(sheet->accepted_runs);
+    return all ? PySequence_GetSlice(all, 0, sheet->accepted_bytes) : NULL;
 }
 
-static PyObject *sheet_seal(Sheet *sheet, PyObject *unused) {
-    Py_SETREF(sheet->haul, PyBytes_FromString(""));
-    sheet->haul_bytes = 0, sheet->sealed = true;
+static PyObject *sheet_seal(RoundResults *sheet, PyObject *unused) {
+    Py_SETREF(sheet->accepted_runs, PyBytes_FromString(""));
+    sheet->accepted_bytes = 0, sheet->sealed = true;
     Py_RETURN_NONE;
 }
 
-static void sheet_free(Sheet *sheet) {
-    Py_DECREF(sheet->cells), Py_DECREF(sheet->others), Py_DECREF(sheet->haul);
+static void sheet_free(RoundResults *sheet) {
+    Py_DECREF(sheet->cells), Py_DECREF(sheet->others), Py_DECREF(sheet->accepted_runs);
     Py_DECREF(sheet->passed), Py_DECREF(sheet->judge);
     Py_TYPE(sheet)->tp_free(sheet);
 }
 
-static PyObject *sheet_ledger(Sheet *sheet, PyObject *args) {
+static PyObject *sheet_ledger(RoundResults *sheet, PyObject *args) {
     unsigned number;
     if (!PyArg_ParseTuple(args, "I", &number))
         return NULL;
@@ -72,7 +72,7 @@ static PyObject *sheet_ledger(Sheet *sheet, PyObject *args) {
     if (!ledger)
         return NULL;
     Person *people = (Person *)PyBytes_AS_STRING(ledger);
-    const Cell *cells = cells_of(sheet);
+    const SeatOutcome *cells = cells_of(sheet);
     size_t count = 0;
     for (uint32_t seat = 0; seat < sheet->fanout; seat++)
         if (cells[seat].outcome && cells[seat].outcome != number)
@@ -82,13 +82,12 @@ static PyObject *sheet_ledger(Sheet *sheet, PyObject *args) {
 }
 
 static PyMemberDef members[] = {
-    {"cells", T_OBJECT_EX, offsetof(Sheet, cells), READONLY},
-    {"others", T_OBJECT_EX, offsetof(Sheet, others), READONLY},
-    {"mixed", T_BOOL, offsetof(Sheet, mixed)},
+    {"cells", T_OBJECT_EX, offsetof(RoundResults, cells), READONLY},
+    {"others", T_OBJECT_EX, offsetof(RoundResults, others), READONLY},
     {0},
 };
 
-static PyGetSetDef properties[] = {{"haul", (getter)sheet_haul}, {0}};
+static PyGetSetDef properties[] = {{"accepted_runs", (getter)sheet_accepted_runs}, {0}};
 
 static PyMethodDef methods[] = {
     {"seal", (PyCFunction)sheet_seal, METH_NOARGS},
@@ -96,10 +95,10 @@ static PyMethodDef methods[] = {
     {0},
 };
 
-static PyTypeObject SheetType = {
+static PyTypeObject RoundResultsType = {
     PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "tallyhouse.rounds.replicated._sheet.Sheet",
-    .tp_basicsize = sizeof(Sheet),
+    .tp_name = "tallyhouse.rounds.replicated._sheet.RoundResults",
+    .tp_basicsize = sizeof(RoundResults),
     .tp_new = sheet_new,
     .tp_dealloc = (destructor)sheet_free,
     .tp_members = members,
@@ -107,15 +106,15 @@ static PyTypeObject SheetType = {
     .tp_methods = methods,
 };
 
-static Sheet *find_sheet(PyObject *sheets, uint64_t key) {
-    PyObject *sheet = lookup(sheets, key, &SheetType);
+static RoundResults *find_sheet(PyObject *sheets, uint64_t key) {
+    PyObject *sheet = lookup(sheets, key, &RoundResultsType);
     if (!sheet && !PyErr_Occurred())
         PyErr_Format(PyExc_KeyError, "round %llu is not in memory", (unsigned long long)key);
-    return (Sheet *)sheet;
+    return (RoundResults *)sheet;
 }
 
 /* Whoever else holds the cells, such as a snapshot being written, keeps them as they were. */
-static int own_cells(Sheet *sheet) {
+static int own_cells(RoundResults *sheet) {
     if (Py_REFCNT(sheet->cells) == 1)
         return 0;
     PyObject *copy = PyBytes_FromStringAndSize(PyBytes_AS_STRING(sheet->cells), PyBytes_GET_SIZE(sheet->cells));
@@ -125,7 +124,7 @@ static int own_cells(Sheet *sheet) {
     return 0;
 }
 
-static int set_aside(Sheet *sheet, unsigned seat, Cell cell) {
+static int set_aside(RoundResults *sheet, unsigned seat, SeatOutcome cell) {
     PyObject *pair = Py_BuildValue("(IK)", seat, (unsigned long long)cell.worker);
     PyObject *outcome = PyLong_FromUnsignedLong(cell.outcome);
     int status = pair && outcome ? PyDict_SetItem(sheet->others, pair, outcome) : -1;
@@ -133,7 +132,7 @@ static int set_aside(Sheet *sheet, unsigned seat, Cell cell) {
     return status;
 }
 
-static int fill_cells(Sheet *sheet, const Run *run) {
+static int fill_cells(RoundResults *sheet, const Run *run) {
     if (own_cells(sheet) < 0)
         return -1;
     for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
@@ -143,7 +142,7 @@ static int fill_cells(Sheet *sheet, const Run *run) {
             PyErr_SetString(PyExc_ValueError, "a logged seat is past the fan-out");
             return -1;
         }
-        Cell *cell = cells_of(sheet) + row->seat, old = *cell, new = {row->worker, run->outcome};
+        SeatOutcome *cell = cells_of(sheet) + row->seat, old = *cell, new = {row->worker, run->outcome};
         bool takes_cell = !old.outcome || is_receipt(new.outcome);
         if (takes_cell)
             *cell = new;
@@ -159,14 +158,14 @@ static PyObject *record(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!y*", &PyDict_Type, &sheets, &runs))
         return NULL;
     for (const Run *run = NULL; (run = next_run(&runs, run));) {
-        Sheet *origin = find_sheet(sheets, run->origin);
+        RoundResults *origin = find_sheet(sheets, run->origin);
         if (!origin || fill_cells(origin, run) < 0)
             return NULL;
         if (!is_receipt(run->outcome))
             continue;
         uint64_t key = target_of(run->origin, run->outcome);
-        Sheet *target = key == run->origin ? origin : find_sheet(sheets, key);
-        if (!target || add_to_haul(target, run) < 0)
+        RoundResults *target = key == run->origin ? origin : find_sheet(sheets, key);
+        if (!target || accept_run(target, run) < 0)
             return NULL;
     }
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
@@ -257,25 +256,57 @@ static PyObject *columns_of(const Gathering *all, const Sorted *order) {
 static PyObject *gather(PyObject *module, PyObject *args) {
     PyObject *held, *more, *columns = NULL;
     unsigned long long key;
-    if (!PyArg_ParseTuple(args, "O!KS", &SheetType, &held, &key, &more))
+    if (!PyArg_ParseTuple(args, "O!KS", &RoundResultsType, &held, &key, &more))
         return NULL;
-    Py_buffer haul = {.buf = PyBytes_AS_STRING(((Sheet *)held)->haul), .len = ((Sheet *)held)->haul_bytes};
+    const RoundResults *sheet = (RoundResults *)held;
+    Py_buffer accepted_runs = {.buf = PyBytes_AS_STRING(sheet->accepted_runs), .len = sheet->accepted_bytes};
     Py_buffer runs = {.buf = PyBytes_AS_STRING(more), .len = PyBytes_GET_SIZE(more)};
     Gathering all = {0};
-    if (walk(&haul, key, &all) < 0 || walk(&runs, key, &all) < 0)
+    if (walk(&accepted_runs, key, &all) < 0 || walk(&runs, key, &all) < 0)
         return NULL;
     all.found = PyMem_New(Found, all.room), all.order = PyMem_New(Sorted, 2 * all.room);
     if (!all.found || !all.order)
         PyErr_NoMemory();
-    else if (walk(&haul, key, &all) == 0 && walk(&runs, key, &all) == 0)
+    else if (walk(&accepted_runs, key, &all) == 0 && walk(&runs, key, &all) == 0)
         columns = columns_of(&all, sort(all.order, all.count));
     PyMem_Free(all.found), PyMem_Free(all.order);
     return columns;
 }
 
+static PyObject *seat_bitmap(const Run *run) {
+    size_t size = 0;
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
+        size = Py_MAX(size, (size_t)row->seat / 8 + 1);
+    PyObject *bitmap = PyBytes_FromStringAndSize(NULL, size);
+    if (!bitmap)
+        return NULL;
+    uint8_t *bits = memset(PyBytes_AS_STRING(bitmap), 0, size);
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
+        bits[row->seat / 8] |= 1 << row->seat % 8;
+    return bitmap;
+}
+
+static PyObject *seats_by_outcome(PyObject *module, PyObject *args) {
+    PyObject *wanted;
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "y*O!", &runs, &PyDict_Type, &wanted))
+        return NULL;
+    OWNED found = PyList_New(0);
+    for (const Run *run = NULL; found && (run = next_run(&runs, run));) {
+        OWNED origin = PyLong_FromUnsignedLongLong(run->origin);
+        int is_wanted = origin ? PyDict_Contains(wanted, origin) : -1;
+        if (is_wanted < 0)
+            return NULL;
+        if (is_wanted && append_new(found, Py_BuildValue("(OIN)", origin, run->outcome, seat_bitmap(run))) < 0)
+            return NULL;
+    }
+    return PyErr_Occurred() ? NULL : Py_NewRef(found);
+}
+
 static PyMethodDef functions[] = {
     {"record", record, METH_VARARGS},
     {"gather", gather, METH_VARARGS},
+    {"seats_by_outcome", seats_by_outcome, METH_VARARGS},
     {0},
 };
 
@@ -283,7 +314,7 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sheet", .m_m
 
 PyMODINIT_FUNC PyInit__sheet(void) {
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddType(module, &SheetType) < 0)
+    if (module && PyModule_AddType(module, &RoundResultsType) < 0)
         Py_CLEAR(module);
     return module;
 }

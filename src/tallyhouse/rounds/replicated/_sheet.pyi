@@ -1,8 +1,9 @@
 """What every replica keeps of a round's results. Runs, and the other layouts, are in runs.h."""
 
 from collections.abc import Callable
+from typing import Any
 
-Contents = tuple[bytes, dict[tuple[int, int], int], memoryview, bool]  # cells, others, haul, mixed
+Contents = tuple[bytes, dict[tuple[int, int], int], memoryview]  # cells, others, accepted_runs
 
 Times = tuple[float, float, float]  # its start, its deadline from then, and the end of its late window
 
@@ -10,11 +11,10 @@ Times = tuple[float, float, float]  # its start, its deadline from then, and the
 # the result; blobs known to be good; and what gives the failure code, or 0, of any other.
 Rules = tuple[float, float, int, int, int, int, set[bytes], Callable[[bytes], int]]
 
-class Sheet:
+class RoundResults:
     """What a round holds of results. `record` copies the cells before it writes, if anyone else has them."""
 
-    mixed: bool  # a worker may have been offered two of its seats
-    def __new__(cls, contents: Contents, sealed: bool, times: Times, rules: Rules, /) -> Sheet: ...
+    def __new__(cls, contents: Contents, sealed: bool, times: Times, rules: Rules, /) -> RoundResults: ...
     @property
     def cells(self) -> bytes:
         """For each seat, a worker and the outcome that it was told."""
@@ -22,15 +22,23 @@ class Sheet:
     def others(self) -> dict[tuple[int, int], int]:
         """Outcomes by seat and worker, beyond the cells' one a seat."""
     @property
-    def haul(self) -> memoryview:
+    def accepted_runs(self) -> memoryview:
         """The runs that this round counts, fresh and late."""
     def seal(self) -> None:
-        """Let go of the haul."""
+        """Let go of the accepted runs."""
     def ledger(self, number: int, /) -> bytes:
         """Ledger rows for the cells whose outcome is not this receipt."""
 
-def record(sheets: dict[int, Sheet], runs: bytes, /) -> None:
-    """Note each outcome on its origin's sheet, and add each counted run to its round's haul."""
+def record(sheets: dict[int, RoundResults], runs: bytes, /) -> None:
+    """Note each outcome with its origin, and add each run of receipts to the round that it names."""
 
-def gather(sheet: Sheet, key: int, runs: bytes, /) -> tuple[bytes, bytes, bytes, list[bytes], list[int]]:
+def gather(
+    sheet: RoundResults, key: int, runs: bytes, /
+) -> tuple[bytes, bytes, bytes, list[bytes], list[int]]:
     """What it counts with these runs added: CONTRIBUTOR rows, kinds, words, blobs and arrivals."""
+
+def seats_by_outcome(runs: bytes, wanted: dict[int, Any], /) -> list[tuple[int, int, bytes]]:
+    """For each run whose origin is in `wanted`: that origin's key, the outcome, and a bitmap of the seats.
+
+    Seat s is bit s of `int.from_bytes(bitmap, "little")`.
+    """

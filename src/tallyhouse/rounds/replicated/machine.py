@@ -11,7 +11,7 @@ from tallyhouse.rounds.replicated import _sheet, records
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Open, Skip
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.sheets import CELL, Image, contributions, new_sheet
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import Record
@@ -26,7 +26,7 @@ class Machine:
         self.jobs = Jobs()
         self.rounds: dict[int, Round] = {}
         self.open: dict[int, Round] = {}  # in the order of opening
-        self.sheets: dict[int, _sheet.Sheet] = {}  # one for each of `rounds`
+        self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
         self.seats_held = 0
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
@@ -42,8 +42,6 @@ class Machine:
             self.open[key].errors = self.open[key].errors_with(errors)
         for key, offered in entry.offered.items():
             self.open[key].offered = offered
-        for key in entry.mixed:
-            self.sheets[key].mixed = True
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
             self._seal(seal, contributors)
         for skip in entry.skips:
@@ -118,7 +116,7 @@ class Machine:
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
         round_.version, job.awaits_workers = job.spec.version or opening.version, False
-        self.admit(round_, Image(), bytes(job.spec.fanout * CELL.itemsize))
+        self.admit(round_, Image(), bytes(job.spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
 
     def _submit(self, command: CheckedSubmit) -> int:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from tallyhouse.model._packing import pack, unpack
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.rounds.replicated._sheet import Sheet
+from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.history import DROP, Record
 
@@ -76,7 +76,7 @@ def label_of(call: Submit) -> bytes:
     return b"r" + call.request if call.key is None else b"k" + call.key.encode()
 
 
-def ledger_of(number: int, sheet: Sheet) -> bytes:
+def ledger_of(number: int, sheet: RoundResults) -> bytes:
     others = [_LEDGER_ROW.pack(told, seat, worker) for (seat, worker), told in sheet.others.items()]
     return pack(b"".join([sheet.ledger(number), *others]))
 

@@ -25,7 +25,7 @@ typedef struct PACKED {
 typedef struct PACKED {
     uint64_t worker;
     uint32_t outcome;
-} Cell;
+} SeatOutcome;
 
 typedef struct PACKED {
     uint32_t number, seat;
@@ -38,15 +38,15 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    PyObject *cells, *others, *haul; /* bytes, a dict, and bytes with room to spare */
-    Py_ssize_t haul_bytes;
+    PyObject *cells, *others, *accepted_runs; /* bytes, a dict, and bytes with room to spare */
+    Py_ssize_t accepted_bytes;
     Py_ssize_t fanout;
-    char mixed, sealed;
-    Load load; /* of the haul */
+    bool sealed;
+    Load load; /* of the accepted runs */
     double started, deadline, expires, low, high;
     Py_ssize_t late_room, blob_room, result_room, growth;
     PyObject *passed, *judge;
-} Sheet;
+} RoundResults;
 
 typedef struct {
     uint64_t key;
@@ -57,7 +57,10 @@ static inline bool is_receipt(uint32_t outcome) { return outcome && outcome < FI
 static inline uint64_t target_of(uint64_t origin, uint32_t receipt) { return origin >> 32 << 32 | receipt; }
 static inline const Row *rows_of(const Run *run) { return (const Row *)(run + 1); }
 static inline size_t run_bytes(const Run *run) { return sizeof(Run) + run->count * sizeof(Row) + run->blob_bytes; }
-static inline Cell *cells_of(const Sheet *sheet) { return (Cell *)PyBytes_AS_STRING(sheet->cells); }
+
+static inline SeatOutcome *cells_of(const RoundResults *sheet) {
+    return (SeatOutcome *)PyBytes_AS_STRING(sheet->cells);
+}
 
 /* A borrowed value. NULL means that there is none, or that an exception is set. */
 static inline PyObject *lookup(PyObject *dict, uint64_t key, PyTypeObject *type) {

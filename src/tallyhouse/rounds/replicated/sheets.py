@@ -11,18 +11,20 @@ from tallyhouse.aggregates import Values
 from tallyhouse.model.job import share_of
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import CONTRIBUTOR
-from tallyhouse.rounds.replicated._sheet import Sheet, gather
+from tallyhouse.rounds.replicated._sheet import RoundResults, gather
 from tallyhouse.rounds.replicated.state import Round
 
-CELL = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
+SEAT_OUTCOME = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
 
 
 class Image(Struct, array_like=True):
-    """A sheet as it stands, but for its cells, which are stored apart to be compressed."""
+    """A sheet as it stands, but for its cells, which are stored apart to be compressed.
+
+    Format 1 had a third field, which decoding passes over.
+    """
 
     others: dict[tuple[int, int], int] = {}
-    haul: memoryview = memoryview(b"")
-    mixed: bool = False
+    accepted_runs: memoryview = memoryview(b"")
 
 
 class Contributions(NamedTuple):
@@ -31,7 +33,7 @@ class Contributions(NamedTuple):
     arrivals: list[int]
 
 
-def new_sheet(round_: Round, image: Image, cells: bytes) -> Sheet:
+def new_sheet(round_: Round, image: Image, cells: bytes) -> RoundResults:
     spec, aggregate = round_.spec, round_.spec.aggregate
 
     def judge(blob: bytes) -> int:
@@ -43,15 +45,15 @@ def new_sheet(round_: Round, image: Image, cells: bytes) -> Sheet:
     low, high = aggregate.bounds or (math.nan, math.nan)
     room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
     rules = low, high, *room, aggregate.growth(0), aggregate.passed, judge
-    contents = cells, image.others, image.haul, image.mixed
-    return Sheet(contents, round_.sealed, (round_.started, spec.deadline, round_.expires), rules)
+    contents = cells, image.others, image.accepted_runs
+    return RoundResults(contents, round_.sealed, (round_.started, spec.deadline, round_.expires), rules)
 
 
-def image_of(sheet: Sheet) -> Image:
-    return Image(dict(sheet.others), sheet.haul, sheet.mixed)
+def image_of(sheet: RoundResults) -> Image:
+    return Image(dict(sheet.others), sheet.accepted_runs)
 
 
-def contributions(sheet: Sheet, key: int, runs: bytes = b"") -> Contributions:
+def contributions(sheet: RoundResults, key: int, runs: bytes = b"") -> Contributions:
     """What a round holds, with its share of runs that have yet to be recorded."""
     people, kinds, words, blobs, arrivals = gather(sheet, key, runs)
     rows, kind, word = (

@@ -12,7 +12,7 @@ from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.jobs import inputs_size
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.sheets import CELL, Image, image_of
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of
 from tallyhouse.rounds.replicated.state import Job, Round
 
 PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
@@ -62,7 +62,7 @@ def restore(data: bytes) -> Machine:
     for at, (round_, image) in enumerate(zip(live.rounds, images, strict=True)):
         if not at % PIECE_ROUNDS:
             cells = io.BytesIO(zstandard.decompress(pieces[at // PIECE_ROUNDS]))
-        machine.admit(round_, image, cells.read(round_.spec.fanout * CELL.itemsize))
+        machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
     return machine
 
 
