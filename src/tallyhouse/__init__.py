@@ -27,7 +27,7 @@ if TYPE_CHECKING:
         Unavailable,
     )
     from tallyhouse.values import Scored, Weighted
-    from tallyhouse.worker import Abstain, Outcome, Task, Worker
+    from tallyhouse.worker import Abstain, Outcome, Retry, Task, Worker
 else:
 
     def __getattr__(name: str) -> object:
@@ -57,6 +57,7 @@ __all__ = [
     "Outcome",
     "Overloaded",
     "ProtocolError",
+    "Retry",
     "Round",
     "Scored",
     "Seal",

@@ -21,10 +21,18 @@ def welcome(nodes=None):
 
 
 def tasks(
-    *origins, seat=0, input=None, start_ms=0, remaining_ms=2000, hold_ms=0, expires_ms=32_000, lull_ms=2000
+    *origins,
+    seat=0,
+    input=None,
+    start_ms=0,
+    remaining_ms=2000,
+    hold_ms=0,
+    expires_ms=32_000,
+    lull_ms=2000,
+    handler="h",
 ):
     times = start_ms, remaining_ms, hold_ms, expires_ms, lull_ms
-    offer = wire.Offer("job", "h", None, values.encode(input), *times)
+    offer = wire.Offer("job", handler, None, values.encode(input), *times)
     tickets = b"".join(struct.pack("<IIIHQ", 7, origin, seat, 1, 99) for origin in origins)
     return frame(wire.TASKS, tickets + pack([offer] * len(origins)), len(origins))
 

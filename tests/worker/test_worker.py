@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import time
+from contextlib import suppress
 
 import numpy as np
 import psutil
@@ -108,19 +109,34 @@ def test_cancelled_and_expired_tasks_are_stopped(gateway):
     assert told == ["too_old", "cancelled"]
 
 
-def test_stuck_threads_never_exceed_the_slots_and_say_so(gateway):
+@pytest.mark.parametrize("kind", ["thread", "coroutine"])
+def test_a_slot_is_free_only_once_its_code_has_stopped(gateway, kind):
     free, entered = threading.Event(), []
-    with serving(worker_of(gateway, lambda task: entered.append(task) or free.wait(), slots=1)):
+
+    def thread(task):
+        entered.append(task.round)
+        return int(free.wait())
+
+    async def coroutine(task):
+        entered.append(task.round)
+        while not free.is_set():
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(0.01)
+        return 1
+
+    worker = worker_of(gateway, thread if kind == "thread" else coroutine, slots=1)
+    worker.handler("other")(lambda task: entered.append(task.round) or 2)
+    with serving(worker):
         gateway.accept()
         gateway.send(tasks(1))
         eventually(lambda: entered)
-        gateway.send(outcomes(Code.CANCELLED, 1) + tasks(2))
-        while gateway.frame()[1] != 1:  # until the worker has counted task 1 as done, and so has task 2
-            pass
-        gateway.send(outcomes(Code.CANCELLED, 2))
-        assert b"stuck" in gateway.ask(3)[1]
-        assert [task.cancelled for task in entered] == [True]
+        gateway.send(outcomes(Code.CANCELLED, 1) + tasks(2, handler="other"))  # one more than it has room for
+        assert [gateway.frame()[1] for _ in range(4)] == [0] * 4
+        assert gateway.accept().busy == 2
+        assert (gateway.row()[:2], entered) == ((2, wire.HELD), [1])
         free.set()
+        assert gateway.row() == (2, values.INT, 2)
+        assert gateway.frame()[1] == 2
 
 
 def test_an_isolated_handler_inherits_start_up_state_and_survives_crashes(gateway):

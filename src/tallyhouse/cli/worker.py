@@ -35,9 +35,9 @@ def worker(
 
     \b
     For each task, COMMAND reads one line on stdin:
-      {"input": ..., "job": "essays", "round": 1, "seat": 0, "seed": 42, "remaining": 19.9}
+      {"input": ..., "job": "essays", "key": "e7", "round": 1, "seat": 0, "seed": 42, "remaining": 19.9}
     and writes one line on stdout, and flushes it:
-      {"value": ...}  or  {"error": "why"}  or  {"abstain": "why"}
+      {"value": ...}  or  {"error": "why"}  or  {"abstain": "why"}  or  {"retry": SECONDS}
     """
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     runner = Worker(profile, name=name, tags=tags, zone=zone, slots=slots, grace=grace, relay=relay)

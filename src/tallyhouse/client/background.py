@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from tallyhouse.blocking import wait_unless_starving
 from tallyhouse.errors import Invalid
 
 T = TypeVar("T")
@@ -49,6 +50,7 @@ class Background:
 def wait(future: concurrent.futures.Future[T]) -> T:
     """The result. An interrupt such as Ctrl-C cancels the work, and leaves the client usable."""
     try:
+        wait_unless_starving(future)
         return future.result()
     except concurrent.futures.CancelledError:
         raise Invalid("this client is closed") from None

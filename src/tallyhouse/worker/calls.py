@@ -2,15 +2,21 @@
 
 import inspect
 import os
+import signal
+import traceback
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, Protocol
 
 from tallyhouse.worker.results import Result, of_exception, of_value
 from tallyhouse.worker.task import Task
 
 Handler = Callable[[Task], Any]
-Finish = Callable[[Task, Result], None]
 Wait = Callable[[Coroutine[Any, Any, Result]], Result]
+
+
+class Finish(Protocol):
+    def __call__(self, task: Task, result: Result, stopped: bool = True) -> None:
+        """Hand over a result. If some of the task's code has not `stopped`, call again when it has."""
 
 
 def is_async(handler: Handler) -> bool:
@@ -25,6 +31,7 @@ def call_plain(handler: Handler, wait: Wait, task: Task) -> Result:
     except BaseException as error:
         _end_fork(pid, error)
         return of_exception(error)
+    _end_fork(pid, None)
     if hasattr(type(value), "__await__"):
         return wait(call_async(lambda _: value, task))
     return of_value(value)
@@ -33,16 +40,27 @@ def call_plain(handler: Handler, wait: Wait, task: Task) -> Result:
 async def call_async(handler: Handler, task: Task) -> Result:
     pid = os.getpid()
     try:
-        return of_value(await handler(task))
+        value = await handler(task)
     except (KeyboardInterrupt, GeneratorExit):
         raise
     except BaseException as error:
         _end_fork(pid, error)
+        if isinstance(error, SystemExit) and _came_from_signal(error):
+            raise
         return of_exception(error)
+    _end_fork(pid, None)
+    return of_value(value)
 
 
-def _end_fork(pid: int, error: BaseException) -> None:
-    """A child that the handler forked means its `sys.exit`, and must not go on as a second worker."""
+def _end_fork(pid: int, error: BaseException | None) -> None:
+    """A child that the handler forked ends with the handler, and must not go on as a second worker."""
     if os.getpid() != pid:
-        code = error.code if isinstance(error, SystemExit) else 1
+        code = error.code if isinstance(error, SystemExit) else int(error is not None)
         os._exit(code if isinstance(code, int) else int(code is not None))
+
+
+def _came_from_signal(error: SystemExit) -> bool:
+    """Python runs the program's signal handlers inside whatever code is running, a handler's included."""
+    handlers = [signal.getsignal(number) for number in signal.valid_signals()]
+    codes = {getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers}
+    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(error.__traceback__))

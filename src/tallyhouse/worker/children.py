@@ -3,32 +3,42 @@
 import asyncio
 import os
 import signal
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from io import FileIO
 from typing import Protocol
 
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.calls import Finish
-from tallyhouse.worker.forker import Forker
+from tallyhouse.worker.forker import Forked, Forker
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
-from tallyhouse.worker.results import Result, of_text
+from tallyhouse.worker.results import Result, of_retry, of_text
 from tallyhouse.worker.task import Task
 
+_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)  # the second is how a shell reports it
 
-class Program(Protocol):
+
+class Program(Forked, Protocol):
     """What runs in the children, and how to talk to it."""
 
-    def main(self, reads: int, writes: int) -> None: ...
+    def close(self) -> None: ...
     def request(self, task: Task) -> bytes: ...
     def reply(self, output: bytearray) -> Result | None:
         """Take a whole reply off the front of `output`. ValueError if the child is out of step."""
 
 
 class Child(asyncio.Protocol):
-    """One process. Anything unexpected ends it, so a reply is never taken for another task's."""
+    """One process. Anything unexpected ends it, so a reply is never taken for another task's.
 
-    def __init__(self, program: Program, idle: list["Child"]) -> None:
+    A task that fails so is finished only once the process is dead, since that frees its slot.
+    """
+
+    def __init__(self, program: Program, idle: list["Child"], draining: Callable[[], bool]) -> None:
+        self._draining = draining
+        self._failure: str | None = None
         self._program = program
         self._idle = idle
         self._work: tuple[Task, Finish] | None = None
@@ -54,9 +64,15 @@ class Child(asyncio.Protocol):
                 pid = await self._start(forker, pipes)
                 self._send()
                 await self._over.wait()
-                self._fail(_fate(await asyncio.to_thread(forker.reap, pid)))
-        except OSError as error:
+                code = await _in_thread(lambda: forker.reap(pid))
+        except (OSError, RuntimeError) as error:
+            code = 0
             self._fail(f"failed: {error}")
+        text = f"the handler's process {self._failure or _fate(code)}"
+        if code in _TERMINATED and self._draining():  # the worker's SIGTERM went to all of its processes
+            self._finish(of_retry(0, text))
+        else:
+            self._finish(of_text(ERROR, text))
 
     def data_received(self, data: bytes) -> None:
         if self._work is None or self._over.is_set():
@@ -69,10 +85,10 @@ class Child(asyncio.Protocol):
             self._fail(f"failed: {error}")
             return
         if result is not None:
-            self._finish(result)
             self._idle.append(self)
             if self._output:
                 self.end()
+            self._finish(result)  # last, since it may start the next task
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.end()
@@ -88,19 +104,19 @@ class Child(asyncio.Protocol):
             theirs.callback(os.close, their_writes)
             replies, _ = await loop.connect_read_pipe(lambda: self, private(FileIO(reads, "r")))
             pipes.callback(replies.close)
-            pid = await asyncio.to_thread(forker.spawn, their_reads, their_writes)
+            pid = await _in_thread(lambda: forker.spawn(their_reads, their_writes))
         self._requests = requests
         return pid
 
     def _send(self) -> None:
-        if self._work and self._requests and not self._requests.is_closing():
+        if self._work and self._requests and not self._requests.is_closing() and not self._over.is_set():
             try:
                 self._requests.write(self._program.request(self._work[0]))
             except ValueError as error:
                 self._fail(f"could not be given its input: {error}")
 
     def _fail(self, what: str) -> None:
-        self._finish(of_text(ERROR, f"the handler's process {what}"))
+        self._failure = self._failure or what
         self.end()
 
     def _finish(self, result: Result) -> None:
@@ -112,10 +128,11 @@ class Child(asyncio.Protocol):
 class Children:
     """Stopping a task kills its child, and a crash costs one task. The worker's slots bound their number."""
 
-    def __init__(self, hub: Hub, program: Program) -> None:
+    def __init__(self, hub: Hub, program: Program, draining: Callable[[], bool]) -> None:
+        self._draining = draining
         self._hub = hub
         self._program = program
-        self._forker = Forker(program.main)
+        self._forker = Forker(program)
         self._idle: list[Child] = []
         self._lives: dict[asyncio.Task[None], Child] = {}
 
@@ -129,13 +146,29 @@ class Children:
 
     def close(self) -> None:
         self._forker.close()
+        self._program.close()
 
     def _new_child(self) -> Child:
-        child = Child(self._program, self._idle)
+        child = Child(self._program, self._idle, self._draining)
         life = self._hub.io.loop.create_task(child.live(self._forker))
         self._lives[life] = child
         life.add_done_callback(self._lives.pop)
         return child
+
+
+async def _in_thread(call: Callable[[], int]) -> int:
+    """Not `asyncio.to_thread`, which refuses work once the program's main thread has ended."""
+    result: Future[int] = Future()
+
+    def run() -> None:
+        try:
+            result.set_result(call())
+        except Exception as error:
+            result.set_exception(error)
+
+    result.set_running_or_notify_cancel()
+    threading.Thread(target=run, name="tallyhouse-forker", daemon=True).start()
+    return await asyncio.wrap_future(result)
 
 
 def _fate(code: int) -> str:

@@ -57,14 +57,15 @@ class WorkerCore:
 
     __slots__ = (
         "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_on_welcome",
-        "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried", "running", "tasks",
-        "wake_at", "welcome",
+        "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "running",
+        "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
         self.hello = hello
         self.tasks: dict[bytes, Task] = {}  # running or unanswered, by job and origin: one seat a round
         self.running = 0
+        self.lingering = 0  # slots held by the code of tasks that have ended
         self.draining = False
         self.first_sent: list[Task] = []  # the results that the last flush sent for the first time
         self.hurried = -inf  # tasks that had started by then get no lull
@@ -86,7 +87,7 @@ class WorkerCore:
         """The first bytes of a new connection, which must be welcomed by `give_up_at`."""
         self._reset()
         self.wake_at = self._give_up_at = give_up_at
-        self.hello.busy = self.running
+        self.hello.busy = min(self.running + self.lingering, limits.SLOTS)
         return frame(wire.HELLO, msgspec.msgpack.encode(self.hello))
 
     def disconnect(self) -> errors.TallyhouseError:
@@ -178,6 +179,19 @@ class WorkerCore:
         """Give up the seat of a task that still runs. `code` becomes its outcome."""
         self._drop(task, code)
         self._controls.append(pack_row(task.ticket, wire.RELEASED, NO_WORD))
+        self._hurry(now)
+
+    def keep_slot(self) -> None:
+        """The task that just ended has code still running. Call this before the next flush."""
+        self.lingering += 1
+        self._done -= 1
+        self._crowded -= 1
+
+    def free_slot(self, now: float) -> None:
+        """The code that `keep_slot` was called for has stopped."""
+        self.lingering -= 1
+        self._done += 1
+        self._crowded += 1
         self._hurry(now)
 
     def expire(self, now: float) -> list[Task]:

@@ -4,33 +4,44 @@ A child gets its function by inheritance, so nothing is pickled. Forking the wor
 copy whatever locks and pipes its other threads held just then.
 """
 
+import gc
 import os
 import signal
 import socket
 import struct
-import sys
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import NoReturn
+from typing import NoReturn, Protocol
 
-from tallyhouse.worker.process import private
-
-ChildMain = Callable[[int, int], None]  # given the descriptors to read tasks from and write results to
+from tallyhouse.worker import inherited
+from tallyhouse.worker.process import flush_output, private
 
 _NUMBER = struct.Struct("<i")
+
+
+class Forked(Protocol):
+    """What runs in the children."""
+
+    descriptors: Sequence[int]  # pipes that they are to keep
+
+    def prepare(self) -> None:
+        """Called once, in the forker."""
+
+    def main(self, reads: int, writes: int) -> None:
+        """Called in each child, with the descriptors to read tasks from and write results to."""
 
 
 class Forker:
     """Safe to call from any thread. It kills its children when it is closed, or when the worker dies."""
 
-    def __init__(self, main: ChildMain) -> None:
+    def __init__(self, program: Forked) -> None:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._socket = private(ours)
         self._lock = threading.Lock()
         with theirs:
-            self._pid = _fork(lambda: _serve(theirs, main))
+            self._pid = _fork(lambda: _serve(theirs, program))
 
     def spawn(self, reads: int, writes: int) -> int:
         """The pid of a new child, which leads a process group."""
@@ -63,12 +74,6 @@ def _kill(pid: int) -> None:
         os.killpg(pid, signal.SIGKILL)
 
 
-def flush_output() -> None:
-    for stream in (sys.stdout, sys.stderr):
-        with suppress(OSError, ValueError, AttributeError):
-            stream.flush()
-
-
 def _fork(main: Callable[[], None]) -> int:
     """The child has a process group of its own, so a signal to the worker's group leaves its task alone."""
     flush_output()
@@ -91,10 +96,14 @@ def _live_and_exit(main: Callable[[], None]) -> NoReturn:
         os._exit(1)
 
 
-def _serve(link: socket.socket, main: ChildMain) -> None:
+def _serve(link: socket.socket, program: Forked) -> None:
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    gc.unfreeze()  # frozen objects cannot be searched
+    inherited.cut_connections(keep={link.fileno(), *program.descriptors})
+    inherited.reopen_files()
+    program.prepare()
     children: set[int] = set()
     with suppress(ConnectionError):
         while (request := socket.recv_fds(link, _NUMBER.size, 2))[0]:
@@ -103,20 +112,20 @@ def _serve(link: socket.socket, main: ChildMain) -> None:
                 children.remove(pid)
                 link.send(_NUMBER.pack(_reap(pid)))
             else:
-                link.send(_NUMBER.pack(_spawn(link, main, request[1], children)))
+                link.send(_NUMBER.pack(_spawn(link, program, request[1], children)))
     for pid in children:
         _kill(pid)
     for pid in children:
         os.waitpid(pid, 0)
 
 
-def _spawn(link: socket.socket, main: ChildMain, descriptors: list[int], children: set[int]) -> int:
+def _spawn(link: socket.socket, program: Forked, descriptors: list[int], children: set[int]) -> int:
     def child() -> None:
         link.close()
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
-        main(*descriptors)
+        program.main(*descriptors)
 
     try:
         pid = _fork(child)

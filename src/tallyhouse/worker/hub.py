@@ -4,7 +4,6 @@ Heartbeats have to go on while an async handler blocks its loop, so they cannot 
 """
 
 import asyncio
-import logging
 import threading
 import time
 from collections import deque
@@ -14,10 +13,9 @@ from typing import Any, ClassVar, Protocol, TypeVar
 
 import uvloop
 
-from tallyhouse.worker.stalls import describe
+from tallyhouse.worker.process import log
+from tallyhouse.worker.stalls import blocked_by_program, describe
 from tallyhouse.worker.task import Task
-
-log = logging.getLogger("tallyhouse.worker")
 
 TICK_S = 0.5
 STALL_S = 1.0
@@ -69,6 +67,8 @@ class Hub:
         self.app = Mailbox(app_loop)
         self.io = Mailbox(uvloop.new_event_loop(), self._notice_stall)
         self.members: set[Member] = set()  # touched on the hub's thread only
+        self.on_app_loop: set[Task] = set()  # the tasks of async handlers, started or about to be
+        self._app_thread = threading.get_ident()
         self._users = 0
         self._closing = asyncio.Event()
         self._awake_at = time.monotonic()
@@ -130,10 +130,12 @@ class Hub:
         blocked_s = self._awake_at - (self._pinged_at or self._awake_at)
         if blocked_s > STALL_S - TICK_S / 2 and not self._block_logged:
             self._block_logged = True
-            self._blame(
-                f"the event loop has been blocked for {blocked_s:.1f} s",
-                "make a handler that blocks a plain function",
-            )
+            what = f"the event loop has been blocked for {blocked_s:.1f} s"
+            if not (place := blocked_by_program(self._app_thread)):
+                self._blame(what, "make a handler that blocks a plain function")
+            elif self.on_app_loop:
+                advice = "async handlers need it, so await there or serve the worker on another thread"
+                log.warning("%s, not by a handler but at %s; %s", what, place, advice)
 
     def _blame(self, what: str, advice: str) -> None:
         tasks = [task for member in self.members for task in member.running()]

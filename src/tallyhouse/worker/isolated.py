@@ -1,34 +1,59 @@
 """A Python handler as a program for child processes."""
 
 import asyncio
+import gc
+import re
+from collections.abc import Sequence
+from io import BufferedReader, BufferedWriter, FileIO
 
 import msgspec
-import numpy as np
 
-from tallyhouse.wire.worker import Offer
+from tallyhouse.wire.worker import ERROR, Offer
+from tallyhouse.worker import inherited
 from tallyhouse.worker.calls import Handler, call_plain
-from tallyhouse.worker.forker import flush_output
-from tallyhouse.worker.results import Result
+from tallyhouse.worker.hooks import Hook, call_hook
+from tallyhouse.worker.process import flush_output, ignore_sigterm, private
+from tallyhouse.worker.randomness import Generators
+from tallyhouse.worker.results import Result, of_text
 from tallyhouse.worker.task import Task
 
 _tasks = msgspec.msgpack.Decoder(tuple[bytes, Offer, float])
 _results = msgspec.msgpack.Decoder(Result)
+_CUT_CONNECTION = re.compile(rb"Broken ?pipe|EOF", re.IGNORECASE)
+_ADVICE = (
+    "An isolated handler cannot use a connection that was opened in another process: "
+    "open it in an @worker.on_start(per_process=True) hook."
+)
 
 
 class Isolated:
-    def __init__(self, handler: Handler) -> None:
+    """`hooks` are the start-up hooks that each process runs for itself."""
+
+    descriptors: Sequence[int] = ()
+
+    def __init__(self, handler: Handler, hooks: Sequence[Hook]) -> None:
         self._handler = handler
+        self._hooks = list(hooks)
+
+    def prepare(self) -> None:
+        """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
+        self._generators = Generators()
+        gc.freeze()
 
     def main(self, reads: int, writes: int) -> None:
-        np.random.seed()  # `random` does this at a fork by itself; without it all children draw alike
-        runner = asyncio.Runner()
-        with open(reads, "rb") as requests, open(writes, "wb") as replies:
-            while size := int.from_bytes(requests.read(4), "little"):
-                task = Task(*_tasks.decode(requests.read(size)))
-                result = call_plain(self._handler, runner.run, task)
-                flush_output()
-                replies.write(_message(result))
-                replies.flush()
+        ignore_sigterm()  # a service manager may send it to every process; the worker decides when this ends
+        inherited.reopen_files()
+        self._generators.reseed()
+        self._runner = asyncio.Runner()
+        requests = BufferedReader(private(FileIO(reads, "r")))
+        replies = BufferedWriter(private(FileIO(writes, "w")))
+        while size := int.from_bytes(requests.read(4), "little"):
+            task = Task(*_tasks.decode(requests.read(size)))
+            handler = self._start_and_handle if self._hooks else self._handler
+            result = call_plain(handler, self._runner.run, task)
+            flush_output()
+            replies.write(_message(_with_advice(result)))
+            replies.flush()
 
     def request(self, task: Task) -> bytes:
         return _message((task.ticket, task.offer, task.starts))
@@ -40,6 +65,25 @@ class Isolated:
         result: Result = _results.decode(output[4:end])
         del output[:end]
         return result
+
+    def close(self) -> None:
+        """The worker's side holds nothing."""
+
+    def _start_and_handle(self, task: Task) -> object:
+        """A hook that fails costs this task, and is run again for the next."""
+        while self._hooks:
+            self._runner.run(call_hook(self._hooks[0]))
+            del self._hooks[0]
+        self._generators.reseed()  # the hooks may have seeded these, or made others, alike in every process
+        Generators().reseed()
+        return self._handler(task)
+
+
+def _with_advice(result: Result) -> Result:
+    kind, _, text = result
+    if kind == ERROR and text and _CUT_CONNECTION.search(text):
+        return of_text(ERROR, f"{text.decode()}\n{_ADVICE}")
+    return result
 
 
 def _message(content: object) -> bytes:

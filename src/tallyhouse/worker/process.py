@@ -1,51 +1,119 @@
-"""What workers share with the whole process: SIGTERM, and what a fork must not inherit."""
+"""What workers share with the whole process: SIGTERM, and what a fork must not inherit.
 
+SIGTERM would end a program that has no handler for it at once. Workers put that off for their grace. When
+the grace is over, the process is ended if it is still serving, or if all that it does is wait for threads.
+A program that has gone on to code of its own is left alone.
+"""
+
+import asyncio
+import logging
+import multiprocessing
 import os
 import signal
 import socket
+import sys
 import threading
+import traceback
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from io import FileIO
 from typing import TypeVar
 
 Descriptor = TypeVar("Descriptor", socket.socket, FileIO)
 
-_private: weakref.WeakSet[socket.socket | FileIO] = weakref.WeakSet()
-_listeners: list[Callable[[], None]] = []
+LEAST_GRACE_S = 0.5  # even a worker with no grace needs a moment to close
+
+log = logging.getLogger("tallyhouse.worker")
+
+_private: weakref.WeakValueDictionary[int, socket.socket | FileIO] = weakref.WeakValueDictionary()
+_listeners: dict[Callable[[], None], float] = {}  # with the grace of each
+_CLOSING = {
+    close.__code__
+    for close in (asyncio.Runner.close, ThreadPoolExecutor.shutdown, ProcessPoolExecutor.shutdown)
+}
 
 
 def private(descriptor: Descriptor) -> Descriptor:
     """Keep it from forked children, whose copy would hold it open after this process has died."""
-    _private.add(descriptor)
+    _private[id(descriptor)] = descriptor
     return descriptor
 
 
+def private_descriptors() -> list[int]:
+    numbers = []
+    for reference in _private.valuerefs():
+        with suppress(ValueError):  # a closed file
+            if (descriptor := reference()) is not None and (number := descriptor.fileno()) >= 0:
+                numbers.append(number)
+    return numbers
+
+
+def flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError, ValueError, AttributeError):
+            stream.flush()
+
+
 @contextmanager
-def on_sigterm(listener: Callable[[], None]) -> Iterator[None]:
+def on_sigterm(listener: Callable[[], None], grace_s: float) -> Iterator[None]:
     """Call `listener` at SIGTERM, unless the program handles that signal itself.
 
     This is a plain handler and not the event loop's, so it runs even while that loop is blocked.
     """
     ours = signal.getsignal(signal.SIGTERM) in (signal.SIG_DFL, _tell_listeners)
-    if not ours or threading.current_thread() is not threading.main_thread():
+    if not ours or threading.current_thread() is not threading.main_thread() or listener in _listeners:
         yield
         return
-    _listeners.append(listener)
+    _listeners[listener] = grace_s
     signal.signal(signal.SIGTERM, _tell_listeners)
     try:
         yield
     finally:
-        if listener in _listeners:  # a fork clears them
-            _listeners.remove(listener)
+        _listeners.pop(listener, None)  # a fork clears them
         if not _listeners:
             _restore_sigterm()
 
 
+def ignore_sigterm() -> None:
+    """In this process alone. SIG_IGN would pass on to the programs that it runs."""
+    signal.signal(signal.SIGTERM, _tell_listeners)
+
+
 def _tell_listeners(*_: object) -> None:
-    for listener in _listeners:
+    if not _listeners:
+        return
+    told = list(_listeners)
+    for listener in told:
         listener()
+    last_resort = threading.Timer(max(LEAST_GRACE_S, *_listeners.values()), _end_of_grace, [told])
+    last_resort.daemon = True
+    last_resort.start()
+
+
+def _end_of_grace(told: list[Callable[[], None]]) -> None:
+    if not any(listener in _listeners for listener in told) and not _only_waits_to_exit():
+        log.warning("the workers drained at SIGTERM, but the program goes on; end it when they return")
+        return
+    hard_stop = threading.Timer(LEAST_GRACE_S, os._exit, [0])  # what is stuck may hold the output's lock
+    with suppress(RuntimeError):
+        hard_stop.start()
+    try:
+        log.warning("code is still stuck at the end of the grace; exiting without it")
+        for child in multiprocessing.active_children():
+            child.kill()
+        flush_output()
+    finally:
+        os._exit(0)
+
+
+def _only_waits_to_exit() -> bool:
+    """Whether the main thread is closing a pool or a loop, or is in the interpreter's last wait."""
+    main = threading.main_thread()
+    stack = traceback.walk_stack(sys._current_frames()[main.ident or 0]) if main.is_alive() else ()
+    codes = [frame.f_code for frame, _ in stack]
+    return not codes or codes[-1].co_filename == threading.__file__ or not _CLOSING.isdisjoint(codes)
 
 
 def _restore_sigterm() -> None:
@@ -57,12 +125,11 @@ def _disown() -> None:
     """In a forked child. Descriptors are blanked, not closed, so that their numbers are not used again."""
     if _listeners:
         _listeners.clear()
-        _restore_sigterm()
         signal.set_wakeup_fd(-1)
-    for descriptor in _private:
-        if not getattr(descriptor, "closed", False) and descriptor.fileno() >= 0:
-            with open(os.devnull, "rb") as nothing:
-                os.dup2(nothing.fileno(), descriptor.fileno(), inheritable=False)
+    _restore_sigterm()
+    for number in private_descriptors():
+        with open(os.devnull, "rb") as nothing:
+            os.dup2(nothing.fileno(), number, inheritable=False)
     _private.clear()
 
 

@@ -3,6 +3,7 @@
 import struct
 import traceback
 from collections.abc import Iterator
+from contextlib import suppress
 
 import msgspec
 
@@ -10,10 +11,12 @@ from tallyhouse import limits, values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import ROW_BYTES
-from tallyhouse.worker.task import Abstain, Task
+from tallyhouse.worker.redaction import redact
+from tallyhouse.worker.task import Abstain, Retry, Task
 
 Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
 
+RETRY = 255  # a kind that is never sent: the word is the wait, and the blob the error if time is short
 NO_WORD = bytes(8)
 pack_row = struct.Struct("<22sH8s").pack
 
@@ -21,6 +24,7 @@ _TRACEBACK_FRAMES = 20
 _PIECE_CHARS = 800  # of one message, so that a huge one leaves room for its type and its frames
 _BLOB_HEADER_BYTES = 5
 _VALUES_ROOM_BYTES = limits.WORKER_FRAME_BYTES - 64
+_SECONDS = struct.Struct("<d")
 _pack = msgspec.msgpack.Encoder().encode
 
 
@@ -38,22 +42,36 @@ def of_value(value: object) -> Result:
 def of_exception(error: BaseException) -> Result:
     """What a handler raised, as text: the exception itself may hold anything, even a lock."""
     if isinstance(error, Abstain):
-        return of_text(wire.ABSTAINED, str(error))
+        with suppress(Exception):  # a reason that cannot be shown is an error
+            return of_text(wire.ABSTAINED, str(error))
     frames = error.__traceback__ and error.__traceback__.tb_next  # the first frame is the library's
     pieces = traceback.format_exception(type(error), error, frames, limit=-_TRACEBACK_FRAMES)
-    return of_text(wire.ERROR, "".join(map(_clipped, pieces)).rstrip())
+    text = "".join(map(_clipped, pieces)).rstrip()
+    return of_retry(error.after, text) if isinstance(error, Retry) else of_text(wire.ERROR, text)
 
 
 def _clipped(piece: str) -> str:
     if len(piece) <= _PIECE_CHARS:
         return piece
-    return f"{piece[:_PIECE_CHARS]}... ({len(piece):,} characters)\n"
+    return f"{redact(piece, end=_PIECE_CHARS)}... ({len(piece):,} characters)\n"
 
 
 def of_text(kind: int, text: str) -> Result:
-    """An ERROR or ABSTAINED row. Long text keeps its end, where a traceback has the cause."""
-    tail = text[-limits.ERROR_BYTES :].encode(errors="replace")[-limits.ERROR_BYTES :]
+    """An ERROR or ABSTAINED row, with no credentials. Long text keeps its end, which has the cause."""
+    safe = redact(text, start=max(0, len(text) - limits.ERROR_BYTES))
+    tail = safe.encode(errors="replace")[-limits.ERROR_BYTES :]
     return kind, NO_WORD, tail.decode(errors="ignore").encode()
+
+
+def of_retry(after_s: float, why: str) -> Result:
+    text = f"{why}\nThe deadline left no time for a retry after {after_s:g} s.".lstrip()
+    return RETRY, _SECONDS.pack(after_s), of_text(wire.ERROR, text)[2]
+
+
+def retry_parts(result: Result) -> tuple[float, Result]:
+    """The seconds to wait, and the failure to send if there is no time for that."""
+    _, word, text = result
+    return _SECONDS.unpack(word)[0], (wire.ERROR, NO_WORD, text)
 
 
 def numbers_frames(rows: list[bytes], done: int) -> bytes:

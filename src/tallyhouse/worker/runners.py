@@ -2,18 +2,28 @@
 
 import asyncio
 import threading
+from concurrent.futures import Future
+from contextvars import ContextVar
+from functools import partial
 from queue import SimpleQueue
 from typing import Protocol
 
 from tallyhouse.wire.worker import ERROR
+from tallyhouse.worker.abandoned import abandoned_calls
 from tallyhouse.worker.calls import Finish, Handler, call_async, call_plain
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.results import Result, of_text
+from tallyhouse.worker.results import NO_WORD, Result, of_text
 from tallyhouse.worker.task import Task
+
+current_task: ContextVar[Task | None] = ContextVar("current_task", default=None)  # in an async handler
+
+_CANCELLED: Result = ERROR, NO_WORD, b"the handler was cancelled"
 
 
 class Runner(Protocol):
-    def start(self, task: Task, finish: Finish) -> None: ...
+    def start(self, task: Task, finish: Finish) -> None:
+        """Call `finish` on the hub's thread once the task's code has stopped, even if it was told to stop."""
+
     def stop(self, task: Task) -> None: ...
     def close(self) -> None: ...
 
@@ -24,9 +34,10 @@ class Coroutines:
     def __init__(self, hub: Hub, handler: Handler) -> None:
         self._hub = hub
         self._handler = handler
-        self._running: dict[Task, asyncio.Task[None]] = {}
+        self._running: dict[Task, asyncio.Task[Result]] = {}
 
     def start(self, task: Task, finish: Finish) -> None:
+        self._hub.on_app_loop.add(task)
         self._hub.app.post(self._spawn, task, finish)
 
     def stop(self, task: Task) -> None:
@@ -36,38 +47,57 @@ class Coroutines:
         """Nothing is held but tasks, and the session has stopped those."""
 
     def _spawn(self, task: Task, finish: Finish) -> None:
-        self._running[task] = self._hub.app.loop.create_task(self._run(task, finish))
+        abandoned: list[Future[None]] = []
+        self._running[task] = running = self._hub.app.loop.create_task(self._run(task, abandoned))
+        running.add_done_callback(partial(self._returned, task, finish, abandoned))
 
-    async def _run(self, task: Task, finish: Finish) -> None:
-        result = await call_async(self._handler, task)
-        self._running.pop(task, None)
-        self._hub.io.post(finish, task, result)
+    async def _run(self, task: Task, abandoned: list[Future[None]]) -> Result:
+        abandoned_calls.set(abandoned)
+        current_task.set(task)
+        return await call_async(self._handler, task)
+
+    def _returned(
+        self, task: Task, finish: Finish, abandoned: list[Future[None]], running: asyncio.Task[Result]
+    ) -> None:
+        del self._running[task]
+        self._hub.on_app_loop.discard(task)
+        result = _CANCELLED if running.cancelled() or running.exception() else running.result()
+        if abandoned:
+            self._hub.io.post(finish, task, result, False)
+        self._finish_after(abandoned, task, finish, result)
+
+    def _finish_after(self, calls: list[Future[None]], task: Task, finish: Finish, result: Result) -> None:
+        if calls:
+            calls.pop().add_done_callback(lambda _: self._finish_after(calls, task, finish, result))
+        else:
+            self._hub.io.post(finish, task, result)
 
     def _cancel(self, task: Task) -> None:
-        if running := self._running.pop(task, None):
+        if running := self._running.get(task):
             running.cancel()
 
 
 class Threads:
-    """A plain handler, on up to `slots` threads. They are daemons, so a stuck one cannot hold up the exit."""
+    """A plain handler, with a thread for each task. They are daemons, so none can hold up the exit."""
 
-    def __init__(self, hub: Hub, handler: Handler, slots: int) -> None:
+    def __init__(self, hub: Hub, handler: Handler) -> None:
         self._hub = hub
         self._handler = handler
-        self._slots = slots
         self._queue: SimpleQueue[tuple[Task, Finish] | None] = SimpleQueue()
         self._threads = 0
-        self._busy = 0  # tasks queued or on a thread, cancelled ones included
+        self._busy = 0  # tasks queued or on a thread
 
     def start(self, task: Task, finish: Finish) -> None:
-        if self._busy >= 2 * self._slots:
-            text = f"all {self._slots} threads of this handler are stuck in tasks that were cancelled"
-            finish(task, of_text(ERROR, text))
-            return
+        try:
+            if self._busy >= self._threads:
+                threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True).start()
+                self._threads += 1
+        except RuntimeError as error:  # the container allows no more: wait for a thread that there is
+            if not self._threads:
+                self._hub.io.post(finish, task, of_text(ERROR, f"the handler has no thread: {error}"))
+                return
         self._busy += 1
         self._queue.put((task, finish))
-        if self._threads < self._busy <= self._slots:
-            self._add_thread()
 
     def stop(self, task: Task) -> None:
         """A thread cannot be interrupted. Its result will be dropped."""
@@ -76,20 +106,12 @@ class Threads:
         for _ in range(self._threads):
             self._queue.put(None)
 
-    def _add_thread(self) -> None:
-        try:
-            threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True).start()
-        except RuntimeError:  # the container allows no more: the task waits for a thread that there is
-            return
-        self._threads += 1
-
     def _main(self) -> None:
         while item := self._queue.get():
             task, finish = item
-            result = None if task.cancelled else call_plain(self._handler, self._hub.app.wait, task)
+            result = _CANCELLED if task.cancelled else call_plain(self._handler, self._hub.app.wait, task)
             self._hub.io.post(self._done, task, finish, result)
 
-    def _done(self, task: Task, finish: Finish, result: Result | None) -> None:
+    def _done(self, task: Task, finish: Finish, result: Result) -> None:
         self._busy -= 1
-        if result:
-            finish(task, result)
+        finish(task, result)

@@ -9,24 +9,22 @@ from math import inf
 from random import Random
 from time import monotonic
 
+from tallyhouse.config.addresses import uses_tls
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.wire.worker import ERROR, Hello, Welcome
+from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
-from tallyhouse.worker.hub import Hub, log
-from tallyhouse.worker.process import private
-from tallyhouse.worker.results import Result, of_text
-from tallyhouse.worker.runners import Runner
+from tallyhouse.worker.hub import Hub
+from tallyhouse.worker.process import log, private
+from tallyhouse.worker.slots import Runners, Slots
 from tallyhouse.worker.task import Task
 
 DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
 CLOSE_S = 0.2
 COMPLAINT_GAP_S = 10.0
 PROBE_POLL_S = 1.0
-
-Runners = dict[tuple[str, str | None], Runner]  # by handler and version
 
 
 class Connection(asyncio.Protocol):
@@ -48,16 +46,15 @@ class Session:
         runners: Runners,
         report: Callable[[list[Task]], None],
     ) -> None:
-        profile = load_profile(source)
         self._hub = hub
         self._loop = hub.io.loop
         self._source = source
-        self._tls = profile.tls()
-        self._relay_tls = profile.relay_tls(relay) if relay else None
+        self._profile = load_profile(source)
+        self._relay_tls = self._profile.relay_tls(relay) if relay else None
         self._report = report
-        self._runners = {(name, None): runner for (name, _), runner in runners.items()} | runners
-        self._dialer = Dialer(profile.nodes, Random(), monotonic(), relay)
+        self._dialer = Dialer(self._profile.nodes, Random(), monotonic(), relay)
         self._core = WorkerCore(hello, self._welcomed)
+        self._slots = Slots(self._loop, self._core, runners, self._follow, self._complain)
         self._transport: asyncio.Transport | None = None
         self._connection = Connection(self._receive)
         self._timer: asyncio.Handle | None = None
@@ -101,13 +98,11 @@ class Session:
     async def _wind_down(self) -> None:
         while (left_s := self._leave_at - monotonic()) > 0:
             await asyncio.sleep(min(left_s, DRAIN_POLL_S))
+            self._give_up(self._slots.starting_after(self._leave_at))
             if not self._core.tasks:
                 break
         self._left = True
-        stuck = self.running()
-        for task in stuck:
-            self._core.release(task, Code.CANCELLED, monotonic())
-        self._ended(stuck)
+        self._give_up(self.running())
         if unanswered := len(self._core.tasks):
             log.warning("worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered)
         if self._transport is not None and not self._transport.is_closing():
@@ -116,6 +111,12 @@ class Session:
             self._transport = None
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._connection.closed.wait(), CLOSE_S)
+
+    def _give_up(self, tasks: list[Task]) -> None:
+        for task in tasks:
+            self._core.release(task, Code.CANCELLED, monotonic())
+        self._ended(tasks)
+        self._follow()
 
     async def _stay_connected(self) -> None:
         dial = self._dialer.dial
@@ -126,7 +127,7 @@ class Session:
                 return
             if not isinstance(why, Moved):
                 self._complain("dial", f"is trying another node after {dial.node!r}: {why}")
-                self._reread_addresses()
+                self._reread_profile()
             dial = self._dialer.failed(why, monotonic())
 
     async def _return_to_relay(self) -> None:
@@ -149,10 +150,11 @@ class Session:
             return await asyncio.wait_for(replies.get(), relay.patience_s)
         return b""
 
-    def _reread_addresses(self) -> None:
-        """When all nodes have moved, a new profile file is the only way to find them."""
+    def _reread_profile(self) -> None:
+        """When all nodes have moved, or have a new CA, a new profile file is the only way to reach them."""
         with suppress(TallyhouseError):
-            self._dialer.profile = load_profile(self._source).nodes
+            self._profile = load_profile(self._source)
+            self._dialer.profile = self._profile.nodes
 
     async def _visit(self, dial: Dial) -> TallyhouseError:
         """Use one connection for as long as it lasts, and say why it ended."""
@@ -179,9 +181,9 @@ class Session:
         return self._core.disconnect()
 
     async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
+        tls = self._relay_tls if dial.node == RELAY else self._tls_for(dial)
         sock = await connect(self._loop, dial)
         give_up_at = monotonic() + dial.patience_s
-        tls = self._relay_tls if dial.node == RELAY else self._tls
         try:
             async with asyncio.timeout(dial.patience_s):
                 transport, _ = await self._loop.create_connection(
@@ -190,6 +192,13 @@ class Session:
         except TimeoutError:
             raise NoWelcome from None
         return transport, give_up_at
+
+    def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
+        """A profile may have no TLS because it names only this machine. A Welcome can name any other."""
+        tls = self._profile.tls()
+        if tls is None and uses_tls(self._profile.force_tls, [f"[{dial.host}]:{dial.port}"]):
+            raise PermissionError(f"{dial.host} is another machine, and the profile does not set `tls`")
+        return tls
 
     def _welcomed(self, welcome: Welcome) -> None:
         self._dialer.welcomed(welcome)
@@ -201,35 +210,20 @@ class Session:
             return
         started, ended = self._core.receive(data, monotonic())
         for task in started:
-            task.note = runner = self._runners.get((task.offer.handler, task.offer.version))
-            if runner is None:
-                self._finish(task, of_text(ERROR, "this worker does not have that handler"))
-            elif task.offer.start_ms:
-                self._loop.call_later(task.offer.start_ms / 1000, self._start, task)
-            else:
-                self._start(task)
+            self._slots.add(task)
         if ended:
             self._ended(ended)
         self._follow()
 
-    def _start(self, task: Task) -> None:
-        if not task.outcome:
-            task.note.start(task, self._finish)
-
     def _ended(self, tasks: list[Task]) -> None:
         for task in tasks:
             if not task.row:
-                task.note.stop(task)
+                self._slots.stop(task)
             elif FIRST_CODE <= task.outcome <= LAST_FAILURE and task.outcome != Code.ABSTAINED:
                 reason = Code(task.outcome).reason
                 advice = "`tallyhouse explain JOB ROUND` has the details"
                 self._complain(reason, f"failed round {task.round} of job {task.job!r}: {reason}; {advice}")
         self._report(tasks)
-
-    def _finish(self, task: Task, result: Result) -> None:
-        self._core.finish(task, result, monotonic())
-        if self._core.wake_at < self._timer_at:
-            self._follow()
 
     def _follow(self) -> None:
         """Do as the core now wants: hang up, or wake sooner."""

@@ -17,6 +17,12 @@ def describe(tasks: list[Task]) -> str:
     return f"{len(tasks)} running: {names}" + "".join(f"; at {place}" for place in places[:SHOWN])
 
 
+def blocked_by_program(thread: int) -> str | None:
+    """Where that thread is, unless it is in a handler."""
+    frame = sys._current_frames().get(thread)
+    return None if frame is None or _in_handler(frame) else _place(frame)
+
+
 def _in_handler(frame: FrameType) -> bool:
     return any(caller.f_code.co_filename == calls.__file__ for caller, _ in traceback.walk_stack(frame))
 

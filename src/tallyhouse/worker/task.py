@@ -1,5 +1,6 @@
 """What a handler is given, and what a worker is told."""
 
+import math
 import struct
 import time
 from typing import Any, Literal
@@ -8,6 +9,7 @@ import xxhash
 from msgspec import Struct
 
 from tallyhouse import values
+from tallyhouse.errors import Invalid
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire.worker import Offer
 
@@ -17,6 +19,21 @@ _UNDECODED = object()
 
 class Abstain(Exception):
     """Raise it in a handler to decline a task. The seat fails with this reason and adds no score."""
+
+
+class Retry(Exception):
+    """Raise it in a handler after a passing error, such as a rate limit.
+
+    The task runs again on this worker in `after` seconds. If that is past the deadline, the seat fails now.
+    """
+
+    def __init__(self, reason: object = "", *, after: float = 1.0) -> None:
+        if isinstance(reason, int | float):
+            raise Invalid(f"name the wait, as in Retry(after={reason})")
+        self.after = float(after)
+        if not 0 <= self.after < math.inf:
+            raise Invalid(f"after must be a number of seconds, not {after!r}")
+        super().__init__(reason)
 
 
 class Task(Struct, gc=False, eq=False):
@@ -42,9 +59,18 @@ class Task(Struct, gc=False, eq=False):
             self._input = values.decode(self.offer.input)
         return self._input
 
+    def forget_input(self) -> None:
+        """Have it decoded afresh, so that a second run does not see what the first did to it."""
+        self._input = _UNDECODED
+
     @property
     def job(self) -> str:
         return self.offer.job
+
+    @property
+    def key(self) -> str | None:
+        """The key that the round was submitted with, if any."""
+        return self.offer.key
 
     @property
     def round(self) -> int:

@@ -4,30 +4,32 @@ import asyncio
 import inspect
 import os
 import socket
-import threading
-from collections.abc import Callable, Iterable, Sequence
+import weakref
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from contextlib import ExitStack
+from contextvars import ContextVar
 from functools import partial
 from math import inf
-from typing import TypeVar
+from typing import Any, TypeVar, overload
 
-import uvloop
-
-from tallyhouse import limits
+from tallyhouse import blocking, limits
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.worker import Hello
+from tallyhouse.worker import redaction
+from tallyhouse.worker.abandoned import WatchfulLoop
 from tallyhouse.worker.calls import Handler, is_async
-from tallyhouse.worker.children import Children
-from tallyhouse.worker.command import Command
-from tallyhouse.worker.forker import flush_output
-from tallyhouse.worker.hub import Hub, log
+from tallyhouse.worker.children import Children, Program
+from tallyhouse.worker.command import Command, check_command
+from tallyhouse.worker.hooks import StartHooks
+from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.isolated import Isolated
-from tallyhouse.worker.process import on_sigterm
-from tallyhouse.worker.runners import Coroutines, Runner, Threads
-from tallyhouse.worker.session import Runners, Session
+from tallyhouse.worker.process import log, on_sigterm
+from tallyhouse.worker.runners import Coroutines, Runner, Threads, current_task
+from tallyhouse.worker.session import Session
+from tallyhouse.worker.slots import Runners
 from tallyhouse.worker.task import Outcome, Task
 
 GRACE_S = 8.0  # under the 10 s after which Docker kills; Kubernetes waits 30 s
@@ -36,6 +38,8 @@ EXIT_S = 1.0  # the end of the grace, kept for giving up seats and closing
 H = TypeVar("H", bound=Handler)
 StartHook = TypeVar("StartHook", bound=Callable[[], object])
 OutcomeHook = TypeVar("OutcomeHook", bound=Callable[[Outcome], object])
+
+_in_start_hook = ContextVar("in_start_hook", default=False)
 
 
 class Worker:
@@ -63,6 +67,8 @@ class Worker:
         if not isinstance(grace, int | float) or not 0 <= grace < inf:
             raise Invalid(f"grace must be a number of seconds, not {grace!r}")
         self.relay = load_profile(profile).choose_relay(relay)
+        redaction.add_secret(load_profile(profile).token)
+        redaction.remember_environment()
         self._profile = profile
         self.name = None if name is None else _checked("the worker's name", name)
         self.tags = [_checked("a tag", tag) for tag in tags]
@@ -71,9 +77,12 @@ class Worker:
         self.grace = grace
         limits.check_size("the list of tags", len(self.tags), limits.TAGS, "long")
         self._handlers: dict[tuple[str, str | None], Callable[[Hub], Runner]] = {}
-        self._start_hooks: list[Callable[[], object]] = []
+        self._start_hooks = StartHooks()
+        self._isolating = False
         self._outcome_hooks: list[Callable[[Outcome], object]] = []
         self._hook_tasks: set[asyncio.Future[object]] = set()
+        self._loop: asyncio.AbstractEventLoop | None = None  # from the call of `serve` until it returns
+        self._serving: Callable[[], Coroutine[Any, Any, None] | None] = lambda: None
         self._hub: Hub | None = None  # while serving
         self._session: Session | None = None  # once the start-up hooks are done
         self._draining = False
@@ -87,22 +96,39 @@ class Worker:
 
         def register(function: H) -> H:
             if isolate:
-                self._register(name, version, partial(Children, program=Isolated(function)))
+                self._register_program(
+                    name, version, lambda: Isolated(function, self._start_hooks.per_process)
+                )
+                self._isolating = True
             elif is_async(function):
                 self._register(name, version, partial(Coroutines, handler=function))
             else:
-                self._register(name, version, partial(Threads, handler=function, slots=self.slots))
+                self._register(name, version, partial(Threads, handler=function))
             return function
 
         return register
 
     def command(self, name: str, argv: Sequence[str], version: str | None = None) -> None:
         """Register a program that answers each line of JSON on its stdin with one on its stdout."""
-        self._register(_checked("a handler's name", name), version, partial(Children, program=Command(argv)))
+        self._register_program(
+            _checked("a handler's name", name), version, partial(Command, check_command(argv))
+        )
 
-    def on_start(self, hook: StartHook) -> StartHook:
-        """Run `hook`, async or plain, before the worker connects and before isolated handlers are forked."""
-        self._start_hooks.append(hook)
+    @overload
+    def on_start(self, hook: StartHook, *, per_process: bool | None = None) -> StartHook: ...
+    @overload
+    def on_start(self, *, per_process: bool | None = None) -> Callable[[StartHook], StartHook]: ...
+    def on_start(
+        self, hook: Callable[[], object] | None = None, *, per_process: bool | None = None
+    ) -> object:
+        """Run `hook`, async or plain, before the worker connects and before isolated handlers are forked.
+
+        With `per_process`, each isolated process runs it again. By default it does so if the hook left a
+        connection open, since processes cannot share one.
+        """
+        if hook is None:
+            return partial(self.on_start, per_process=per_process)
+        self._start_hooks.add(hook, per_process)
         return hook
 
     def on_outcome(self, hook: OutcomeHook) -> OutcomeHook:
@@ -110,34 +136,45 @@ class Worker:
         self._outcome_hooks.append(hook)
         return hook
 
+    def add_secret(self, value: str) -> None:
+        """Keep `value` out of the text of errors, as the token and the environment's secrets are."""
+        if not isinstance(value, str) or len(value.strip()) < redaction.SHORTEST_CHARS:
+            raise Invalid(f"a secret must be text of at least {redaction.SHORTEST_CHARS} characters")
+        redaction.add_secret(value)
+
     def run(self) -> None:
         """Serve until drained. After SIGTERM the process ends within the grace, whatever is stuck."""
-        last_resort = threading.Timer(self.grace, _exit_now)
-        last_resort.daemon = True
+        if blocking.running_loop():
+            raise Invalid(
+                "run() cannot be used where an event loop is running, as in a notebook; use "
+                "`await worker.serve()`, or serve in the background with "
+                "threading.Thread(target=worker.run, daemon=True).start()"
+            )
+        with on_sigterm(self.drain, self.grace), asyncio.Runner(loop_factory=WatchfulLoop) as runner:
+            runner.run(self.serve())
 
-        def terminate() -> None:
-            self.drain()
-            if last_resort.ident is None:
-                last_resort.start()
-
-        try:
-            with on_sigterm(terminate):
-                uvloop.run(self.serve())
-        finally:
-            last_resort.cancel()
-
-    async def serve(self) -> None:
+    def serve(self) -> Coroutine[Any, Any, None]:
         """Serve until drained. Cancelling it sends the results in hand, gives up other seats, and closes."""
+        serving = self._serve()
+        if self._hub is None:  # noted now, since its task may be kept from ever starting
+            self._loop, self._serving = blocking.running_loop(), weakref.ref(serving)
+            blocking.guests.add(self)
+        return serving
+
+    async def _serve(self) -> None:
         if not self._handlers:
             raise Invalid('the worker has no handler: register one with @worker.handler("name")')
         if self._hub is not None:
             raise Invalid("this worker is already serving")
-        with on_sigterm(self.drain), Hub.shared() as hub, ExitStack() as cleanup:
-            self._hub = hub
+        with on_sigterm(self.drain, self.grace), Hub.shared() as hub, ExitStack() as cleanup:
+            self._loop, self._hub = hub.app.loop, hub
             cleanup.callback(self._forget)
-            for hook in self._start_hooks:
-                if inspect.isawaitable(started := hook()):
-                    await started
+            starting = _in_start_hook.set(True)
+            try:
+                await self._start_hooks.run(self._isolating)
+            finally:
+                _in_start_hook.reset(starting)
+            redaction.remember_environment()
             runners: Runners = {}
             for key, build in self._handlers.items():
                 runners[key] = build(hub)
@@ -156,6 +193,15 @@ class Worker:
         if hub and session:
             hub.io.post(session.drain, self.grace - min(EXIT_S, self.grace / 2))
 
+    def waits_for(self, loop: asyncio.AbstractEventLoop) -> bool:
+        """Whether the caller, by blocking that loop, holds up this worker's start or its async handlers."""
+        serving = self._serving()
+        if loop is not self._loop or not serving or inspect.getcoroutinestate(serving) == inspect.CORO_CLOSED:
+            return False
+        if self._hub is None or self._session is None:
+            return not _in_start_hook.get()
+        return bool(self._hub.on_app_loop - {current_task.get()})
+
     def _register(self, name: str, version: str | None, build: Callable[[Hub], Runner]) -> None:
         if version is not None:
             _checked("a handler's version", version)
@@ -166,6 +212,9 @@ class Worker:
         limits.check_size("the list of handlers", len(self._handlers) + 1, limits.TAGS, "long")
         self._handlers[name, version] = build
 
+    def _register_program(self, name: str, version: str | None, build: Callable[[], Program]) -> None:
+        self._register(name, version, lambda hub: Children(hub, build(), lambda: self._draining))
+
     def _hello(self) -> Hello:
         return Hello(
             protocol=PROTOCOL,
@@ -175,10 +224,11 @@ class Worker:
             tags=self.tags,
             zone=self.zone,
             slots=self.slots,
+            keys=True,
         )
 
     def _forget(self) -> None:
-        self._hub = self._session = None
+        self._loop = self._hub = self._session = None
         self._draining = False
 
     def _report(self, hub: Hub, tasks: list[Task]) -> None:
@@ -211,9 +261,3 @@ async def _see_through(hub: Hub, session: Session) -> None:
 def _checked(what: str, text: str) -> str:
     check_name(what, text)
     return text
-
-
-def _exit_now() -> None:
-    log.warning("a handler is still stuck at the end of the grace; exiting without it")
-    flush_output()
-    os._exit(0)

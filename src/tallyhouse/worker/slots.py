@@ -1,0 +1,124 @@
+"""Starts and stops one worker's tasks, so that its code never runs in more than `slots` places.
+
+A task takes a slot when its runner is started, and gives it back only when the runner says that its code
+has stopped. That can be long after the task ended, since a thread cannot be interrupted and a coroutine can
+put off its cancellation. Until then the node is told that the slot is busy, so it offers seats elsewhere.
+All of this runs on the hub's thread.
+"""
+
+import asyncio
+from collections.abc import Callable
+from time import monotonic
+
+from tallyhouse.wire.worker import ERROR
+from tallyhouse.worker.core import WorkerCore
+from tallyhouse.worker.results import RETRY, Result, of_text, retry_parts
+from tallyhouse.worker.runners import Runner
+from tallyhouse.worker.task import Task
+
+LEAST_RETRY_S = 0.01  # so that `Retry(after=0)` cannot spin
+STUCK_S = 2.0  # after a task has ended, when its code is worth a warning
+
+Runners = dict[tuple[str, str | None], Runner]  # by handler and version
+
+
+class Slots:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        core: WorkerCore,
+        runners: Runners,
+        changed: Callable[[], None],
+        complain: Callable[[str, str], None],
+    ) -> None:
+        self._loop = loop
+        self._core = core
+        self._runners = {(name, None): runner for (name, _), runner in runners.items()} | runners
+        self._changed = changed  # called when the core may have more to send
+        self._complain = complain
+        self._running: dict[Task, Runner] = {}
+        self._lingering: set[Task] = set()  # running, though the task has ended
+        self._waiting: dict[Task, None] = {}  # for a slot, oldest first
+        self._timers: dict[Task, asyncio.TimerHandle] = {}  # of tasks that are to start later
+
+    def add(self, task: Task) -> None:
+        if task.outcome:  # one read can both bring a task and cancel it
+            return
+        if task.offer.start_ms:
+            self._start_later(task, task.offer.start_ms / 1000)
+        else:
+            self._start(task)
+
+    def stop(self, task: Task) -> None:
+        """Call this as soon as the core has dropped the task, before the next flush."""
+        self._waiting.pop(task, None)
+        if timer := self._timers.pop(task, None):
+            timer.cancel()
+        if runner := self._running.get(task):
+            self._linger(task)
+            runner.stop(task)
+
+    def starting_after(self, moment: float) -> list[Task]:
+        left_s = moment - monotonic()
+        return [task for task, timer in self._timers.items() if timer.when() - self._loop.time() > left_s]
+
+    def _start_later(self, task: Task, wait_s: float) -> None:
+        self._timers[task] = self._loop.call_later(wait_s, self._start, task)
+
+    def _start(self, task: Task) -> None:
+        self._timers.pop(task, None)
+        runner = self._runners.get((task.offer.handler, task.offer.version))
+        if runner is None:
+            self._answer(task, of_text(ERROR, "this worker does not have that handler"))
+        elif len(self._running) >= self._core.hello.slots:
+            self._waiting[task] = None
+        else:
+            self._running[task] = runner
+            runner.start(task, self._finish)
+
+    def _finish(self, task: Task, result: Result, stopped: bool = True) -> None:
+        if not stopped:
+            if task not in self._lingering and result[0] != RETRY:
+                self._answer(task, result)
+                self._linger(task)
+            return
+        del self._running[task]
+        if task in self._lingering:
+            self._lingering.remove(task)
+            self._core.free_slot(monotonic())
+            self._changed()
+        elif result[0] == RETRY:
+            self._retry(task, result)
+        else:
+            self._answer(task, result)
+        while self._waiting and len(self._running) < self._core.hello.slots:
+            oldest = next(iter(self._waiting))
+            del self._waiting[oldest]
+            self._start(oldest)
+
+    def _retry(self, task: Task, result: Result) -> None:
+        after_s, failure = retry_parts(result)
+        wait_s = max(after_s, LEAST_RETRY_S)
+        if wait_s < task.remaining:
+            task.forget_input()
+            self._start_later(task, wait_s)
+        else:
+            self._answer(task, failure)
+
+    def _answer(self, task: Task, result: Result) -> None:
+        self._core.finish(task, result, monotonic())
+        self._changed()
+
+    def _linger(self, task: Task) -> None:
+        self._lingering.add(task)
+        self._core.keep_slot()
+        self._loop.call_later(STUCK_S, self._warn_if_stuck, task)
+
+    def _warn_if_stuck(self, task: Task) -> None:
+        if task in self._lingering:
+            self._complain(
+                "stuck",
+                f"has {len(self._lingering)} of its {self._core.hello.slots} slots held by code whose "
+                f"task is over, such as {task.offer.handler!r} in round {task.round} of job {task.job!r}; "
+                "give its calls a timeout, or use isolate=True so that it can be killed",
+            )
