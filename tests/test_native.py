@@ -53,6 +53,9 @@ FACTS = {
     "model/outcome.h": [
         f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES
     ],
+    "aggregates/_encoded.c": equal(
+        values, "MAX_DEPTH MAX_INT_BYTES EXT_ARRAY EXT_BIG_INT EXT_SCORED EXT_WEIGHTED"
+    ),
     "model/_packing.c": [
         *equal(seal, "SERIAL_BITS"),
         *laid_out("Row", seal.CONTRIBUTOR, "first second worker"),

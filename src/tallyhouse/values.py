@@ -26,7 +26,7 @@ MAX_DEPTH = 64
 MAX_INT_BYTES = 512
 SHOWN_CHARS = 120  # of a value in a message
 
-_ARRAY, _BIG_INT, _SCORED, _WEIGHTED = 1, 2, 3, 4
+EXT_ARRAY, EXT_BIG_INT, EXT_SCORED, EXT_WEIGHTED = 1, 2, 3, 4
 _DTYPES = {
     np.dtype(code).name: np.dtype("<" + code)
     for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")
@@ -87,7 +87,7 @@ def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
     """Replicas do this for each input, so only an extension is visited in Python."""
 
     def sort_extension(code: int, payload: memoryview) -> Ext:
-        holds_values = code in (_SCORED, _WEIGHTED) and depth > 0
+        holds_values = code in (EXT_SCORED, EXT_WEIGHTED) and depth > 0
         return Ext(code, _sort_keys(payload, depth - 1) if holds_values else bytes(payload))
 
     return msgspec.msgpack.encode(msgspec.msgpack.decode(data, ext_hook=sort_extension), order="sorted")
@@ -137,9 +137,9 @@ def _lower(value: Any, depth: int) -> Any:
     if isinstance(value, np.ndarray):
         return _lower_array(value)
     if isinstance(value, Scored):
-        return Ext(_SCORED, _pack([_lower(value.score, depth), _lower(value.item, depth)]))
+        return Ext(EXT_SCORED, _pack([_lower(value.score, depth), _lower(value.item, depth)]))
     if isinstance(value, Weighted):
-        return Ext(_WEIGHTED, _pack([_lower(value.array, depth), _lower(value.weight, depth)]))
+        return Ext(EXT_WEIGHTED, _pack([_lower(value.array, depth), _lower(value.weight, depth)]))
     return _lower(_builtin(value), depth)
 
 
@@ -162,7 +162,7 @@ def _lower_big_int(value: int) -> Ext:
     size = value.bit_length() // 8 + 1
     if size > MAX_INT_BYTES:
         raise TypeError(f"cannot encode an integer of {size} bytes: the limit is {MAX_INT_BYTES}")
-    return Ext(_BIG_INT, value.to_bytes(size, "big", signed=True))
+    return Ext(EXT_BIG_INT, value.to_bytes(size, "big", signed=True))
 
 
 def _lower_array(array: NDArray[Any]) -> Ext:
@@ -171,7 +171,7 @@ def _lower_array(array: NDArray[Any]) -> Ext:
         raise TypeError(f"cannot encode an array of {array.dtype}: only bools, integers and floats")
     if type(array) is not np.ndarray and np.ma.is_masked(array):
         raise TypeError("cannot encode a masked array: fill it first")
-    return Ext(_ARRAY, _pack([name, array.shape, array.astype(_DTYPES[name], copy=False).tobytes()]))
+    return Ext(EXT_ARRAY, _pack([name, array.shape, array.astype(_DTYPES[name], copy=False).tobytes()]))
 
 
 def _lift(value: Any, depth: int) -> Any:
@@ -179,7 +179,7 @@ def _lift(value: Any, depth: int) -> Any:
     kind = type(value)
     if kind in _DECODED_LEAVES:
         return value
-    if kind is Ext and value.code == _BIG_INT and len(value.data) <= MAX_INT_BYTES:
+    if kind is Ext and value.code == EXT_BIG_INT and len(value.data) <= MAX_INT_BYTES:
         return int.from_bytes(value.data, "big", signed=True)
     if depth == 0:
         raise ValueError(f"nested more than {MAX_DEPTH} deep")
@@ -195,13 +195,13 @@ def _lift(value: Any, depth: int) -> Any:
 
 
 def _lift_extension(extension: Ext, depth: int) -> Any:
-    if extension.code == _ARRAY:
+    if extension.code == EXT_ARRAY:
         name, shape, data = _unpack_array(extension.data)
         return _shaped(np.frombuffer(data, _dtype(name)).copy(), shape)
-    if extension.code not in (_SCORED, _WEIGHTED):
+    if extension.code not in (EXT_SCORED, EXT_WEIGHTED):
         raise ValueError(f"unknown or oversize extension {extension.code}")
     first, second = _unpack_pair(extension.data)
-    return (Scored if extension.code == _SCORED else Weighted)(_lift(first, depth), _lift(second, depth))
+    return (Scored if extension.code == EXT_SCORED else Weighted)(_lift(first, depth), _lift(second, depth))
 
 
 def _dtype(name: str) -> np.dtype[Any]:

@@ -1,8 +1,16 @@
-"""What every aggregate has in common: its input columns, its checks and the bound on its result."""
+"""What every aggregate has in common: its input columns, its checks and the bound on its result.
+
+A shard's leader checks and combines values on the loop that also keeps every other job on time. So:
+
+- `check` never decodes a list or a dict. It takes a few milliseconds for the largest value.
+- `pieces` gives the result a part at a time, and each part takes a few milliseconds. The leader stops between
+  parts when its step has run long enough. Where the parts are cut has no effect on the result.
+"""
 
 import math
 import sys
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -11,6 +19,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from tallyhouse.aggregates._encoded import is_value
+from tallyhouse.aggregates.encoded import scalar
 from tallyhouse.limits import RESULT_BYTES, VALUE_BYTES
 from tallyhouse.values import decode
 
@@ -43,7 +53,7 @@ class Footprint(NamedTuple):
 
 
 class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
-    """The leader calls `check` and `combine`; readers call `read`. All are pure."""
+    """The leader calls `check` and `pieces`; readers call `read`. All are pure."""
 
     @property
     def bounds(self) -> tuple[float, float] | None:
@@ -52,7 +62,7 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @property
     def votes(self) -> bool:
-        """Whether `decided` can ever be true."""
+        """Whether it has a Vote, and so can be decided."""
         return False
 
     @property
@@ -87,18 +97,23 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """Why a BLOB row must be refused, or None. Never raises."""
         if len(blob) > self.max_value_bytes:
             return "out_of_range"
-        try:
-            value = decode(blob)
-        except ValueError:
-            return "malformed"
-        return self._judge(value)
+        return self._judge(blob) if is_value(blob) else "malformed"
 
-    def _judge(self, value: Any) -> str | None:
-        return judge_number(value, self.bounds or FINITE)
+    def _judge(self, blob: bytes) -> str | None:
+        """Why a well-formed value must be refused, or None."""
+        return judge_number(scalar(blob), self.bounds or FINITE)
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        """The encoded result in parts, some empty. `missing` counts the seats that have no fresh result."""
+        raise NotImplementedError
 
     def combine(self, values: Values, missing: int) -> bytes:
-        """The encoded result. `missing` counts the seats that have no fresh result."""
-        raise NotImplementedError
+        """The encoded result, all at once."""
+        return b"".join(self.pieces(values, missing))
+
+    def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
+        """The ballots in these values, for each Vote that the aggregate has."""
+        return []
 
     def decided(self, values: Values, missing: int) -> bool:
         """Whether this is a vote whose winner `missing` more votes could not change."""

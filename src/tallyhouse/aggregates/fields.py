@@ -1,6 +1,7 @@
 """A dict of aggregates, and the union of them all."""
 
 import dataclasses
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from functools import cached_property
 from typing import Any
@@ -8,11 +9,14 @@ from typing import Any
 import msgspec
 from msgspec.structs import force_setattr
 
+from tallyhouse.aggregates._encoded import pick
 from tallyhouse.aggregates.base import Base, Footprint, Values
+from tallyhouse.aggregates.encoded import batches, map_head
+from tallyhouse.aggregates.encoded_rules import Picked, Plan
 from tallyhouse.aggregates.items import MAX_K, Collect, TopK
 from tallyhouse.aggregates.numbers import Histogram, Stats, Sum
 from tallyhouse.aggregates.vector import VectorMean
-from tallyhouse.aggregates.vote import Vote
+from tallyhouse.aggregates.vote import Vote, is_decided
 from tallyhouse.limits import RESULT_BYTES
 
 MAX_FIELDS = 64
@@ -54,21 +58,52 @@ class Fields(Base, frozen=True, tag="fields"):
         own = Footprint(8 + (MAX_NAME_BYTES + 2) * len(self.fields))
         return Footprint(*map(sum, zip(own, *(part.footprint for part in self.fields.values()), strict=True)))
 
-    def _judge(self, value: object) -> str | None:
-        if not isinstance(value, dict):
-            return "wrong_type"
-        if value.keys() != self.fields.keys():
-            return "wrong_shape"
-        return next(filter(None, (part._judge(value[name]) for name, part in self.fields.items())), None)
+    @cached_property
+    def _plan(self) -> Plan:
+        return {name: part._plan if isinstance(part, Fields) else None for name, part in self.fields.items()}
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        results = {name: part.combine(column, missing) for name, part, column in self._columns(values)}
-        return msgspec.msgpack.encode({name: msgspec.Raw(result) for name, result in results.items()})
+    @cached_property
+    def _leaves(self) -> list[Base]:
+        """The aggregates that are not dicts, in the order of the result."""
+        nested = (part._leaves if isinstance(part, Fields) else [part] for part in self.fields.values())
+        return [leaf for leaves in nested for leaf in leaves]
+
+    def _judge(self, blob: bytes) -> str | None:
+        return self._judge_members(pick(blob, self._plan))
+
+    def _judge_members(self, members: Picked) -> str | None:
+        if not isinstance(members, dict):
+            return "wrong_shape" if members is None else "wrong_type"
+        for name, part in self.fields.items():
+            member: Any = members[name]
+            if fault := part._judge_members(member) if isinstance(part, Fields) else part._judge(member):
+                return fault
+        return None
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        columns: list[list[bytes]] = [[] for _ in self._leaves]
+        for rows in batches(values.blobs):
+            for column, blobs in zip(columns, self._columns(values.blobs[rows]), strict=True):
+                column += blobs
+            yield b""
+        yield from self._pieces(values, missing, columns)
+
+    def _pieces(self, values: Values, missing: int, columns: list[list[bytes]]) -> Iterator[bytes]:
+        """Takes a column from the front of `columns` for each leaf."""
+        yield map_head(len(self.fields))
+        for name, part in self.fields.items():
+            yield msgspec.msgpack.encode(name)
+            if isinstance(part, Fields):
+                yield from part._pieces(values, missing, columns)
+            else:
+                yield from part.pieces(dataclasses.replace(values, blobs=columns.pop(0)), missing)
+
+    def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
+        columns = zip(self._leaves, self._columns(blobs), strict=True)
+        return [counts for leaf, column in columns for counts in leaf.count_votes(column)]
 
     def decided(self, values: Values, missing: int) -> bool:
-        return self.votes and all(
-            part.decided(column, missing) for _, part, column in self._columns(values) if part.votes
-        )
+        return self.votes and all(is_decided(counts, missing) for counts in self.count_votes(values.blobs))
 
     def workers(self, result: bytes) -> list[int]:
         results = _unpack_parts(result)
@@ -79,11 +114,14 @@ class Fields(Base, frozen=True, tag="fields"):
         results = _unpack_parts(result)
         return {name: part.read(bytes(results[name]), names) for name, part in self.fields.items()}
 
-    def _columns(self, values: Values) -> Iterator[tuple[str, Base, Values]]:
-        """Each field's own values, cut from the blobs and not encoded again, so that none can swell."""
-        rows = [_unpack_parts(blob) for blob in values.blobs]
+    def _columns(self, blobs: list[bytes]) -> Iterator[list[bytes]]:
+        """Each leaf's own values, cut from the blobs and not encoded again, so that none can swell."""
+        return self._transposed([pick(blob, self._plan) for blob in blobs])
+
+    def _transposed(self, rows: list[Any]) -> Iterator[list[bytes]]:
         for name, part in self.fields.items():
-            yield name, part, dataclasses.replace(values, blobs=[bytes(row[name]) for row in rows])
+            column = [row[name] for row in rows]
+            yield from part._transposed(column) if isinstance(part, Fields) else [column]
 
 
 Aggregate = Sum | Stats | Histogram | Vote | TopK | Collect | VectorMean | Fields

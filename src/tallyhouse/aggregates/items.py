@@ -1,19 +1,23 @@
 """Aggregates that keep whole values, each with its worker: Collect and TopK."""
 
-import heapq
+import bisect
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 from msgspec.structs import force_setattr
 
+from tallyhouse.aggregates._encoded import normal_form
 from tallyhouse.aggregates.base import Base, Footprint, Values, judge_number, whole
-from tallyhouse.values import BLOB, FLOAT, Scored, canonical, decode, encode
+from tallyhouse.aggregates.encoded import batches, end_to_end, list_head, pair, scalar
+from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode
 
 MAX_K = 1000
 
+_SCORED_KEYS = "score", "item"
 _unpack_entries = msgspec.msgpack.Decoder(list[tuple[int, int, int, msgspec.Raw]]).decode
 
 
@@ -54,17 +58,21 @@ class Collect(_Keeper, frozen=True, tag="collect"):
     def footprint(self) -> Footprint:
         return Footprint(8, entries=1)
 
-    def _judge(self, value: object) -> None:
+    def _judge(self, blob: bytes) -> None:
         return None
 
-    def combine(self, values: Values, missing: int) -> bytes:
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        yield list_head(len(values.kind))
         blobs = iter(values.blobs)
-        floats, ints = values.word.view(np.float64).tolist(), values.word.view(np.int64).tolist()
-        items = [
-            msgspec.Raw(next(blobs)) if kind == BLOB else as_float if kind == FLOAT else as_int
-            for kind, as_float, as_int in zip(values.kind.tolist(), floats, ints, strict=True)
-        ]
-        return _pack(values, range(len(items)), items)
+        by_row = [next(blobs) if kind == BLOB else b"" for kind in values.kind.tolist()]
+        for rows in batches(by_row):
+            kinds, words = values.kind[rows].tolist(), values.word[rows]
+            floats, ints = words.view(np.float64).tolist(), words.view(np.int64).tolist()
+            items = [
+                msgspec.Raw(blob) if kind == BLOB else as_float if kind == FLOAT else as_int
+                for kind, blob, as_float, as_int in zip(kinds, by_row[rows], floats, ints, strict=True)
+            ]
+            yield _entries(values, rows, items)
 
     def read(self, result: bytes, names: Mapping[int, str]) -> list[Collected]:
         return [
@@ -85,33 +93,45 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
     def footprint(self) -> Footprint:
         return Footprint(8, kept=self.k)
 
-    def _judge(self, value: object) -> str | None:
-        scored = _scored(value)
-        return "wrong_type" if scored is None else judge_number(scored.score)
+    def _judge(self, blob: bytes) -> str | None:
+        halves = pair(blob, EXT_SCORED, _SCORED_KEYS)
+        return "wrong_type" if halves is None else judge_number(scalar(halves[0]))
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        scored = [_scored(decode(blob)) for blob in values.blobs]
-        cutoff = heapq.nlargest(self.k, [each.score for each in scored])[-1]
-        best = [(row, each) for row, each in enumerate(scored) if each.score >= cutoff]
-        ranks = [(-each.score, canonical(encode(each.item)), row) for row, each in best]
-        rows = [row for _, _, row in heapq.nsmallest(self.k, ranks)]
-        return _pack(values, rows, [msgspec.Raw(values.blobs[row]) for row in rows])
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        scores: list[Any] = []
+        for rows in batches(values.blobs):
+            scores += [_score_and_item(blob)[0] for blob in values.blobs[rows]]
+            yield b""
+        cutoff = sorted(scores)[-self.k :][0]
+        contenders = [row for row, score in enumerate(scores) if score >= cutoff]
+        holders = Counter(scores[row] for row in contenders)
+        best: list[tuple[Any, bytes, int]] = []  # in order, the best first
+        for some in batches([values.blobs[row] for row in contenders]):
+            for row in contenders[some]:
+                is_tied = holders[scores[row]] > 1
+                tie_breaker = normal_form(_score_and_item(values.blobs[row])[1]) if is_tied else b""
+                bisect.insort(best, (-scores[row], tie_breaker, row))
+                del best[self.k :]
+            yield b""
+        kept = [row for _, _, row in best]
+        yield list_head(len(kept))
+        yield _entries(values, kept, [msgspec.Raw(values.blobs[row]) for row in kept])
 
     def read(self, result: bytes, names: Mapping[int, str]) -> list[Ranked]:
         ranked = []
         for worker, origin, seat, blob in _unpack_entries(result):
-            scored = _scored(decode(bytes(blob)))
-            ranked.append(Ranked(scored.score, scored.item, names[worker], origin, seat))
+            score, item = _score_and_item(bytes(blob))
+            ranked.append(Ranked(score, decode(item), names[worker], origin, seat))
         return ranked
 
 
-def _scored(value: object) -> Any:
-    """The value as a Scored, which a JSON worker sends as a dict, or None."""
-    if isinstance(value, dict) and value.keys() == {"score", "item"}:
-        return Scored(**value)
-    return value if isinstance(value, Scored) else None
+def _score_and_item(blob: bytes) -> tuple[Any, bytes]:
+    halves = pair(blob, EXT_SCORED, _SCORED_KEYS)
+    if halves is None:
+        raise ValueError("a value of a TopK has no score")
+    return scalar(halves[0]), halves[1]
 
 
-def _pack(values: Values, rows: Sequence[int], items: Iterable[object]) -> bytes:
+def _entries(values: Values, rows: slice | list[int], items: Sequence[object]) -> bytes:
     columns = [column[rows].tolist() for column in (values.worker, values.origin, values.seat)]
-    return msgspec.msgpack.encode(list(zip(*columns, items, strict=True)))
+    return end_to_end(list(zip(*columns, items, strict=True)))

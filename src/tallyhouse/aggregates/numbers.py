@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from fractions import Fraction
 
 import msgspec
@@ -11,6 +11,7 @@ from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, finite, several
+from tallyhouse.aggregates.encoded import batches, list_head
 from tallyhouse.aggregates.exact import rounded, sum_floats
 from tallyhouse.values import FLOAT, INT, decode, encode
 
@@ -36,7 +37,23 @@ class HistogramResult(msgspec.Struct, frozen=True):
     edges: list[float]
 
 
-class Sum(Base, frozen=True, tag="sum"):
+class _Numeric(Base, frozen=True):
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        floats, ints = _unboxed(values)
+        boxed_floats = []
+        for rows in batches(values.blobs):
+            blobs = values.blobs[rows]
+            numbers = decode(b"".join([list_head(len(blobs)), *blobs]))
+            boxed_floats.append(np.array([number for number in numbers if type(number) is float]))
+            ints += [number for number in numbers if type(number) is int]
+            yield b""
+        yield self._summarize(np.concatenate([floats, *boxed_floats]) if boxed_floats else floats, ints)
+
+    def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
+        raise NotImplementedError
+
+
+class Sum(_Numeric, frozen=True, tag="sum"):
     """The sum: exact if every value is an integer, and otherwise rounded once."""
 
     @property
@@ -47,12 +64,11 @@ class Sum(Base, frozen=True, tag="sum"):
     def footprint(self) -> Footprint:
         return Footprint(256)
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        floats, ints = _by_type(values)
+    def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
         return encode(rounded(sum_floats(floats) + sum(ints)) if len(floats) else sum(ints))
 
 
-class Stats(Base, frozen=True, tag="stats"):
+class Stats(_Numeric, frozen=True, tag="stats"):
     """Count, mean, standard deviation, extremes and quantiles of numbers from `lo` to `hi`."""
 
     lo: float | None = None
@@ -78,8 +94,8 @@ class Stats(Base, frozen=True, tag="stats"):
     def footprint(self) -> Footprint:
         return Footprint(64 + 9 * len(self.quantiles))
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        ordered = _ordered(values)
+    def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
+        ordered = _ordered(floats, ints)
         mean = sum_floats(ordered) / len(ordered)
         summary = [len(ordered), float(mean), _deviation(ordered, mean), ordered.item(0), ordered.item(-1)]
         return encode(summary + [_quantile(ordered, level) for level in self.quantiles])
@@ -89,7 +105,7 @@ class Stats(Base, frozen=True, tag="stats"):
         return StatsResult(count, mean, std, least, most, dict(zip(self.quantiles, quantiles, strict=True)))
 
 
-class Histogram(Base, frozen=True, tag="histogram"):
+class Histogram(_Numeric, frozen=True, tag="histogram"):
     """Counts between rising edges. A bin holds its left edge, and the last its right edge too."""
 
     edges: Sequence[float]
@@ -108,29 +124,25 @@ class Histogram(Base, frozen=True, tag="histogram"):
     def footprint(self) -> Footprint:
         return Footprint(5 * len(self.edges))
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        ordered = _ordered(values)
+    def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
+        ordered = _ordered(floats, ints)
         return encode(np.diff(np.searchsorted(ordered, self.edges[:-1]), append=len(ordered)).tolist())
 
     def read(self, result: bytes, names: Mapping[int, str]) -> HistogramResult:
         return HistogramResult(decode(result), list(self.edges))
 
 
-def _by_type(values: Values) -> tuple[NDArray[np.float64], list[int]]:
+def _unboxed(values: Values) -> tuple[NDArray[np.float64], list[int]]:
+    """The numbers that came without a blob."""
     if values.kind.tobytes().count(FLOAT) == len(values.kind):
         return np.ascontiguousarray(values.word).view(np.float64), []
     floats = values.word[values.kind == FLOAT].view(np.float64)
     ints = values.word[values.kind == INT].view(np.int64).tolist()
-    if values.blobs:
-        boxed = [decode(blob) for blob in values.blobs]
-        floats = np.append(floats, [number for number in boxed if type(number) is float])
-        ints += [number for number in boxed if type(number) is int]
     return floats, ints
 
 
-def _ordered(values: Values) -> NDArray[np.float64]:
+def _ordered(floats: NDArray[np.float64], ints: list[int]) -> NDArray[np.float64]:
     """Every value as a float, rising. Adding zero removes -0.0, whose place a sort leaves open."""
-    floats, ints = _by_type(values)
     ordered = (np.append(floats, np.array(ints, np.float64)) if ints else floats) + 0.0
     ordered.sort()
     return ordered

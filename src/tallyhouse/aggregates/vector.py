@@ -1,17 +1,24 @@
 """The weighted mean of vectors."""
 
 import math
+from collections.abc import Generator, Iterator
 from functools import cached_property
 from typing import Any
 
 import numpy as np
+from msgspec.msgpack import Ext
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
+from tallyhouse.aggregates._encoded import floats
 from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, judge_number, whole
-from tallyhouse.values import Weighted, decode, encode
+from tallyhouse.aggregates.encoded import batches, pair, scalar
+from tallyhouse.values import EXT_ARRAY, EXT_WEIGHTED, decode, encode
 
 MAX_DIM = 262_000  # as float32, this just fits in a value
+
+_WEIGHTED_KEYS = "array", "weight"
+_WEIGHTS = math.ulp(0.0), LARGEST
 
 
 class VectorMean(Base, frozen=True, tag="vector_mean"):
@@ -26,12 +33,6 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
     def footprint(self) -> Footprint:
         return Footprint(32 + 8 * self.dim)
 
-    def check(self, blob: bytes) -> str | None:
-        vector = self._plain(blob)
-        if vector is None or len(blob) > self.max_value_bytes:
-            return super().check(blob)
-        return None if np.isfinite(vector).all() else "not_finite"
-
     def _plain(self, blob: bytes) -> NDArray[Any] | None:
         """The usual value, an array of floats of the right length, read in place."""
         head, dtype = self._heads.get(len(blob), (None, None))
@@ -43,51 +44,62 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
         samples = [(encode(zeros), zeros) for zeros in (np.zeros(self.dim, "<f4"), np.zeros(self.dim, "<f8"))]
         return {len(blob): (blob[: -zeros.nbytes], zeros.dtype) for blob, zeros in samples}
 
-    def _read(self, blob: bytes) -> tuple[Any, Any]:
-        vector = self._plain(blob)
-        return _parts(decode(blob)) if vector is None else (vector, 1.0)
+    def _parts(self, blob: bytes) -> tuple[bytes, Any]:
+        """A value's vector, still encoded, and its weight."""
+        halves = None if self._plain(blob) is not None else pair(blob, EXT_WEIGHTED, _WEIGHTED_KEYS)
+        return (blob, 1.0) if halves is None else (halves[0], scalar(halves[1]))
 
-    def _judge(self, value: object) -> str | None:
-        vector, weight = _parts(value)
-        if type(vector) is list and {int, float}.issuperset(map(type, vector)):
-            try:
-                vector = np.array(vector, np.float64)
-            except OverflowError:
-                return "out_of_range"
-        if type(vector) is not np.ndarray or vector.dtype.kind == "b":
+    def _vector(self, blob: bytes) -> NDArray[Any] | None:
+        """An array or a list of numbers, or None for any other value. It may raise OverflowError."""
+        if (plain := self._plain(blob)) is not None:
+            return plain
+        if (numbers := floats(blob)) is not None:
+            return np.frombuffer(numbers)
+        packed = scalar(blob)
+        return decode(blob) if isinstance(packed, Ext) and packed.code == EXT_ARRAY else None
+
+    def _judge(self, blob: bytes) -> str | None:
+        encoded, weight = self._parts(blob)
+        try:
+            vector = self._vector(encoded)
+        except OverflowError:
+            return "out_of_range"
+        if vector is None or vector.dtype.kind == "b":
             return "wrong_type"
         if vector.shape != (self.dim,):
             return "wrong_shape"
         if np.count_nonzero(np.isfinite(vector)) < self.dim:
             return "not_finite"
-        return judge_number(weight, (math.ulp(0.0), LARGEST))
+        return judge_number(weight, _WEIGHTS)
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        vectors, given = zip(*map(self._read, values.blobs), strict=True)
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        parts: list[tuple[bytes, Any]] = []
+        for rows in batches(values.blobs):
+            parts += map(self._parts, values.blobs[rows])
+            yield b""
+        vectors = [vector for vector, _ in parts]
         # Scaling the weights by a power of two changes no digit, and keeps their total in range.
-        weights = np.array(given, np.float64)
-        weights = np.ldexp(weights, 1 - math.frexp(weights.max())[1])
-        with np.errstate(all="ignore"):
-            mean = self._mean(vectors, weights)
-            overflowed = ~np.isfinite(mean)
-            if overflowed.any():
-                small = np.ldexp(weights, -1 - len(weights).bit_length())
-                mean[overflowed] = self._mean(vectors, small).clip(*FINITE)[overflowed]
-        return encode(mean)
+        weights = np.array([weight for _, weight in parts], np.float64)
+        with np.errstate(under="ignore"):
+            weights = np.ldexp(weights, 1 - math.frexp(weights.max())[1])
+            small_weights = np.ldexp(weights, -1 - len(weights).bit_length())
+        mean = yield from self._mean(vectors, weights)
+        overflowed = ~np.isfinite(mean)
+        if overflowed.any():
+            again = yield from self._mean(vectors, small_weights)
+            mean[overflowed] = again.clip(*FINITE)[overflowed]
+        yield encode(mean)
 
-    def _mean(self, vectors: tuple[Any, ...], weights: NDArray[np.float64]) -> NDArray[np.float64]:
+    def _mean(
+        self, vectors: list[bytes], weights: NDArray[np.float64]
+    ) -> Generator[bytes, None, NDArray[np.float64]]:
         total, total_weight = np.zeros(self.dim), 0.0
-        for vector, weight in zip(vectors, weights.tolist(), strict=True):
-            term = np.asarray(vector, np.float64)
-            total += term if weight == 1 else term * weight
-            total_weight += weight
-        return total / total_weight
-
-
-def _parts(value: Any) -> tuple[Any, Any]:
-    """A value's vector and weight. A JSON worker sends a Weighted as a dict."""
-    if type(value) is Weighted:
-        return value.array, value.weight
-    if type(value) is dict and value.keys() == {"array", "weight"}:
-        return value["array"], value["weight"]
-    return value, 1.0
+        for rows in batches(vectors):
+            with np.errstate(all="ignore"):  # not across a yield, where it would cover the caller's work
+                for blob, weight in zip(vectors[rows], weights[rows].tolist(), strict=True):
+                    term = np.asarray(self._vector(blob), np.float64)
+                    total += term if weight == 1 else term * weight
+                    total_weight += weight
+            yield b""
+        with np.errstate(all="ignore"):
+            return total / total_weight

@@ -1,13 +1,14 @@
 """Plurality voting over strings."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
 import msgspec
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, Values, several
+from tallyhouse.aggregates.encoded import batches, end_to_end, map_head, scalar
 from tallyhouse.values import decode, encode
 
 MAX_CHOICES = 1024
@@ -65,28 +66,36 @@ class Vote(Base, frozen=True, tag="vote"):
             self.passed.add(blob)
         return fault
 
-    def _judge(self, value: object) -> str | None:
+    def _judge(self, blob: bytes) -> str | None:
+        value = scalar(blob)
         if type(value) is not str:
             return "wrong_type"
         return None if self.choices is None or value in self.choices else "not_a_choice"
 
-    def combine(self, values: Values, missing: int) -> bytes:
-        counts = self._count(values)
-        return encode([dict(sorted(counts.items())), _decided(counts, missing)])
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        counts = Counter(dict.fromkeys(self.choices or (), 0))
+        for rows in batches(values.blobs):
+            counts.update(*self.count_votes(values.blobs[rows]))
+            yield b""
+        texts = sorted(counts)
+        yield b"\x92" + map_head(len(texts))  # a list of the counts and whether they are decided
+        for rows in batches(texts):
+            yield end_to_end([part for text in texts[rows] for part in (text, counts[text])])
+        yield encode(is_decided(counts, missing))
+
+    def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
+        counts: Counter[str] = Counter()
+        for ballot, count in Counter(blobs).items():
+            counts[_unpack_string(ballot)] += count
+        return [counts]
 
     def decided(self, values: Values, missing: int) -> bool:
-        return _decided(self._count(values), missing)
+        return is_decided(self.count_votes(values.blobs)[0], missing)
 
     def read(self, result: bytes, names: Mapping[int, str]) -> VoteResult:
         counts, decided = decode(result)
         ranked = dict(Counter(counts).most_common())
         return VoteResult(next(iter(ranked)) if _lead(counts) else None, ranked, decided)
-
-    def _count(self, values: Values) -> Counter[str]:
-        counts = Counter(dict.fromkeys(self.choices or (), 0))
-        for ballot, count in Counter(values.blobs).items():
-            counts[_unpack_string(ballot)] += count
-        return counts
 
 
 def _lead(counts: Mapping[str, int]) -> int:
@@ -94,5 +103,5 @@ def _lead(counts: Mapping[str, int]) -> int:
     return first - second
 
 
-def _decided(counts: Mapping[str, int], missing: int) -> bool:
+def is_decided(counts: Mapping[str, int], missing: int) -> bool:
     return missing == 0 or _lead(counts) > missing
