@@ -1,6 +1,7 @@
 """Plain text for people. Workers and users wrote some of it, so none of it may steer a terminal."""
 
 from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
 
 
 def printable(text: str) -> str:
@@ -21,3 +22,7 @@ def columns(rows: Iterable[Sequence[object]]) -> str:
 
 def counted(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def utc(unix_time: float) -> str:
+    return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%d %H:%M:%S} UTC"

@@ -5,11 +5,16 @@ from textwrap import indent
 
 from msgspec import Struct
 
-from tallyhouse.model.job import JobSpec
-from tallyhouse.model.seal import SEAT_STATES, SealRecord, Status
-from tallyhouse.text import columns, counted, printable
+from tallyhouse.model.job import ANY_VERSION, JobSpec
+from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status
+from tallyhouse.text import columns, counted, printable, utc
 
-_CLOSED = {"quorum": "on its quorum", "deadline": "at its deadline", "decided": "once the vote was decided"}
+_CLOSED: dict[ClosedBy, str] = {
+    "quorum": "on its quorum",
+    "deadline": "at its deadline",
+    "decided": "once the vote was decided",
+    "exhausted": "once no seat could add to it",
+}
 _BARS = " ▁▂▃▄▅▆▇█"
 
 
@@ -20,7 +25,9 @@ class Explanation(Struct, frozen=True, kw_only=True):
     round: int
     key: str | None
     status: Status
-    closed_by: str
+    closed_by: ClosedBy
+    version: str | None  # of its workers' handler
+    sealed_at: float | None  # Unix time
     elapsed: float
     deadline: float
     fanout: int
@@ -30,8 +37,12 @@ class Explanation(Struct, frozen=True, kw_only=True):
     eligible: int  # live workers that had the handler and tags
     seats: dict[str, int]  # by state; they add up to the fan-out
     zones: dict[str, dict[str, int]]  # the same for each zone
+    running: int  # these three add up to the owed seats
+    waiting: int
+    unknown: int
+    retried: int  # seats that were offered to more than one worker
     failures: dict[str, int]  # failed seats by reason
-    causes: list[str]  # a sentence for each kind of seat that gave no fresh result, largest first
+    causes: list[str]  # a sentence for each kind of seat that gave no fresh result; see `causes`
     errors: list[str]  # sample tracebacks
     arrivals: list[int]  # fresh results in each twentieth of the deadline
     skipped: int
@@ -53,6 +64,12 @@ class Explanation(Struct, frozen=True, kw_only=True):
             f"Its quorum was {self.quorum:,} and its floor {self.floor:,}. "
             f"It closed {_CLOSED[self.closed_by]}, after {self.elapsed:.3f} s.",
         ]
+        if self.sealed_at is not None:
+            lines.append(f"It was sealed at {utc(self.sealed_at)}.")
+        if self.version == ANY_VERSION:
+            lines.append("Its job lets versions of the handler mix.")
+        elif self.version:
+            lines.append(f"It used version {self.version!r} of the handler.")
         if self.late:
             lines.append(f"It also holds {counted(self.late, 'late result')} from earlier rounds.")
         if self.skipped:
@@ -70,6 +87,7 @@ def explain(seal: SealRecord, spec: JobSpec) -> Explanation:
     derived = {
         "seats": {state: getattr(seal, state) for state in SEAT_STATES},
         "zones": {zone: dict(zip(SEAT_STATES, n, strict=True)) for zone, n in sorted(seal.zones.items())},
+        "running": _running(seal),
         "causes": causes(seal, spec),
     }
     copied = {name: getattr(seal, name) for name in Explanation.__struct_fields__ if name not in derived}
@@ -77,16 +95,56 @@ def explain(seal: SealRecord, spec: JobSpec) -> Explanation:
 
 
 def causes(seal: SealRecord, spec: JobSpec) -> list[str]:
-    found = sorted(_causes(seal, spec), key=lambda cause: -cause[0])
-    return [f"{counted(seats, 'seat')} {text}" for seats, text in found if seats]
+    """The likeliest cause first: the input if it is suspect, and then the largest group of seats."""
+    groups = sorted([*_owed(seal), *_out_of_the_base(seal, spec)], key=lambda group: -group[0])
+    return [*_suspect_input(seal), *(f"{counted(seats, 'seat')} {text}" for seats, text in groups if seats)]
 
 
-def _causes(seal: SealRecord, spec: JobSpec) -> Iterator[tuple[int, str]]:
-    if seal.closed_by == "deadline":
-        slow = f"the workers were slower than the deadline of {seal.deadline:g} s"
-        yield seal.owed, f"still owed: {slow}. Raise the deadline, or speed up the handler."
+def _running(seal: SealRecord) -> int:
+    return seal.owed - seal.waiting - seal.unknown
+
+
+def _suspect_input(seal: SealRecord) -> Iterator[str]:
+    """One seal cannot tell a fatal input from a death wave, so the reader is asked to compare rounds."""
+    if seal.status == "complete":
+        return
+    retried_in_vain = seal.retried > seal.fresh
+    lost_everyone = seal.silent and not seal.fresh and not _running(seal)
+    tried = f", and {counted(seal.retried, 'seat')} went to more than one worker" if seal.retried else ""
+    the_input = "this input" if seal.key is None else f"this input (key {seal.key!r})"
+    if seal.silent and (retried_in_vain or lost_everyone or seal.closed_by == "exhausted"):
+        yield (
+            f"The workers that took {the_input} kept dying{tried}. Unless other rounds lost workers at the "
+            "same time, the input kills its worker: try it alone, on a handler with isolate=True."
+        )
+    elif seal.failed and retried_in_vain:
+        yield (
+            f"The workers that took {the_input} kept failing{tried}. "
+            "Unless other rounds fail too, look at the input."
+        )
+
+
+def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
+    """Only a running seat says anything about the handler."""
+    running, deadline = _running(seal), f"the deadline of {seal.deadline:g} s"
+    if seal.closed_by != "deadline":
+        unneeded = "the round did not need to wait."
+        yield running, f"still running: {unneeded}"
+        yield seal.waiting, f"still waiting for a free slot: {unneeded}"
+        yield seal.unknown, f"unknown, as the cluster could not judge the workers: {unneeded}"
+        return
+    if seal.waiting or seal.unknown:
+        yield running, f"still running at {deadline}, perhaps after a late start."
     else:
-        yield seal.owed, "still owed by live workers: the round did not need to wait for them."
+        advice = "Raise the deadline, or speed up the handler."
+        yield running, f"still running: the workers were slower than {deadline}. {advice}"
+    busy = "the matching workers were busy with other rounds. Add workers or slots, or raise the priority."
+    yield seal.waiting, f"still waiting for a free slot, and never started: {busy}"
+    unjudged = "a node or link lagged, the leader was new, or workers were reconnecting"
+    yield seal.unknown, f"unknown: {unjudged}, so the cluster could not judge them. See `tallyhouse status`."
+
+
+def _out_of_the_base(seal: SealRecord, spec: JobSpec) -> Iterator[tuple[int, str]]:
     yield seal.silent, "lost to workers that went silent: they died, froze or were cut off."
     reasons = ", ".join(f"{count:,} {reason}" for reason, count in seal.failures.items())
     yield seal.failed, f"failed: {reasons}."
@@ -94,17 +152,26 @@ def _causes(seal: SealRecord, spec: JobSpec) -> Iterator[tuple[int, str]]:
 
 
 def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
-    need = f"handler {spec.handler!r}"
-    need += f" at version {spec.version!r}" if spec.version else ""
-    need += f" and tags {', '.join(map(repr, spec.needs))}" if spec.needs else ""
+    need = _need(seal, spec)
     idle = seal.eligible - (seal.fanout - seal.unoffered - seal.silent)
     if not seal.eligible:
         return f"no live worker had {need}. Start some, or check those names."
     if idle <= 0:
         only = f"only {counted(seal.eligible, 'live worker')} had {need}"
         return f"{only}, and a worker takes one seat a round. Add workers, or lower the fan-out."
-    if seal.status == "complete" and seal.closed_by != "deadline":
-        return "the round closed before a worker was free, or their gateway was lost."
-    busy = f"{idle:,} of the {counted(seal.eligible, 'live worker')} with {need} were busy"
-    other = "benched for failing, or on a gateway that was lost"
-    return f"{busy}, {other}. Unless a node failed, add workers or slots, or keep fewer rounds open."
+    spare = f"{idle:,} of the {counted(seal.eligible, 'live worker')} with {need}"
+    if _is_format_1(seal):  # which had no waiting or unknown seats, and counted them here
+        return f"{spare} were busy, benched for failing, or on a gateway that was lost."
+    return f"{spare} left after the round began, or were benched for failing. See `tallyhouse status`."
+
+
+def _need(seal: SealRecord, spec: JobSpec) -> str:
+    """The job's version may have changed since the round, so the seal's comes first."""
+    version = seal.version or spec.version
+    need = f"handler {spec.handler!r}"
+    need += f" at version {version!r}" if version and version != ANY_VERSION else ""
+    return need + (f" and tags {', '.join(map(repr, spec.needs))}" if spec.needs else "")
+
+
+def _is_format_1(seal: SealRecord) -> bool:
+    return seal.sealed_at is None

@@ -15,6 +15,9 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.contributors import contributors_of, kept_values
 from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, SealRecord, digest_of
 
+_COUNTS = "fresh", "late", "quorum", "floor", "fanout"
+_SINCE_FORMAT_2 = "waiting", "unknown", "version", "closed_by", "sealed_at"  # which older exports lack
+
 
 class Contribution(Struct):
     worker: str
@@ -36,8 +39,8 @@ def summary(seal: SealRecord, aggregate: Aggregate) -> dict[str, Any]:
     value = None if seal.result is None else values.to_json(aggregate.read(seal.result, seal.names))
     shown = {"value": None, "unchecked_value": value} if seal.status == "short" else {"value": value}
     head = {name: getattr(seal, name) for name in ("job", "round", "key", "status")}
-    counts = {name: getattr(seal, name) for name in ("fresh", "late", "quorum", "floor", "fanout")}
-    return {**head, **shown, **counts, "digest": seal.digest.hex()}
+    facts = {name: getattr(seal, name) for name in (*_COUNTS, *_SINCE_FORMAT_2)}
+    return {**head, **shown, **facts, "digest": seal.digest.hex()}
 
 
 def export(seal: SealRecord, aggregate: Aggregate, detail: Detail | None) -> dict[str, Any]:
@@ -74,10 +77,12 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     aggregate, contributors = evidence.aggregate, evidence.contributors
     sound = digest_of(seal) == seal.digest and evidence.cluster == seal.cluster
     _check(sound, "the record does not have its digest")
-    _check(sum(getattr(seal, state) for state in SEAT_STATES) == seal.fanout, "the seats do not add up")
+    _check_counts(seal)
     shown = summary(seal, aggregate)
     for name, value in shown.items():
-        _check(line.get(name) == value, f"`{name}` differs from the sealed record")
+        if name in line or name not in _SINCE_FORMAT_2:
+            given, sealed = values.shown(line.get(name)), values.shown(value)
+            _check(line.get(name) == value, f"`{name}` differs from the sealed record: {given}, not {sealed}")
     if contributors is None:
         return ["digest"]
     rows = np.array([(each.origin, each.seat, int(each.id, 16)) for each in contributors], CONTRIBUTOR)
@@ -91,6 +96,19 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     again = summary(msgspec.structs.replace(seal, result=result), aggregate)
     _check(again == shown, "the contributors' values do not combine to the sealed result")
     return ["digest", "contributors", "result"]
+
+
+def _check_counts(seal: SealRecord) -> None:
+    _check(sum(getattr(seal, state) for state in SEAT_STATES) == seal.fanout, "the seats do not add up")
+    within_owed = min(seal.waiting, seal.unknown) >= 0 and seal.waiting + seal.unknown <= seal.owed
+    _check(within_owed, "the waiting and unknown seats are not among the owed ones")
+    _check(seal.closed_by != "exhausted" or not seal.owed, "it closed as exhausted while seats were owed")
+    base = seal.fresh + seal.owed
+    _check(
+        seal.floor <= seal.quorum <= max(seal.floor, base), "the quorum does not fit the floor and the seats"
+    )
+    status = "complete" if seal.fresh >= seal.quorum else "partial" if seal.fresh >= seal.floor else "short"
+    _check(seal.status == status, f"the status is {seal.status}, and the counts make it {status}")
 
 
 def _columns(rows: NDArray[np.void], contributors: list[Contribution]) -> Values:

@@ -9,7 +9,7 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.limits import WAIT_S
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.seal import Status
+from tallyhouse.model.seal import ClosedBy, Status
 from tallyhouse.wire import api
 
 PAGE = 256
@@ -115,6 +115,11 @@ class Seal(Struct, kw_only=True):
     quorum: int
     floor: int
     fanout: int
+    waiting: Annotated[int, Meta(description="Owed seats that had no worker yet.")]
+    unknown: Annotated[int, Meta(description="Owed seats whose workers the cluster could not judge.")]
+    version: Annotated[str | None, Meta(description="Of its workers' handler; `*` if the job mixes them.")]
+    closed_by: ClosedBy
+    sealed_at: Annotated[float | None, Meta(description="Unix time, for people only.")]
     digest: str
 
 

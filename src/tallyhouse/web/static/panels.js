@@ -3,7 +3,12 @@
 import { $, arrivals, bar, ceiling, count, el, legend, percent, seconds, table, timeline } from "./draw.js";
 
 const ROWS = 50;
-const CLOSED = { quorum: "on its quorum", deadline: "at its deadline", decided: "once the vote was decided" };
+const CLOSED = {
+  quorum: "on its quorum",
+  deadline: "at its deadline",
+  decided: "once the vote was decided",
+  exhausted: "once no seat could add to it",
+};
 
 const pill = (text, kind = text) => el("span", `pill ${kind}`, text);
 const note = (text) => el("p", "dim", text);
@@ -78,20 +83,26 @@ export function showJobs(ranked, picked) {
 /** `round` is an explanation, or the reason why there is none. */
 export function showRound(round) {
   if (typeof round === "string") return $("round").replaceChildren(note(round));
-  const seats = Object.entries(round.seats);
+  const owed = ["running", "waiting", "unknown"].map((state) => [state, round[state]]);
+  const seats = Object.entries(round.seats).flatMap((seat) => (seat[0] === "owed" ? owed : [seat]));
   const zones = Object.entries(round.zones).slice(0, ROWS).map(([zone, states]) => [
     zoneName(zone), ...Object.values(states).map(count),
   ]);
-  const key = round.key === null ? "" : ` Key: ${round.key}`;
+  const facts = [
+    `Quorum ${count(round.quorum)}, floor ${count(round.floor)}, ${count(round.late)} late.`,
+    round.sealed_at !== null && `Sealed ${new Date(1000 * round.sealed_at).toLocaleString()}.`,
+    round.version && (round.version === "*" ? "Versions may mix." : `Version ${round.version}.`),
+    round.key !== null && `Key: ${round.key}`,
+  ];
   $("round").replaceChildren(
     el("p", "", pill(round.status), ` Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
-      el("span", "dim", `Quorum ${count(round.quorum)}, floor ${count(round.floor)}, ${count(round.late)} late.${key}`)),
-    arrivals(round, $("round").clientWidth),
+      el("span", "dim", facts.filter(Boolean).join(" "))),
     bar(seats, round.fanout),
     legend(seats.map(([state, amount]) => [state, `${count(amount)} ${state}`])),
     ...round.causes.map((cause) => el("p", "", cause)),
-    table(["Zone", ...seats.map(([state]) => `>${state}`)], zones),
     ...round.errors.map((error) => el("pre", "", error)),
+    arrivals(round, $("round").clientWidth),
+    table(["Zone", ...Object.keys(round.seats).map((state) => `>${state}`)], zones),
   );
 }
 
