@@ -14,8 +14,10 @@ from tallyhouse.drill.audit.findings import Findings
 from tallyhouse.drill.audit.job import audit_job
 from tallyhouse.drill.audit.live import audit_live
 from tallyhouse.drill.audit.seals import list_hash
+from tallyhouse.drill.audit.spans import Spans, spells_of
 from tallyhouse.drill.audit.truth import Truth
 from tallyhouse.drill.crew import ORDERS_FILE, Orders, restore
+from tallyhouse.drill.part import load_logs
 from tallyhouse.drill.plan import Plan
 from tallyhouse.model.outcome import Code
 
@@ -62,9 +64,8 @@ def kept(drill):
 
 @pytest.fixture
 def truth(kept):
-    logs = [restore(path, records.FleetLog) for path in kept.glob("fleet-*.msgpack")]
     plan = Plan(restore(kept / ORDERS_FILE, Orders).scenario)
-    return Truth(plan, logs, restore(kept / "troubles.msgpack", records.Troubles))
+    return Truth(plan, load_logs(kept), restore(kept / "troubles.msgpack", records.Troubles))
 
 
 @pytest.fixture
@@ -197,11 +198,11 @@ def test_a_false_complete(history, truth):
 def test_a_complete_bought_by_calling_the_living_silent(history, truth):
     seal = history.copies["a"][0]
     relist(history, 1, history.contributors[1][:-10])
-    reseal(history, 1, owed=0, silent=seal.silent + seal.owed + 10, quorum=24, elapsed=2.5)
-    history.readings[0].held[0] = history.job.first + 2.5
-    truth.steady = truth.steady.__class__(
-        np.array([(n, 0, 0, -9, 9) for n in range(100)], records.SPELL), np.zeros(0, records.SPELL)
+    reseal(
+        history, 1, owed=0, waiting=0, unknown=0, silent=seal.silent + seal.owed + 10, quorum=24, elapsed=2.5
     )
+    history.readings[0].held[0] = history.job.first + 2.5
+    truth.steady = Spans(spells_of(np.arange(100), -9, 9))
     assert broken(history, truth)["live workers' seats were left out of the base"] == 4
 
 
@@ -215,7 +216,7 @@ def test_seats_owed_by_the_long_dead(history, truth):
 def test_a_late_seal_is_excused_only_without_a_majority(history, truth):
     history.readings[0].held[ROUND - 1] = history.job.first + 0.5 + 3 + 1.01
     assert broken(history, truth) == {"a seal was more than a second late": 3}
-    truth.troubles.outages.append((2.0, 3.0))
+    truth.troubles.outages.append(records.Outage(2.0, 3.0, 3.0))
     assert not broken(history, truth)
 
 
@@ -230,7 +231,7 @@ def test_a_round_that_never_arrives(history, truth):
 def test_a_skipped_start_and_an_early_task(history, truth):
     reseal(history, skipped=1)
     found = broken(history, truth)
-    assert found["a start was skipped though there was a majority"] == 3
+    assert found["a start was skipped though no node was starved or lost"] == 3
     assert found["a task came before its round's scheduled start"] == 3
 
 
@@ -252,7 +253,8 @@ def test_a_wrong_count(kept, truth, after_s, count):
 
 def test_a_cut_off_node_that_gives_a_count(kept, truth):
     found = Findings()
-    truth.troubles.faults.append(records.Fault(do="isolate_node", node="b", whole=True, start=0, end=4))
+    fault = records.Fault(do="isolate_node", node="b", whole=True, start=0, lifted=4, end=4)
+    truth.troubles.faults.append(fault)
     audit_live(np.load(kept / "live.npy"), ["a", "b", "c"], truth, found)
     assert list(found.breaches) == ["a node that was cut off gave a count"]
 

@@ -11,8 +11,8 @@ from tallyhouse.drill.plan import Plan
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 
 
-def plan_of(name):
-    return Plan(scenario.load(SCENARIOS / f"{name}.toml"))
+def plan_of(name, relay=None):
+    return Plan(scenario.load(SCENARIOS / f"{name}.toml"), relay)
 
 
 def alive(plan, at):
@@ -41,7 +41,7 @@ def test_churn_replaces_workers_and_a_kill_does_not():
 
 def test_a_fraction_is_of_the_living_and_is_spread_over_hosts():
     plan = plan_of("storm")
-    for spell, chosen in plan.spells:
+    for spell, chosen, _ in plan.spells:
         assert alive(plan, spell.at_s)[chosen].all()
         assert len(chosen) == round(spell.fraction * alive(plan, spell.at_s).sum())
         assert np.bincount(plan.lots[chosen] % 16) == pytest.approx(len(chosen) / 16, rel=0.25)
@@ -50,6 +50,36 @@ def test_a_fraction_is_of_the_living_and_is_spread_over_hosts():
 def test_a_zone_goes_whole():
     plan = plan_of("uneven")
     assert sorted(np.bincount(plan.workers["zone"][alive(plan, 16.1)], minlength=4)) == [0, 7500, 7500, 7500]
+
+
+@pytest.mark.parametrize(("relay", "size"), [(None, 40), (400, 400)])
+def test_machines_are_picked_whole_and_their_relays_with_them(relay, size):
+    plan = plan_of("storm-machines", relay)
+    machine, zone = plan.workers["machine"], plan.workers["zone"]
+    assert set(np.bincount(machine[alive(plan, 9)])) == {size}
+    assert len(set(zip(machine[alive(plan, 9)], zone[alive(plan, 9)], strict=True))) == 40_000 // size
+    assert set(np.bincount(machine[alive(plan, 21)])) == {0, size} and alive(plan, 21).sum() == 28_000
+    dead = [fault for fault in plan.relay_faults if fault.end == np.inf]
+    assert len(dead) == 12_000 // size and {fault.harm for fault in dead} == {"frozen"}
+    assert all(plan.workers["dies"][machine == fault.machine].max() == fault.start for fault in dead)
+    cut = plan.spells[-1]
+    assert cut.machines == [fault.machine for fault in plan.relay_faults if fault.harm == "cut"]
+    assert set(cut.workers) == set(np.flatnonzero(alive(plan, 15) & np.isin(machine, cut.machines)))
+
+
+def test_relay_events_hit_a_share_of_the_living_machines():
+    plan = plan_of("storm-machines", 40)
+    for harm, start, end in ("killed", 38, 43), ("frozen", 52, 55):
+        hit = {fault.machine for fault in plan.relay_faults if fault[1:] == (harm, start, end)}
+        assert len(hit) == 100 and hit <= set(plan.workers["machine"][alive(plan, start)])
+
+
+def test_each_worker_has_one_host_in_the_part_that_has_its_relay():
+    plan = plan_of("storm-machines", 400)
+    hosts = {(part, host): plan.hosted(part, 3, host, 4) for part in range(3) for host in range(4)}
+    assert set(sum(hosts.values())) == {1}
+    for (part, _), mine in hosts.items():
+        assert set(plan.workers["machine"][mine]) == set(plan.relays_in(part, 3))
 
 
 def test_the_fastest_go_first():

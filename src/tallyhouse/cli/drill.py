@@ -19,6 +19,7 @@ from tallyhouse.drill.display import Display
 from tallyhouse.drill.figures import write_rounds
 from tallyhouse.drill.local import run_local
 from tallyhouse.drill.part import Verdict
+from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.remote import RemotePart, Share
 from tallyhouse.drill.scenario import Bound
 from tallyhouse.drill.usage import USAGE_FILE
@@ -55,8 +56,9 @@ OUTPUT = click.Path(dir_okay=False, writable=True, path_type=Path)
     "--auditors", metavar="HOST:PORT,...", help="With --profile: where parts 0, 1, ... listen for records."
 )
 def drill(
-    file: Path, report: Path | None, rounds: Path | None, usage: Path | None, tls: bool, scale: float,
-    keep: Path | None, profile: str | None, part: str | None, start_at: float | None, auditors: str | None,
+    file: Path, report: Path | None, rounds: Path | None, usage: Path | None, tls: bool,
+    scale: float, keep: Path | None, profile: str | None, part: str | None, start_at: float | None,
+    auditors: str | None,
 ) -> None:  # fmt: skip
     """Run a scenario against a real cluster, and audit every promise.
 
@@ -69,11 +71,12 @@ def drill(
     for path in report, rounds, usage:
         if path and not path.absolute().parent.is_dir():
             raise Invalid(f"cannot write {path}: there is no folder {path.parent}")
+    plan = Plan(scenario)
     with _folder(keep) as folder:
         run = (
-            RemotePart(scenario, share, folder, display).run()
+            RemotePart(plan, share, folder, display, keep is not None).run()
             if share
-            else run_local(scenario, folder, display, tls, keep is not None)
+            else run_local(plan, folder, display, tls, keep is not None)
         )
         verdict = _run(run)
         if verdict and usage:
@@ -94,7 +97,7 @@ def demo() -> None:
     scenario = scenarios.parse(resources.files("tallyhouse.drill").joinpath("demo.toml").read_text())
     display = Display(every_s=1)
     with _folder(None) as folder:
-        verdict = _run(run_local(scenario, folder, display))
+        verdict = _run(run_local(Plan(scenario), folder, display))
     assert verdict
     _finish(display, verdict, scenario.expect)
 

@@ -33,6 +33,7 @@ async def _collect_from(
 
     try:
         job = await client.job(name)
+        history.skipped = (await job.info()).skipped
         async for seal in job.seals(timeout=PATIENCE_S):
             seals.append(seal.record)
         async with asyncio.TaskGroup() as group:

@@ -12,12 +12,12 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from tallyhouse.drill.records import FleetLog, Troubles
+from tallyhouse.drill.records import Logs, Troubles
 from tallyhouse.drill.scenario import Scenario
 from tallyhouse.errors import Unavailable
 
 T = TypeVar("T")
-Role = Literal["fleet", "driver", "proxy"]
+Role = Literal["fleet", "relays", "driver", "proxy"]
 Stage = Literal["starting", "ready", "idle", "done"]
 STAGES: tuple[Stage, ...] = ("starting", "ready", "idle", "done")
 NOTE_S = 0.25
@@ -31,22 +31,32 @@ class Orders(Struct, kw_only=True):
     run: str  # tells this run's jobs from any other's
     worker_profile: str
     client_profile: str
+    relay: int | None = None  # workers behind each relay
     part: int = 0
     parts: int = 1
     auditors: int = 1  # the first parts also drive and audit the jobs
     fleets: int = 1  # processes on this machine
+    relay_hosts: int = 0
     drivers: int = 1
     keep: bool = False  # also save each job's history
     nodes: dict[str, str] = {}  # the real addresses behind the proxies
+    sockets: str = ""  # the folder in which relays listen
+
+    def relay_of(self, machine: int) -> str | None:
+        return f"{self.sockets}/{machine}" if self.relay else None
 
 
 class Start(Struct, tag=True):
     zero: float  # the start of the timed part, on this machine's monotonic clock
 
 
+class Stop(Struct, tag=True):
+    """The workers are done with their relays."""
+
+
 class Audit(Struct, tag=True):
     tasks: str  # a pattern for the files in the folder that hold these jobs' tasks
-    logs: list[FleetLog]
+    logs: Logs
     troubles: Troubles
     holders: dict[int, dict[str, str]]  # by shard: the names and addresses of the nodes to read from
 
@@ -61,7 +71,7 @@ class Heal(Struct, tag=True):
     node: str
 
 
-Signal = Start | Audit | Cut | Heal
+Signal = Start | Stop | Audit | Cut | Heal
 
 
 class Note(Struct, omit_defaults=True):

@@ -31,7 +31,7 @@ LAG_S = 0.02
 class Driver:
     def __init__(self, post: Post) -> None:
         self._post, orders = post, post.orders
-        self._plan = plan = Plan(orders.scenario)
+        self._plan = plan = Plan(orders.scenario, orders.relay)
         self._profile = load_profile(orders.client_profile)
         self._runs: list[JobRun] = []
         for job in plan.jobs[orders.part :: orders.auditors][post.index :: orders.drivers]:

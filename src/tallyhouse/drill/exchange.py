@@ -128,7 +128,7 @@ class Courier:
             if not theirs:
                 raise Unauthorized(
                     f"the auditor at {address[0]}:{address[1]} was given another profile, scenario, "
-                    "start time or number of parts"
+                    "--relay, start time or number of parts"
                 )
             half_trip_s = (time.time() - sent) / 2
             return theirs - sent - half_trip_s, half_trip_s

@@ -6,7 +6,9 @@ import itertools
 import os
 import shutil
 import signal
+import threading
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -15,7 +17,7 @@ import psutil
 from tallyhouse.drill import scenario as keys
 from tallyhouse.drill.clock import Clock
 from tallyhouse.drill.crew import Crew, Cut, Heal
-from tallyhouse.drill.records import Fault, Interval, Troubles
+from tallyhouse.drill.records import Fault, Interval, Outage, Troubles
 from tallyhouse.drill.scenario import Scenario
 from tallyhouse.drill.usage import Usage
 from tallyhouse.drill.watch import Watch
@@ -30,25 +32,48 @@ EARLY_S, LATE_S = 1.0, 5.0
 def declared(scenario: Scenario) -> Troubles:
     troubles = Troubles()
     for event in scenario.node_events():
-        start, end = event.at_s - EARLY_S, event.at_s + event.for_s + LATE_S
-        brief = event.do != "kill_node" and event.for_s < 2
+        start, lifted, end = event.at_s - EARLY_S, event.ends_s - EARLY_S, event.ends_s + LATE_S
+        if isinstance(event, keys.StarveNode):
+            troubles.starved.append((start, end))
+            continue
+        whole, brief = event.target != "gateway", event.do != "kill_node" and event.for_s < 2
         troubles.faults.append(
-            Fault(do=event.do, node=None, whole=event.target != "gateway", start=start, end=end, brief=brief)
+            Fault(do=event.do, node=None, whole=whole, start=start, lifted=lifted, end=end, brief=brief)
         )
         if event.target in ("majority", "all"):
-            troubles.outages.append((start, end))
+            troubles.outages.append(Outage(start, lifted, end))
     return troubles
 
 
-def outages(faults: list[Fault], nodes: int) -> list[Interval]:
+def outages(faults: list[Fault], nodes: int) -> list[Outage]:
     """The times when faults held too many nodes to leave a majority."""
     whole = [fault for fault in faults if fault.whole]
+    surely = _without_majority([(fault.node, fault.start, fault.lifted) for fault in whole], nodes)
+    maybe = _without_majority([(fault.node, fault.start, fault.end) for fault in whole], nodes)
+    return [
+        Outage(start, max((lifted for _, lifted in surely if start <= lifted <= end), default=start), end)
+        for start, end in maybe
+    ]
+
+
+def _without_majority(down: list[tuple[str | None, float, float]], nodes: int) -> list[Interval]:
     found: list[Interval] = []
-    edges = sorted({edge for fault in whole for edge in (fault.start, fault.end)})
+    edges = sorted({edge for _, *ends in down for edge in ends})
     for start, end in itertools.pairwise(edges):
-        if 2 * len({fault.node for fault in whole if fault.start <= start < fault.end}) >= nodes:
+        if 2 * len({node for node, since, until in down if since <= start < until}) >= nodes:
             found.append((found.pop()[0] if found and found[-1][1] == start else start, end))
     return found
+
+
+def starve(send: Callable[[int], None], event: keys.StarveNode, clock: Clock, over: threading.Event) -> None:
+    """Stop and continue processes with `send` until it is `over`. It blocks, and leaves them running."""
+    for period in itertools.count():
+        begins = event.at_s + period * event.period_s
+        if over.wait(begins + event.share * event.period_s - clock.now()):
+            return
+        send(signal.SIGSTOP)
+        over.wait(begins + event.period_s - clock.now())
+        send(signal.SIGCONT)
 
 
 class Saboteur:
@@ -64,6 +89,7 @@ class Saboteur:
         self._cluster, self._watch, self._usage, self._proxies = cluster, watch, usage, proxies
         self._clock, self._say = clock, say
         self._faults: list[Fault] = []
+        self._starved: list[Interval] = []
         self._held: set[str] = set()  # nodes under a fault
         self._restarting = asyncio.Lock()
 
@@ -85,7 +111,8 @@ class Saboteur:
                 for node in self._aim(event, jobs_led, random):
                     self._held.add(node)
                     group.create_task(self._strike(event, node))
-        return Troubles(faults=self._faults, outages=outages(self._faults, len(self._cluster.names)))
+        lost_majority = outages(self._faults, len(self._cluster.names))
+        return Troubles(faults=self._faults, outages=lost_majority, starved=self._starved)
 
     def _aim(self, event: keys.NodeEvent, jobs_led: dict[str, int], random: Random) -> list[str]:
         free = [name for name in self._cluster.names if name not in self._held]
@@ -110,16 +137,23 @@ class Saboteur:
             self._say(f"{event.do}: SIGTERM to node {node}")
             await asyncio.to_thread(cluster.terminate, node)
             self._say(f"node {node} has exited, and is starting")
+            lifted = self._clock.now()
             cluster.restart(node)
             await self._watch.wait_for(node, serving=True)
             self._say(f"node {node} is ready")
             self._held.remove(node)
-            self._faults.append(Fault(do=event.do, node=node, whole=True, start=start, end=self._clock.now()))
+            self._record(event.do, node, True, start, lifted)
+
+    def _record(self, do: str, node: str | None, whole: bool, start: float, lifted: float) -> None:
+        """A fault that ends now."""
+        end = self._clock.now()
+        self._faults.append(Fault(do=do, node=node, whole=whole, start=start, lifted=lifted, end=end))
 
     async def _strike(self, event: keys.NodeEvent, node: str) -> None:
         whole = event.target != "gateway"
         # Listing processes can take a second, which the probes on this loop would report as a failover.
-        pids = {} if whole else await asyncio.to_thread(self._cluster.pids, node)
+        needs_pids = not whole or isinstance(event, keys.StarveNode)
+        pids = await asyncio.to_thread(self._cluster.pids, node) if needs_pids else {}
         gateway = pids.get("gateway-0")
         if not whole and gateway is None:
             self._say(f"{event.do}: node {node} has no gateway running")
@@ -130,21 +164,36 @@ class Saboteur:
             self._say(f"{event.do}: {'' if whole else 'a gateway of '}node {node}, for {event.for_s:g} s")
             await self._clock.until(start + event.for_s)
         self._held.remove(node)
+        if isinstance(event, keys.StarveNode):
+            self._starved.append((start, self._clock.now()))
+            return
         if isinstance(event, keys.KillNode) and whole:
             await self._watch.wait_for(node, serving=event.disk != "kept")
             self._say(f"node {node} is back, with its disk {event.disk}")
         known = node if whole or event.do != "kill_node" else None
-        self._faults.append(Fault(do=event.do, node=known, whole=whole, start=start, end=self._clock.now()))
+        self._record(event.do, known, whole, start, start + event.for_s)
 
     @contextlib.asynccontextmanager
     async def _fault(self, event: keys.NodeEvent, node: str, pids: dict[str, int]) -> AsyncIterator[None]:
-        cluster, gateway = self._cluster, pids.get("gateway-0")
+        cluster = self._cluster
+        gateway = pids["gateway-0"] if event.target == "gateway" else None
         match event:
             case keys.IsolateNode():
                 ports = None if gateway is None else await asyncio.to_thread(_source_ports, gateway)
                 self._proxies.send(Cut(node, event.one_way, ports))
                 yield
                 self._proxies.send(Heal(node))
+            case keys.StarveNode():
+                send = partial(_signal, gateway or -pids["supervisor"])  # a node is a process group
+                over = threading.Event()
+                # A thread of its own keeps time better than this loop, and leaves the pool to short jobs.
+                thread = threading.Thread(target=starve, args=(send, event, self._clock, over))
+                thread.start()
+                try:
+                    yield
+                finally:
+                    over.set()
+                    thread.join()
             case keys.KillNode() if gateway is None:
                 await asyncio.to_thread(cluster.kill, node)
                 if event.disk != "kept":
@@ -176,9 +225,7 @@ class Saboteur:
             await asyncio.sleep(0.005)  # for writes that are under way
             await asyncio.to_thread(shutil.copytree, self._cluster.config(node).data, self._old_disk(node))
             self._cluster.resume(node)
-            self._faults.append(
-                Fault(do="pause_node", node=node, whole=True, start=start, end=self._clock.now())
-            )
+            self._record("pause_node", node, True, start, self._clock.now())
 
     def _swap_disk(self, node: str, disk: str) -> None:
         data = self._cluster.config(node).data
@@ -186,6 +233,11 @@ class Saboteur:
         shutil.rmtree(data)
         if disk == "old":
             shutil.copytree(self._old_disk(node), data)
+
+
+def _signal(pid: int, number: int) -> None:
+    with contextlib.suppress(ProcessLookupError):  # its supervisor has replaced it
+        os.kill(pid, number)
 
 
 def _source_ports(pid: int) -> list[int]:

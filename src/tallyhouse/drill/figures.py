@@ -11,17 +11,19 @@ from msgspec.structs import astuple
 
 from tallyhouse.drill.audit.findings import Findings, RoundRow
 from tallyhouse.drill.audit.live import LiveFigures
+from tallyhouse.drill.audit.recovery import longest_recovery_s
 from tallyhouse.drill.plan import Plan
-from tallyhouse.drill.records import FleetLog, added
+from tallyhouse.drill.records import RELAYED, SESSION, SPELL, Logs, added
 from tallyhouse.drill.report import NEVER, Report
 
 
 def make_report(
-    plan: Plan, found: Findings, live: LiveFigures, logs: Sequence[FleetLog], measured: dict[str, float]
+    plan: Plan, found: Findings, live: LiveFigures, logs: Logs, measured: dict[str, float]
 ) -> Report:
     """`measured` has the figures that come from watching the cluster."""
     duration_s = plan.scenario.duration_s
-    rounds = [row for row in found.rounds if plan.scenario.is_timed(row.start_s)]
+    starts = [row for row in found.rounds if plan.scenario.is_timed(row.start_s)]
+    rounds = [row for row in starts if row.status != "skipped"]
     coverage = sorted(row.fresh / row.fanout for row in rounds)
     answers_ms = sorted(found.answers_ms)
     worker_s = float(plan.worker_seconds().sum())
@@ -35,6 +37,8 @@ def make_report(
         "overdue_ms_max": found.overdue_ms,
         "complete_share": _ratio(sum(row.status == "complete" for row in rounds), len(rounds)),
         "short_share": _ratio(sum(row.status == "short" for row in rounds), len(rounds)),
+        "skipped_share": _ratio(len(starts) - len(rounds), len(starts)),
+        "recovery_ms_max": longest_recovery_s(plan, found.rounds) * 1000,
         "coverage_mean": _ratio(sum(coverage), len(rounds)),
         "coverage_p1": _rank(coverage, 0.01),
         "tasks_per_seat": _ratio(total("tasks", 0), sum(row.fanout for row in rounds)),
@@ -51,12 +55,15 @@ def make_report(
         "rounds": len(rounds),
         "skipped_starts": total("skipped", 0),
         "contributions_audited": total("audited", 0),
-        "frames_in_per_worker_s": _ratio(sum(log.frames_sent for log in logs), worker_s),
-        "frames_out_per_worker_s": _ratio(sum(log.frames_received for log in logs), worker_s),
-        "generator_lag_ms_p99": _level(added(log.lag_ms for log in logs), 0.99),
+        "relayed_share": _relayed_share(logs, duration_s),
+        "frames_in_per_worker_s": _ratio(sum(log.frames_sent for log in logs.fleets), worker_s),
+        "frames_out_per_worker_s": _ratio(sum(log.frames_received for log in logs.fleets), worker_s),
+        "generator_lag_ms_p99": _level(added(log.lag_ms for log in logs.fleets), 0.99),
+        "relay_lag_ms_p99": _level(added(log.lag_ms for log in logs.relays), 0.99) or 0.0,
         "reader_lag_ms_p99": _level(found.reader_lag_ms, 0.99),
-        "fleet_cores": sum(log.cpu_s for log in logs) / duration_s,
-        "clock_error_ms": max(log.clock_error_s for log in logs) * 1000,
+        "fleet_cores": sum(log.cpu_s for log in logs.fleets) / duration_s,
+        "relay_cores": sum(log.cpu_s for log in logs.relays) / duration_s,
+        "clock_error_ms": logs.clock_error_s * 1000,
         **measured,
     }
     return Report(**{name: _tidy(figure) for name, figure in figures.items()})
@@ -85,6 +92,14 @@ def _busiest_second(by_centisecond: dict[int, int]) -> int:
     moments = np.array(sorted(by_centisecond))
     before = np.cumsum([0, *(by_centisecond[moment] for moment in moments.tolist())])
     return int((before[np.searchsorted(moments, moments + 100)] - before[:-1]).max(initial=0))
+
+
+def _relayed_share(logs: Logs, duration_s: float) -> float | None:
+    """Of the time that workers spent connected."""
+    spells = np.frombuffer(b"".join(log.spells for log in logs.fleets), SPELL)
+    lasted_s = spells["end"].clip(0, duration_s) - spells["start"].clip(0, duration_s)
+    relayed_s, direct_s = (float(lasted_s[spells["kind"] == kind].sum()) for kind in (RELAYED, SESSION))
+    return _ratio(relayed_s, relayed_s + direct_s)
 
 
 def _slow_load(plan: Plan, tasks: dict[int, int]) -> float:

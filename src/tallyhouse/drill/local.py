@@ -16,7 +16,7 @@ from tallyhouse.drill.jobs import RESUME_S
 from tallyhouse.drill.part import Part, Verdict, machine_cores, size
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.proxy import reroute
-from tallyhouse.drill.scenario import IsolateNode, Scenario
+from tallyhouse.drill.scenario import IsolateNode
 from tallyhouse.drill.usage import Usage
 from tallyhouse.front.usage import read_usage
 from tallyhouse.node.local import LocalCluster
@@ -26,20 +26,21 @@ READY_S = 120.0
 
 
 async def run_local(
-    scenario: Scenario, folder: Path, display: Display, tls: bool = False, keep: bool = False
+    plan: Plan, folder: Path, display: Display, tls: bool = False, keep: bool = False
 ) -> Verdict:
+    scenario = plan.scenario
     cluster = LocalCluster(folder / "cluster", scenario.cluster.replicas, tls)
     try:
         orders = Orders(
             scenario=scenario,
             run="local",
             keep=keep,
+            relay=plan.relay,
             worker_profile=str(cluster.profile("worker")),
             client_profile=str(cluster.profile("client")),
         )
         if any(isinstance(event, IsolateNode) for event in scenario.events):
             orders.nodes = reroute(cluster)
-        plan = Plan(scenario)
         size(orders, plan, max(1, machine_cores() * 2 // 3))
         part = Part(orders, plan, folder, display)
         async with part.running():

@@ -4,7 +4,7 @@ Times are seconds from the start of the timed part.
 """
 
 import math
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +15,34 @@ from tallyhouse.drill.scenario import JobKind, Scenario
 ENDINGS = ("silent", "reset", "drain")
 WORKER = np.dtype(
     [("pool", "<u2"), ("zone", "<u2"), ("slow", "?"), ("ending", "u1"), ("renewed", "?"),
-     ("born", "<f8"), ("dies", "<f8")]
+     ("machine", "<u4"), ("born", "<f8"), ("dies", "<f8")]
 )  # fmt: skip
 TAIL_S = 2.0  # of load past the last timed deadline, so that its late work has rounds to join
+MACHINE_WORKERS = 40  # on each machine, when there are no relays
+DRAIN_S = 25.0  # after which a draining worker is killed
+
+Numbers = NDArray[np.intp]
+Harm = Literal["killed", "frozen", "cut"]
+# What becomes of a machine's relay in an event that picked the relay, or the whole machine.
+HARMS: dict[type[keys.Event], Harm] = {
+    keys.KillRelays: "killed",
+    keys.PauseRelays: "frozen",
+    keys.PauseWorkers: "frozen",
+    keys.PartitionWorkers: "cut",
+}
+
+
+class Spell(NamedTuple):
+    event: keys.WorkerSpell
+    workers: Numbers
+    machines: list[int]  # that were picked whole, so that workers born on them meanwhile are hit too
+
+
+class RelayFault(NamedTuple):
+    machine: int
+    harm: Harm
+    start: float
+    end: float
 
 
 class PlannedJob(NamedTuple):
@@ -29,8 +54,10 @@ class PlannedJob(NamedTuple):
 
 
 class Plan:
-    def __init__(self, scenario: Scenario) -> None:
-        self.scenario = scenario
+    def __init__(self, scenario: Scenario, relay: int | None = None) -> None:
+        """With `relay`, each machine has that many workers and a relay."""
+        self.scenario, self.relay = scenario, relay
+        self.machines = 0
         self._random = np.random.default_rng(scenario.seed)
         timeline = scenario.timeline()
         settled = max((event.at_s + getattr(event, "for_s", 0) for event in timeline), default=0)
@@ -39,7 +66,8 @@ class Plan:
         self.end = max(scenario.duration_s + deadline, settled) + TAIL_S
         self.last_deadline = self.end + deadline  # jobs close at `end`, and their open rounds finish
         self.workers = np.zeros(0, WORKER)  # the founders are born at minus infinity
-        self.spells: list[tuple[keys.WorkerSpell, NDArray[np.intp]]] = []
+        self.spells: list[Spell] = []
+        self.relay_faults: list[RelayFault] = []
         self.jobs: list[PlannedJob] = []
         self.stalls: dict[tuple[int, int], list[tuple[float, float]]] = {}  # by job and reader
         for index, pool in enumerate(scenario.workers):
@@ -52,6 +80,20 @@ class Plan:
             self._apply(event)
         self._renew(self.end)
         self.lots = self._random.permutation(len(self.workers))  # deals workers to hosts, whatever their fate
+        self.machine_lots = self._random.permutation(self.machines)
+
+    def hosted(self, part: int, parts: int, host: int, hosts: int) -> NDArray[np.bool_]:
+        """The workers of one fleet process. Those behind a relay are in the same part as it."""
+        if self.relay:
+            in_part = self.machine_lots[self.workers["machine"]] % parts == part
+        else:
+            in_part = self.lots % parts == part
+        mine: NDArray[np.bool_] = in_part & (self.lots // parts % hosts == host)
+        return mine
+
+    def relays_in(self, part: int, parts: int) -> Numbers:
+        """The machines whose relays run in this part."""
+        return np.flatnonzero(self.machine_lots % parts == part) if self.relay else np.zeros(0, np.intp)
 
     def _apply(self, event: keys.AnyEvent) -> None:
         match event:
@@ -60,11 +102,24 @@ class Plan:
             case keys.AddWorkers():
                 self._hire(event.pool, self._moments(event.at_s, event.over_s, event.count))
             case keys.WorkerSpell():
-                self.spells.append((event, self._pick(event.at_s, event.fraction, event.pick)))
+                workers = self._pick(event.at_s, event.fraction, event.pick)
+                machines = self._machines_of(workers) if event.pick == "machine" else []
+                self.spells.append(Spell(event, workers, machines))
+                self._harm_relays(event, machines)
+            case keys.RelayEvent():
+                self._harm_relays(event, self._machines_of(self._pick(event.at_s, event.fraction, "machine")))
             case keys.StallReaders():
                 self._stall(event)
             case keys.ReplaceJobs():
                 self._replace_jobs(event)
+
+    def _machines_of(self, workers: Numbers) -> list[int]:
+        machines: list[int] = np.unique(self.workers["machine"][workers]).tolist()
+        return machines
+
+    def _harm_relays(self, event: keys.Event, machines: list[int]) -> None:
+        if harm := HARMS.get(type(event)):
+            self.relay_faults += [RelayFault(each, harm, event.at_s, event.ends_s) for each in machines]
 
     def _moments(self, at: float, over: float, count: int) -> NDArray[np.float64]:
         return at + over * self._random.random(count)
@@ -75,6 +130,10 @@ class Plan:
         new["pool"], new["born"], new["renewed"] = index, born, True
         new["zone"] = np.arange(len(new)) % pool.zones
         new["slow"][self._random.permutation(len(new))[: round(pool.slow.fraction * len(new))]] = True
+        size = self.relay or MACHINE_WORKERS
+        by_zone = np.argsort(new["zone"], kind="stable")
+        new["machine"][by_zone] = self.machines + np.arange(len(new)) // size
+        self.machines += math.ceil(len(new) / size)
         self._add(new)
 
     def _add(self, new: NDArray[np.void]) -> None:
@@ -90,8 +149,12 @@ class Plan:
             self.workers["renewed"][due] = False
             self._add(heirs)
 
-    def _pick(self, at: float, fraction: float, pick: keys.Pick) -> NDArray[np.intp]:
+    def _pick(self, at: float, fraction: float, pick: keys.Pick) -> Numbers:
         alive = np.flatnonzero((self.workers["born"] <= at) & (self.workers["dies"] > at))
+        if pick == "machine":
+            machines = self._random.permutation(self._machines_of(alive))
+            chosen = machines[: round(fraction * len(machines))]
+            return alive[np.isin(self.workers["machine"][alive], chosen)]
         order = self._random.permutation(alive)
         if pick != "random" and len(order):
             order = order[np.argsort(self._rank(self.workers[order], pick), kind="stable")]
@@ -111,11 +174,25 @@ class Plan:
 
     def _kill(self, event: keys.KillWorkers) -> None:
         victims = self._pick(event.at_s, event.fraction, event.pick)
-        moments = self._moments(event.at_s, event.over_s, len(victims))
+        if event.pick == "machine":
+            moments = self._kill_machines(event, self._machines_of(victims))[self.workers["machine"][victims]]
+        else:
+            moments = self._moments(event.at_s, event.over_s, len(victims))
         self.workers["renewed"][victims] = False
         sooner = moments < self.workers["dies"][victims]
         self.workers["dies"][victims[sooner]] = moments[sooner]
         self.workers["ending"][victims[sooner]] = ENDINGS.index(event.how)
+
+    def _kill_machines(self, event: keys.KillWorkers, machines: list[int]) -> NDArray[np.float64]:
+        """Return a moment for every machine, at which it dies if it is one of these."""
+        moments = self._moments(event.at_s, event.over_s, self.machines)
+        harm: Harm = "frozen" if event.how == "silent" else "killed"
+        notice_s = DRAIN_S if event.how == "drain" else 0
+        for machine in machines:
+            self.relay_faults.append(RelayFault(machine, harm, float(moments[machine]) + notice_s, math.inf))
+        unborn = np.isin(self.workers["machine"], machines) & (self.workers["born"] > event.at_s)
+        self.workers["born"][unborn] = self.workers["dies"][unborn] = math.inf
+        return moments
 
     def _found_jobs(self, kind: JobKind) -> None:
         for rank in range(kind.count):

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -28,12 +29,13 @@ RESENT = 2  # a further row, for a result that was sent again after its outcome
 WRONG_INPUT = 4
 STRANDED = 8  # its worker was still alive when the drill gave up waiting
 
-# A stretch of one worker's life. `node` indexes FleetLog.nodes, for a session.
+# A stretch of one worker's life. For a session, `node` is the one that served it, and indexes FleetLog.nodes.
 SPELL = np.dtype([("worker", "<u4"), ("kind", "<u2"), ("node", "<u2"), ("start", "<f8"), ("end", "<f8")])
 pack_spell = struct.Struct("<IHHdd").pack
-SESSION = 0  # from a Welcome to the last frame heard on that connection
+SESSION = 0  # from a Welcome until the worker knew that the connection was over
 GONE = 1  # unborn, dead, frozen or cut off
 DOUBT = 2  # muted, draining, or in a process that stalled: it may rightly be thought live or not
+RELAYED = 3  # a session through the worker's relay, which also ends when the relay turns to another node
 
 IDENTITY = np.dtype([("worker", "<u4"), ("id", "<u8")])
 pack_identity = struct.Struct("<IQ").pack
@@ -53,23 +55,56 @@ class FleetLog(Struct, kw_only=True):
     frames_sent: int
     frames_received: int
     cpu_s: float
+
+
+class RelayLog(Struct, kw_only=True):
+    """What one process of relays records. The totals cover the timed part."""
+
+    down: list[tuple[int, float, float]]  # a machine, and a time when its relay was harmed or stalled
+    lag_ms: dict[int, int]
+    cpu_s: float
+
+
+class Logs(Struct, kw_only=True):
+    """Those of one part, or of all."""
+
+    fleets: list[FleetLog] = []
+    relays: list[RelayLog] = []
     clock_error_s: float = 0.0
+
+    def absorb(self, other: "Logs") -> None:
+        self.fleets += other.fleets
+        self.relays += other.relays
+        self.clock_error_s = max(self.clock_error_s, other.clock_error_s)
 
 
 class Fault(Struct, frozen=True, kw_only=True):
-    """A node fault. It ends when the node could serve again."""
+    """A node fault. Its node could serve again no sooner than `lifted`, and no later than `end`."""
 
     do: str
     node: str | None  # None where the drill cannot tell whose workers it hit
     whole: bool  # it hit all of a node's processes
     start: float
+    lifted: float
     end: float
     brief: bool = False  # too short for its workers to have left
 
 
+class Outage(NamedTuple):
+    """A time without a majority, whose ends are those of a Fault."""
+
+    start: float
+    lifted: float
+    end: float
+
+
 class Troubles(Struct, kw_only=True):
-    faults: list[Fault] = []
-    outages: list[Interval] = []  # times without a majority
+    faults: list[Fault] = []  # starving is not one, since it excuses nothing that they do
+    outages: list[Outage] = []
+    starved: list[Interval] = []
+
+    def of_any_kind(self) -> list[Interval]:
+        return [*self.starved, *((fault.start, fault.end) for fault in self.faults)]
 
 
 @dataclass
@@ -87,6 +122,7 @@ class JobHistory:
     readings: list[Reading]
     shard: int = 0
     closing: bool = False
+    skipped: int = 0  # starts in all, as the job reports them at the end
     submitted: list[float] = field(default_factory=list)  # when a closed loop asked for each round
     copies: dict[str, list[SealRecord]] = field(default_factory=dict)  # the seals that each node serves
     contributors: dict[int, Rows] = field(default_factory=dict)  # by round

@@ -21,8 +21,7 @@ from tallyhouse.drill.faults import declared
 from tallyhouse.drill.jobs import RESUME_S
 from tallyhouse.drill.part import Part, Verdict, machine_cores, size
 from tallyhouse.drill.plan import Plan
-from tallyhouse.drill.records import FleetLog, TaskFiles
-from tallyhouse.drill.scenario import Scenario
+from tallyhouse.drill.records import Logs, TaskFiles
 from tallyhouse.drill.usage import Usage
 from tallyhouse.errors import Invalid
 
@@ -39,10 +38,12 @@ class Share(NamedTuple):
 
 
 class RemotePart:
-    def __init__(self, scenario: Scenario, share: Share, folder: Path, display: Display) -> None:
+    def __init__(self, plan: Plan, share: Share, folder: Path, display: Display, keep: bool) -> None:
         self._share, self._folder = share, folder
         orders = Orders(
-            scenario=scenario,
+            scenario=plan.scenario,
+            relay=plan.relay,
+            keep=keep,
             run=f"{share.start_at:.0f}",
             worker_profile=share.profile,
             client_profile=share.profile,
@@ -50,11 +51,11 @@ class RemotePart:
             parts=share.parts,
             auditors=len(share.auditors),
         )
-        plan = Plan(scenario)
         size(orders, plan, max(1, machine_cores() - 1))
         self._part = Part(orders, plan, folder, display)
         # Parts that disagree on anything that matters cannot exchange a byte.
-        agreed = load_profile(share.profile).token, scenario, share.parts, share.start_at, len(share.auditors)
+        token = load_profile(share.profile).token
+        agreed = token, plan.scenario, plan.relay, share.parts, share.start_at, len(share.auditors)
         key = hashlib.sha256(msgspec.msgpack.encode(agreed)).digest()
         self._courier, self._inbox = Courier(key, share.part), Inbox(key, share.parts, self._store)
 
@@ -73,7 +74,7 @@ class RemotePart:
                 await self._inbox.gather(kind, range(share.parts), HANDOVER_S)
             return await self._audit()
 
-    async def _play(self) -> list[FleetLog]:
+    async def _play(self) -> Logs:
         share, part, first = self._share, self._part, self._share.auditors[0]
         ahead_s, error_s = await self._courier.compare_clocks(first, share.start_at - time.time())
         clock = Clock(time.monotonic() + share.start_at - ahead_s - time.time() - part.plan.begin)
@@ -89,11 +90,10 @@ class RemotePart:
             logs = await part.play(clock, announce_nodes=True)
         ahead_s, last_error_s = await self._courier.compare_clocks(first, HANDOVER_S)
         drift_s = abs(clock.unix(part.plan.begin) + ahead_s - share.start_at)
-        for log in logs:
-            log.clock_error_s = error_s + max(0, drift_s - error_s - last_error_s)
+        logs.clock_error_s = error_s + max(0, drift_s - error_s - last_error_s)
         return logs
 
-    async def _hand_over(self, logs: list[FleetLog]) -> None:
+    async def _hand_over(self, logs: Logs) -> None:
         auditors, jobs = self._share.auditors, len(self._part.plan.jobs)
         tasks = await asyncio.to_thread(TaskFiles, self._folder.glob("tasks-*.npy"), jobs)
         for index in random.sample(range(len(auditors)), len(auditors)):
@@ -112,9 +112,9 @@ class RemotePart:
 
     async def _audit(self) -> Verdict | None:
         share, part = self._share, self._part
-        logs = [
-            log for each in range(share.parts) for log in restore(self._path(Kind.LOGS, each), list[FleetLog])
-        ]
+        logs = Logs()
+        for each in range(share.parts):
+            logs.absorb(restore(self._path(Kind.LOGS, each), Logs))
         troubles = declared(part.plan.scenario)
         found = await part.audit(self._path(Kind.TASKS, "*").name, logs, troubles)
         if share.part:

@@ -17,6 +17,8 @@ class Report(Struct, kw_only=True):
     failover_ms_max: float
     complete_share: float | None
     short_share: float | None
+    skipped_share: float | None
+    recovery_ms_max: float
     coverage_mean: float | None
     coverage_p1: float | None
     tasks_per_seat: float | None
@@ -32,14 +34,17 @@ class Report(Struct, kw_only=True):
     skipped_starts: int
     contributions_audited: int
     coordinator_cores: float | None = None
+    relay_cores: float
     gateway_cores: float | None = None
     replica_cores: float | None = None
     front_cores: float | None = None
     coordinator_rss_mb: float | None = None
     disk_mb_per_s: float | None = None
+    relayed_share: float | None
     frames_in_per_worker_s: float | None
     frames_out_per_worker_s: float | None
     generator_lag_ms_p99: float | None
+    relay_lag_ms_p99: float
     reader_lag_ms_p99: float | None
     fleet_cores: float
     clock_error_ms: float

@@ -21,7 +21,7 @@ Factor = Annotated[float, Meta(gt=0, le=1e6)]
 Count = Annotated[int, Meta(ge=0, le=10_000_000)]
 Fanout = Annotated[int, Meta(ge=1, le=limits.FANOUT)]
 Size = Annotated[int, Meta(ge=1, le=limits.VALUE_BYTES - 64)]
-Pick = Literal["random", "zone", "fastest"]
+Pick = Literal["random", "zone", "fastest", "machine"]
 
 
 class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -112,6 +112,11 @@ class Event(Table, frozen=True, kw_only=True, tag_field="do"):
     def do(self) -> str:
         return str(self.__struct_config__.tag)
 
+    @property
+    def ends_s(self) -> float:
+        lasts_s: float = getattr(self, "for_s", getattr(self, "over_s", 0))
+        return self.at_s + lasts_s
+
 
 class KillWorkers(Event, frozen=True, tag="kill_workers"):
     fraction: Share
@@ -175,6 +180,26 @@ class IsolateNode(NodeFault, frozen=True, tag="isolate_node"):
     one_way: bool = False
 
 
+class StarveNode(NodeFault, frozen=True, kw_only=True, tag="starve_node"):
+    """Its processes run for only the first `share` of each period."""
+
+    share: SomeShare
+    period_s: Period = 0.1
+
+
+class RelayEvent(Event, frozen=True):
+    fraction: Share
+    for_s: Seconds
+
+
+class KillRelays(RelayEvent, frozen=True, tag="kill_relays"):
+    pass
+
+
+class PauseRelays(RelayEvent, frozen=True, tag="pause_relays"):
+    pass
+
+
 class StallReaders(Event, frozen=True, tag="stall_readers"):
     fraction: Share
     for_s: Seconds
@@ -187,7 +212,8 @@ class ReplaceJobs(Event, frozen=True, tag="replace_jobs"):
 
 AnyEvent = (
     KillWorkers | AddWorkers | PauseWorkers | MuteHeartbeats | PartitionWorkers | SlowWorkers
-    | KillNode | PauseNode | IsolateNode | RestartNode | StallReaders | ReplaceJobs
+    | KillNode | PauseNode | IsolateNode | RestartNode | StarveNode | KillRelays | PauseRelays
+    | StallReaders | ReplaceJobs
 )  # fmt: skip
 
 

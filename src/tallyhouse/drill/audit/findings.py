@@ -28,7 +28,7 @@ class Breach(Struct):
 
 
 class RoundRow(Struct, array_like=True, gc=False):
-    """A scheduled round. One that never sealed is `missing`."""
+    """A scheduled round. One that never sealed is `missing`, and a start shed as overloaded is `skipped`."""
 
     job: int
     round: int
@@ -46,13 +46,24 @@ class RoundRow(Struct, array_like=True, gc=False):
     failed: int = 0
     unoffered: int = 0
     late: int = 0
+    waiting: int = 0
+    unknown: int = 0
+
+
+class Vacancy(Struct):
+    """A seal that left seats unoffered, though `surplus` more live workers had no seat than were awaited."""
+
+    at_s: float
+    surplus: int
+    example: str
 
 
 class Findings(Struct):
-    """Except for breaches, rounds and the audited total, these cover the timed part."""
+    """Except for breaches, rounds, vacancies and the audited total, these cover the timed part."""
 
     breaches: dict[str, Breach] = {}  # by rule
     rounds: list[RoundRow] = []
+    vacancies: list[Vacancy] = []
     answers_ms: list[float] = []
     overdue_ms: float = 0.0
     totals: dict[str, int] = {}
@@ -80,6 +91,7 @@ class Findings(Struct):
         for breach in other.breaches.values():
             self.broke(breach.promise, breach.rule, *breach.examples, count=breach.count)
         self.rounds += other.rounds
+        self.vacancies += other.vacancies
         self.answers_ms += other.answers_ms
         self.overdue_ms = max(self.overdue_ms, other.overdue_ms)
         self.tally(**other.totals)

@@ -1,13 +1,13 @@
 """Promise 6: each sample of the live count, held between bounds from what really happened."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.drill import records
 from tallyhouse.drill.audit.findings import Findings
-from tallyhouse.drill.audit.truth import STALE_S, Truth
+from tallyhouse.drill.audit.truth import STALE_S, Truth, touches
 from tallyhouse.drill.records import Rows
 
 # The stalenesses tried, in seconds. A count that fits none of them is reported as twice the last.
@@ -21,6 +21,10 @@ class LiveFigures(NamedTuple):
     stale_ms_max: float
     unknown_share: float | None
     shortfall_share: float
+
+
+def slip_of(live: Any) -> Any:
+    return SLIP_WORKERS + SLIP_SHARE * live
 
 
 def audit_live(samples: Rows, nodes: list[str], truth: Truth, found: Findings) -> LiveFigures:
@@ -41,6 +45,7 @@ def audit_live(samples: Rows, nodes: list[str], truth: Truth, found: Findings) -
     )  # fmt: skip
     is_timed = truth.plan.scenario.is_timed
     in_touch = judged & is_timed(samples["asked"]) & ~_faulted(samples, nodes, truth, cut_off=False)
+    in_touch &= ~touches(truth.troubles.starved, samples["asked"] - STALE_S, samples["got"])
     said = samples["count"][in_touch & (samples["count"] != records.NO_ANSWER)]
     timed = is_timed(counts["asked"])
     return LiveFigures(
@@ -82,7 +87,7 @@ def _staleness(counts: Rows, truth: Truth) -> NDArray[np.float64]:
             break
         least, most = _bounds(counts[open_], truth, step_s)
         said = counts["count"][open_]
-        stale_s[open_[(said >= least * (1 - SLIP_SHARE) - SLIP_WORKERS) & (said <= most)]] = step_s
+        stale_s[open_[(said >= least - slip_of(least)) & (said <= most)]] = step_s
     return stale_s
 
 

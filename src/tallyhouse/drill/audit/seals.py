@@ -77,17 +77,32 @@ def _status_faults(job: PlannedJob, seal: SealRecord) -> Iterator[str]:
     quorum = max(floor, _ceil_share(job.kind.quorum, seal.fresh + seal.owed))
     status = "complete" if seal.fresh >= quorum else "partial" if seal.fresh >= floor else "short"
     seats = (seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered)
-    if min(seats) < 0 or not sum(seats) == seal.fanout == job.fanout:
+    running = seal.owed - seal.waiting - seal.unknown
+    if min(*seats, running, seal.waiting, seal.unknown) < 0 or not sum(seats) == seal.fanout == job.fanout:
         yield "a seal does not account for every seat"
     if (seal.floor, seal.quorum) != (floor, quorum):
         yield "a floor or quorum is miscalculated"
     if seal.status != status:
         yield "a status does not follow from the seat counts"
-    if seal.fresh < quorum and (seal.closed_by != "deadline" or seal.elapsed < job.kind.deadline_s - 1e-6):
+    if seal.closed_by == "exhausted":
+        if seal.owed or seal.unoffered:
+            yield "a round was called exhausted while seats could still answer"
+    elif seal.fresh < quorum and (seal.closed_by != "deadline" or seal.elapsed < job.kind.deadline_s - 1e-6):
         yield "a round closed before both its quorum and its deadline"
 
 
 def _account(seal: SealRecord) -> str:
-    names = ("floor", "quorum", "fresh", "owed", "silent", "failed", "unoffered", "late")
+    names = (
+        "floor",
+        "quorum",
+        "fresh",
+        "owed",
+        "waiting",
+        "unknown",
+        "silent",
+        "failed",
+        "unoffered",
+        "late",
+    )
     counts = ", ".join(f"{name} {getattr(seal, name)}" for name in names)
     return f"{seal.status} by {seal.closed_by} at {seal.elapsed:.3f} s, {counts}"

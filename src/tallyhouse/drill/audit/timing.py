@@ -7,11 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.drill.audit.findings import Findings, RoundRow
-from tallyhouse.drill.audit.truth import Times, Truth
+from tallyhouse.drill.audit.spans import Times
+from tallyhouse.drill.audit.truth import Truth, touches
 from tallyhouse.drill.records import JobHistory, Reading
 from tallyhouse.model.seal import SealRecord
 
 GRACE_S = 1.0  # past the deadline
+RECOVERY_S = 5.0  # from the end of an overload to full service
 CLOSE_RACE_S = 1.0  # a start this near to the job's closing may or may not happen
 CATCH_UP_S = 1.0  # for a reader to read its backlog after a stall
 
@@ -54,7 +56,7 @@ def check_timing(history: JobHistory, seals: list[SealRecord], truth: Truth, fou
         answer_ms = (max(timely, default=math.nan) - start) * 1000
         found.rounds.append(_row(history, number, start, answer_ms, seal))
         early = min(times, default=math.inf) < start + job.kind.deadline_s - truth.slack_s - 0.05
-        if seal and seal.status != "complete" and early:
+        if seal and seal.status != "complete" and seal.closed_by != "exhausted" and early:
             example = f"job {job.number} round {number} was {seal.status} after {answer_ms:.0f} ms"
             found.broke(4, "a round closed before both its quorum and its deadline", example)
     return schedule
@@ -75,25 +77,29 @@ def _scheduled_starts(
             slot += 1
         starts.append(job.first + slot * every)
         slot += 1
+    unsealed_skips = history.skipped - sum(seal.skipped for seal in seals)
     while (start := job.first + slot * every) < job.closes - CLOSE_RACE_S:
-        if not truth.in_outage(start - GRACE_S, start + GRACE_S):
+        if unsealed_skips > 0:
+            _judge_skip(history, start, truth, found)
+            unsealed_skips -= 1
+        elif not truth.in_outage(start - GRACE_S, start + GRACE_S):
             starts.append(start)
         slot += 1
     return starts
 
 
 def _judge_skip(history: JobHistory, start: float, truth: Truth, found: Findings) -> None:
+    """A start that the cluster says it skipped: for lack of a majority, or else as overloaded."""
     job = history.job
-    timed = truth.plan.scenario.is_timed(start)
-    found.tally(skipped=timed)
-    if not truth.in_outage(start - GRACE_S, start + GRACE_S):
-        found.broke(
-            3, "a start was skipped though there was a majority", f"job {job.number} at {start:.2f} s"
-        )
-        found.rounds.append(_row(history, 0, start, math.inf, None))
-        if timed:
-            found.answers_ms.append(math.inf)
-            found.overdue_ms = math.inf
+    found.tally(skipped=truth.plan.scenario.is_timed(start))
+    if truth.in_outage(start - GRACE_S, start + GRACE_S):
+        return
+    found.rounds.append(
+        RoundRow(job.number, 0, history.shard, start, math.nan, math.nan, "skipped", "", job.fanout)
+    )
+    if not touches(truth.troubles.of_any_kind(), start - RECOVERY_S, start + GRACE_S):
+        example = f"job {job.number} at {start:.2f} s"
+        found.broke(3, "a start was skipped though no node was starved or lost", example)
 
 
 def _stalled(reading: Reading, start: float, held: float) -> bool:
@@ -111,7 +117,7 @@ def _judge(
 ) -> None:
     deadline = start + history.job.kind.deadline_s
     due = deadline
-    for lost, regained in truth.troubles.outages:
+    for lost, _, regained in truth.troubles.outages:
         if lost <= due + GRACE_S:
             due = max(due, regained)
     for held in times:
@@ -135,4 +141,5 @@ def _row(
     return RoundRow(
         job, number, shard, start, answer_ms, seal.elapsed * 1000, seal.status, seal.closed_by, fanout,
         seal.quorum, seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered, seal.late,
+        seal.waiting, seal.unknown,
     )  # fmt: skip

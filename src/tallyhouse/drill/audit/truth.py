@@ -1,94 +1,112 @@
-"""What really happened to each worker: when it was surely live, and when it was surely gone."""
+"""What really happened to each worker, and so what the cluster may say of it.
 
-from collections.abc import Sequence
+The drill cannot see what a failure detector made of a muted worker, so it gives bounds and not labels:
+
+- A worker is *gone* while it is unborn, dead, frozen or cut off.
+- It is *away* while it has no session, or one whose gateway or relay is under a fault. That is the
+  coordinator's trouble, and no evidence about the worker.
+- It is *steady*, and must be in the live count, while it runs unmuted and is not away, or is only moving.
+- It is *due*, and its seats must be in the base, while it runs unmuted, unless it has been away for longer
+  than promise 4's grace. Moving and reconnecting excuse nothing by themselves.
+
+Starving a node is not a fault here, so it makes no worker away.
+"""
+
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.drill import records
+from tallyhouse.drill.audit.joins import Mask
+from tallyhouse.drill.audit.spans import Spans, overlap, spells_of
 from tallyhouse.drill.plan import Plan
-from tallyhouse.drill.records import Fault, FleetLog, Rows, Troubles
+from tallyhouse.drill.records import Fault, FleetLog, Interval, Logs, Rows, Troubles
 
-Times = NDArray[np.float64]
-LANE_S = 2.0**19  # each worker has a lane this long on one number line, so that all are handled at once
-EDGE_S = LANE_S / 2 - 1
 STALE_S = 2.0  # what promise 6 allows
+GRACE_SHARE, LONGEST_GRACE_S = 0.1, 3.0  # what promise 4 gives workers that are away
 SLACK_S = 0.005  # for float32 times, and for a clock read just before or after the deed
+MOVE_S = 0.3  # between two sessions. It is about a heartbeat's gap, so the cluster never stopped hearing it.
+CLAIM_S = 0.1  # from a Welcome until the gateway has heard which seats the worker holds
+RETURN_S = 1.0  # for the seats of a worker that outstayed its grace to be owed again
 
 
-def _place(worker: Any, time: Any) -> Times:
-    placed: Times = np.asarray(worker) * LANE_S + np.clip(np.asarray(time, np.float64), -EDGE_S, EDGE_S)
-    return placed
+def grace_s(deadline_s: float) -> float:
+    """For the workers of a lost minority, gateway or relay."""
+    return min(GRACE_SHARE * deadline_s, LONGEST_GRACE_S)
 
 
-class Spans:
-    """For each worker, the times that some `inside` spell covers and no `outside` spell does."""
-
-    def __init__(self, inside: Rows, outside: Rows) -> None:
-        spells = np.concatenate([inside, outside])
-        weights = np.where(np.arange(len(spells)) < len(inside), 1, -len(spells))
-        real = spells["end"] > spells["start"]
-        spells, weights = spells[real], weights[real]
-        edges = np.concatenate([_place(spells["worker"], spells[side]) for side in ("start", "end")])
-        order = np.argsort(edges, kind="stable")
-        covered = np.cumsum(np.concatenate([weights, -weights])[order]) > 0
-        turns = edges[order][np.diff(covered, prepend=False)]
-        self._starts, self._ends = turns[0::2], turns[1::2]
-
-    def cover(self, worker: NDArray[np.integer[Any]], start: Times, end: Times) -> NDArray[np.bool_]:
-        """Whether one span holds each worker's whole interval."""
-        after = np.searchsorted(self._starts, _place(worker, start), "right")
-        covered: NDArray[np.bool_] = np.append(-np.inf, self._ends)[after] >= _place(worker, end)
-        return covered
-
-    def count(self, start: Times, end: Times, reach_s: float) -> NDArray[np.intp]:
-        """At least how many workers are covered all the way from each `start - reach_s` to its `end`."""
-        long = self._ends - self._starts > reach_s
-        lanes = np.round(self._starts[long] / LANE_S) * LANE_S
-        begun = np.searchsorted(np.sort(self._starts[long] - lanes), start - reach_s, "right")
-        over = np.searchsorted(np.sort(self._ends[long] - lanes), end)
-        covered: NDArray[np.intp] = np.maximum(begun - over, 0)
-        return covered
+def touches(intervals: Iterable[Interval], start: Any, end: Any) -> Mask:
+    """Whether the time from each start to its end touches one of the intervals."""
+    touched = np.zeros(np.shape(start), bool)
+    for since, until in intervals:
+        touched |= (start <= until) & (end >= since)
+    return touched
 
 
 class Truth:
-    def __init__(self, plan: Plan, logs: Sequence[FleetLog], troubles: Troubles) -> None:
+    def __init__(self, plan: Plan, logs: Logs, troubles: Troubles) -> None:
         self.plan = plan
         self.troubles = troubles
-        self.slack_s = SLACK_S + 2 * max((log.clock_error_s for log in logs), default=0)
+        self.slack_s = SLACK_S + 2 * logs.clock_error_s
         self.ids = np.zeros(len(plan.workers), np.uint64)
-        known = np.frombuffer(b"".join(log.identities for log in logs), records.IDENTITY)
+        known = np.frombuffer(b"".join(log.identities for log in logs.fleets), records.IDENTITY)
         self.ids[known["worker"]] = known["id"]
-        spells = np.frombuffer(b"".join(log.spells for log in logs), records.SPELL)
-        nodes = np.concatenate([_nodes_of(log) for log in logs] or [np.zeros(0, str)])
-        in_session = spells["kind"] == records.SESSION
-        sessions = spells[in_session]
-        hit = [_hit_by(fault, sessions, nodes[in_session]) for fault in troubles.faults]
-        self.steady = Spans(sessions, np.concatenate([spells[~in_session], *hit]))
-        self.gone = Spans(spells[spells["kind"] == records.GONE], spells[:0])
+        self.relays_down = [down for log in logs.relays for down in log.down]
+        spells = np.frombuffer(b"".join(log.spells for log in logs.fleets), records.SPELL)
+        in_session = np.isin(spells["kind"], (records.SESSION, records.RELAYED))
+        sessions, ailments = spells[in_session], spells[~in_session]
+        hit = self._hit(sessions, _nodes_of(logs.fleets)[in_session])
 
-    def in_outage(self, start: Any, end: Any) -> NDArray[np.bool_]:
+        self._always = spells_of(np.arange(len(plan.workers)), -np.inf, np.inf)
+        self._away = Spans(self._always, Spans(sessions, hit).spells).spells
+        away_since = self._away["worker"], self._away["start"], self._away["start"]
+        moving = (self._away["end"] - self._away["start"] < MOVE_S) & ~Spans(hit).cover(*away_since)
+        self.steady = Spans(np.concatenate([sessions, self._away[moving]]), ailments, hit)
+        self.gone = Spans(spells[spells["kind"] == records.GONE])
+
+        # A worker that was rightly suspected may stay so for as long as promise 6 allows.
+        self._suspect = ailments.copy()
+        self._suspect["end"] += np.where(np.isfinite(ailments["start"]), STALE_S, 0)
+        self._left_well = ~Spans(self._suspect).cover(*away_since)
+        self.due = {kind.deadline_s: self._due(grace_s(kind.deadline_s)) for kind in plan.scenario.jobs}
+
+    def _hit(self, sessions: Rows, nodes: NDArray[np.str_]) -> Rows:
+        """The parts of sessions whose gateway or relay was not healthy."""
+        hit = [_hit_by(fault, sessions, nodes) for fault in self.troubles.faults]
+        relayed = sessions[sessions["kind"] == records.RELAYED]
+        machines = self.plan.workers["machine"][relayed["worker"]]
+        order = np.argsort(machines)
+        edges = np.searchsorted(machines[order], np.arange(self.plan.machines + 1))
+        for machine, start, end in self.relays_down:
+            hit.append(overlap(relayed[order[edges[machine] : edges[machine + 1]]], start, end))
+        return np.concatenate([sessions[:0], *hit])
+
+    def _due(self, grace: float) -> Spans:
+        left, back = self._away["start"], self._away["end"]
+        graced_until = left + grace
+        for outage in self.troubles.outages:
+            caught = (graced_until >= outage.start) & (left <= outage.end)
+            graced_until[caught] = np.maximum(graced_until[caught], outage.lifted + LONGEST_GRACE_S)
+        graced_until = np.where(self._left_well, graced_until, left)
+        excused = spells_of(self._away["worker"], graced_until, back + RETURN_S)
+        return Spans(self._always, self._suspect, excused[back + CLAIM_S > graced_until])
+
+    def in_outage(self, start: Any, end: Any) -> Mask:
         """Whether each interval touches a time without a majority."""
-        touched = np.zeros(np.shape(start), bool)
-        for lost, regained in self.troubles.outages:
-            touched |= (start <= regained) & (end >= lost)
-        return touched
+        return touches(((outage.start, outage.end) for outage in self.troubles.outages), start, end)
 
 
-def _nodes_of(log: FleetLog) -> NDArray[np.str_]:
-    names: NDArray[np.str_] = np.array([*log.nodes, ""])[np.frombuffer(log.spells, records.SPELL)["node"]]
-    return names
+def _nodes_of(logs: Sequence[FleetLog]) -> NDArray[np.str_]:
+    """The node of each spell."""
+    names = [np.array([*log.nodes, ""])[np.frombuffer(log.spells, records.SPELL)["node"]] for log in logs]
+    return np.concatenate([np.zeros(0, str), *names])
 
 
 def _hit_by(fault: Fault, sessions: Rows, nodes: NDArray[np.str_]) -> Rows:
-    """The parts of sessions whose gateway was not healthy."""
     if fault.node is not None:
-        hit: Rows = sessions[nodes == fault.node]
-    elif fault.brief:
-        hit = sessions.copy()
-    else:
-        hit = sessions[sessions["end"] <= fault.end]
-    hit["start"] = np.maximum(hit["start"], fault.start)
-    hit["end"] = np.minimum(hit["end"], fault.end)
-    return hit
+        sessions = sessions[nodes == fault.node]
+    elif not fault.brief:
+        sessions = sessions[sessions["end"] <= fault.end]
+    return overlap(sessions, fault.start, fault.end)

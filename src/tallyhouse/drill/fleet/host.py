@@ -8,13 +8,11 @@ from time import monotonic
 
 import numpy as np
 
-from tallyhouse.config.profile import load_profile
 from tallyhouse.drill import records
 from tallyhouse.drill.crew import NOTE_S, Note, Post, Stage, Start, save
 from tallyhouse.drill.fleet.site import Site
 from tallyhouse.drill.fleet.worker import REACH, Worker
-from tallyhouse.drill.plan import Plan
-from tallyhouse.drill.scenario import WorkerSpell
+from tallyhouse.drill.plan import Plan, Spell
 
 JOINS_PER_S, TLS_JOINS_PER_S = 10_000, 2000  # of the whole fleet, before the warm-up
 LONGEST_RAMP_S = 20.0
@@ -24,15 +22,14 @@ OUTCOMES_S = 10.0  # how long the last results may wait for theirs
 class Host:
     def __init__(self, post: Post) -> None:
         self._post, orders = post, post.orders
-        self._plan = plan = Plan(orders.scenario)
+        self._plan = plan = Plan(orders.scenario, orders.relay)
         seed = orders.scenario.seed, orders.part, post.index
-        self._site = Site(plan, load_profile(orders.worker_profile), seed, Worker.wake, REACH)
+        self._site = Site(plan, orders, seed, Worker.wake, REACH)
         self._loop = self._site.loop
-        self._mine = (plan.lots % orders.parts == orders.part) & (
-            plan.lots // orders.parts % orders.fleets == post.index
-        )
+        self._mine = plan.hosted(orders.part, orders.parts, post.index, orders.fleets)
         self._workers: dict[int, Worker] = {}
         self._founders = np.flatnonzero(self._mine & (plan.workers["born"] == -inf)).tolist()
+        self._cast_until: list[tuple[Spell, float]] = []
         self._zero = inf
         self._told_lag_ms: Counter[int] = Counter()
         self._stage: Stage = "starting"
@@ -74,14 +71,17 @@ class Host:
                 at(zero + born, self._bear, number)
             if dies < plan.end:
                 at(zero + dies, self._kill, number)
-        for spell, chosen in plan.spells:
-            at(zero + spell.at_s, self._cast, (spell, chosen[self._mine[chosen]].tolist()))
+        for spell in plan.spells:
+            at(zero + spell.event.at_s, self._cast, spell)
         at(zero, self._mark)
         at(zero + plan.scenario.duration_s, self._mark)
         at(zero + plan.last_deadline, self._wind_down)
 
     def _bear(self, number: int, now: float) -> None:
-        self._workers[number] = Worker(self._site, number, now)
+        worker = self._workers[number] = Worker(self._site, number, now)
+        for spell, until in self._cast_until:
+            if now < until and worker.machine in spell.machines:
+                worker.undergo(spell.event, now, until)
 
     def _kill(self, number: int, now: float) -> None:
         if number in self._workers:
@@ -89,11 +89,12 @@ class Host:
         else:
             self._loop.at(now + NOTE_S, self._kill, number)
 
-    def _cast(self, what: tuple[WorkerSpell, list[int]], now: float) -> None:
-        spell, numbers = what
+    def _cast(self, spell: Spell, now: float) -> None:
+        until = now + spell.event.for_s
+        self._cast_until.append((spell, until))
         self._loop.digest()
-        for number in self._workers.keys() & numbers:
-            self._workers[number].undergo(spell, now)
+        for number in self._workers.keys() & spell.workers[self._mine[spell.workers]].tolist():
+            self._workers[number].undergo(spell.event, now, until)
 
     def _mark(self, _: None, now: float) -> None:
         site = self._site

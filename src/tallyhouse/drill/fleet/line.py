@@ -24,13 +24,15 @@ class Line:
     __slots__ = ("connected", "fd", "ready", "socket", "unsent")
 
     def __init__(self, host: str, port: int, worker: int) -> None:
-        family, address = _resolve(host, port)
+        """With port 0, `host` is the path of a Unix socket."""
+        family, address = _resolve(host, port) if port else (socket.AF_UNIX, host)
         self.socket = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         self.fd = self.socket.fileno()
         self.connected = self.ready = False
         self.unsent = b""
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if address[0].startswith("127."):
+        if port:
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if port and address[0].startswith("127."):
             # With one source address, the kernel's search for a free port slows as the fleet grows.
             self.socket.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
             self.socket.bind((f"127.1.{worker // 250 % 250}.{worker % 250 + 1}", 0))

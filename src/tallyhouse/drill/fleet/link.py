@@ -1,5 +1,6 @@
 """Keeps one synthetic worker's protocol core connected, through a network that can be cut or frozen."""
 
+import contextlib
 import select
 from math import inf
 from time import monotonic
@@ -7,32 +8,40 @@ from time import monotonic
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.site import Site
-from tallyhouse.wire.worker import Hello
+from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, Dialer, NoWelcome
+from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, Moved, NoWelcome
+
+PROBE_POLL_S = 0.05
 
 
 class Link:
     """The connection's side of a worker. While it is `cut` or `frozen`, its socket is left alone."""
 
     __slots__ = (
-        "_attempt", "_events", "_give_up_at", "_orphans", "core", "cut", "dead", "dialer", "frozen",
-        "heard", "joined", "line", "loop", "number", "site",
+        "_attempt", "_events", "_give_up_at", "_orphans", "core", "cut_alone", "cut_with_machine", "dead",
+        "dialer", "frozen", "joined", "line", "loop", "machine", "node", "number", "site",
     )  # fmt: skip
 
     def __init__(self, site: Site, number: int, hello: Hello, now: float) -> None:
         self.site, self.loop, self.number = site, site.loop, number
-        self.dialer = Dialer(site.profile.nodes, site.random, now)
+        self.machine = int(site.plan.workers["machine"][number])
+        self.dialer = Dialer(site.profile.nodes, site.random, now, site.relay_of(self.machine))
         self.core = WorkerCore(hello, self.dialer.welcomed)
         self.line: Line | None = None
-        self.cut = self.frozen = self.dead = False
-        self.joined: float | None = None  # when this connection was welcomed
-        self.heard = now
+        self.cut_alone = self.cut_with_machine = self.frozen = self.dead = False
+        self.joined: float | None = None  # when this session was welcomed
+        self.node = ""  # that welcomed it
         self._events = 0  # that epoll watches for
         self._orphans: list[Line] = []  # given up during a cut, which let no FIN through
         self._attempt = 0  # voids the timers and chores of earlier attempts
         self._give_up_at = inf
         self._queue_dial(self._attempt, now)
+
+    @property
+    def cut(self) -> bool:
+        """A worker whose whole machine is cut off still reaches its relay."""
+        return self.cut_alone or (self.cut_with_machine and self.dialer.dial.node != RELAY)
 
     def received(self, data: bytes, now: float) -> None:
         raise NotImplementedError
@@ -106,13 +115,10 @@ class Link:
         if not data:
             self.hang_up(now)
             return
-        self.heard = now
         self.site.frames_received += 1
         self.received(data, now)
-        if self.joined is None and self.core.welcome:
-            self.joined = now
-            self.site.connected += 1
-            self.site.identify(self.number, self.core.welcome.worker)
+        if (welcome := self.core.welcome) and (self.joined is None or welcome.node != self.node):
+            self._begin_session(welcome, now)
         if self.core.hangup and not self.dead:
             self.hang_up(now)
         else:
@@ -145,7 +151,7 @@ class Link:
             self._give_up_at = now + dial.patience_s
             self.loop.at(self._give_up_at, self._check_ready, attempt)
         try:
-            line.establish(self.site.tls, dial.host)
+            line.establish(None if dial.node == RELAY else self.site.tls, dial.host)
         except OSError:
             self.hang_up(now)
             return
@@ -156,7 +162,7 @@ class Link:
 
     def hang_up(self, now: float, reset: bool = False) -> None:
         """Close the connection, and plan the next unless the worker is dead."""
-        self.end_session()
+        self.end_session(now)
         if self.line:
             self.watch(busy=True)
             if self.cut:
@@ -174,11 +180,51 @@ class Link:
             if line:
                 line.unsent = b""
 
-    def end_session(self) -> None:
+    def _begin_session(self, welcome: Welcome, now: float) -> None:
+        """A relay that turns to another node welcomes its workers again, on the same connections."""
+        self.end_session(now)
+        self.joined, self.node = now, welcome.node
+        self.site.connected += 1
+        self.site.identify(self.number, welcome.worker)
+        self._plan_probe()
+
+    def end_session(self, now: float) -> None:
         if self.joined is not None:
-            self.site.spell(self.number, records.SESSION, self.joined, self.heard, self.dialer.dial.node)
+            kind = records.RELAYED if self.dialer.dial.node == RELAY else records.SESSION
+            self.site.spell(self.number, kind, self.joined, now, self.node)
             self.site.connected -= 1
             self.joined = None
+
+    def _plan_probe(self) -> None:
+        """A worker that is on a node in place of its relay asks now and then whether the relay is back."""
+        if self.dialer.probe_at < inf:
+            self.loop.at(max(self.dialer.probe_at, monotonic()), self._probe, self._attempt)
+
+    def _probe(self, attempt: int, now: float) -> None:
+        relay = self.dialer.relay
+        if relay is None or attempt != self._attempt or self.dead or self.core.draining:
+            return
+        line = Line(relay.host, relay.port, self.number)
+        if not (self.cut_alone or self.frozen):
+            with contextlib.suppress(OSError):
+                line.write(PROBE)
+        self.loop.at(now + PROBE_POLL_S, self._hear_probe, (attempt, line, now + relay.patience_s))
+
+    def _hear_probe(self, probe: tuple[int, Line, float], now: float) -> None:
+        attempt, line, give_up_at = probe
+        reply = b""
+        with contextlib.suppress(OSError):
+            if not (reply := line.read()) and now < give_up_at:
+                self.loop.at(now + PROBE_POLL_S, self._hear_probe, probe)
+                return
+        line.close()
+        if attempt != self._attempt or self.dead:
+            return
+        if self.dialer.probed(b"" if self.frozen else reply, now):
+            self.core.hangup = Moved([RELAY])
+            self.hang_up(now)
+        else:
+            self._plan_probe()
 
     def reconnect(self, now: float) -> None:
         """Go on after a cut or a freeze: what was held up arrives, and a worker with no line dials."""

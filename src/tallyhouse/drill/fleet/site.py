@@ -5,18 +5,18 @@ from time import monotonic
 
 import numpy as np
 
-from tallyhouse.config.profile import Profile
+from tallyhouse.config.profile import load_profile
 from tallyhouse.drill import records
+from tallyhouse.drill.crew import Orders
 from tallyhouse.drill.fleet.answers import Questions, fates
 from tallyhouse.drill.fleet.loop import Action, Loop, Reach
 from tallyhouse.drill.plan import Plan
 
 
 class Site:
-    def __init__(
-        self, plan: Plan, profile: Profile, seed: tuple[int, ...], wake: Action, reach: Reach
-    ) -> None:
-        self.plan, self.profile, self.tls = plan, profile, profile.tls()
+    def __init__(self, plan: Plan, orders: Orders, seed: tuple[int, ...], wake: Action, reach: Reach) -> None:
+        self.plan, self.profile = plan, load_profile(orders.worker_profile)
+        self.tls, self.relay_of = self.profile.tls(), orders.relay_of
         self.loop = Loop(wake, reach)
         generator = np.random.default_rng(seed)
         self.random = Random(int(generator.integers(1 << 62)))

@@ -16,14 +16,13 @@ from tallyhouse.drill.fleet.answers import fail
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.link import Link
 from tallyhouse.drill.fleet.site import Site
-from tallyhouse.drill.plan import ENDINGS
+from tallyhouse.drill.plan import DRAIN_S, ENDINGS
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.wire.worker import Hello, Offer
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore, is_plain_beat
 from tallyhouse.worker.task import Task
 
-DRAIN_S = 25.0  # after which a draining worker is killed
 RESEND_S = 2.0  # the longest wait before a result is sent again; most come much sooner
 EARLY_S = 0.00051  # the most by which a timer is rounded down
 REACH = (list, Desk, Task, WorkerCore, Offer, Line, Splitter)
@@ -31,8 +30,8 @@ REACH = (list, Desk, Task, WorkerCore, Offer, Line, Splitter)
 
 class Worker(Link):
     __slots__ = (
-        "_armed", "_cut_until", "_desk", "_factor", "_frozen_until", "_held_up", "_muted_until",
-        "_resend_rate", "_resends", "_until_resend", "_working",
+        "_armed", "_cut_until", "_desk", "_factor", "_frozen_until", "_held_up", "_machine_cut_until",
+        "_muted_until", "_resend_rate", "_resends", "_until_resend", "_working",
     )  # fmt: skip
 
     def __init__(self, site: Site, number: int, now: float) -> None:
@@ -50,7 +49,7 @@ class Worker(Link):
         self._working = True
         self._resend_rate = pool.resend_rate
         self._until_resend = self._resend_gap() - 1
-        self._frozen_until = self._cut_until = self._muted_until = 0.0
+        self._frozen_until = self._cut_until = self._machine_cut_until = self._muted_until = 0.0
         self._resends: list[Task] = []
         self._held_up: list[Task] = []  # results written during a cut
         site.spell(number, records.GONE, -inf, now)
@@ -110,7 +109,7 @@ class Worker(Link):
                 at = now + RESEND_S * self.site.random.random() ** 2
                 self.loop.at(at, self._want_resend, sent[self._until_resend])
                 self._until_resend += self._resend_gap()
-            if self.cut:
+            if self.cut_alone or self.cut_with_machine:
                 self._held_up += sent
         if self._resends and data and self._working:
             data += self._resend(HEADER.unpack_from(data)[2], now)
@@ -151,10 +150,9 @@ class Worker(Link):
         task.note = len(rows) // size
         rows += row.tobytes()
 
-    def undergo(self, spell: keys.WorkerSpell, now: float) -> None:
+    def undergo(self, spell: keys.WorkerSpell, now: float, until: float) -> None:
         if self.dead:
             return
-        until = now + spell.for_s
         match spell:
             case keys.MuteHeartbeats():
                 self._muted_until = max(self._muted_until, until)
@@ -167,8 +165,11 @@ class Worker(Link):
                 self._desk.put_off(until - max(now, self._frozen_until), self.core.held_until)
                 self._frozen_until, self.frozen = until, True
                 self._vanish(now, until)
+            case keys.PartitionWorkers(pick="machine"):
+                self._machine_cut_until, self.cut_with_machine = max(self._machine_cut_until, until), True
+                self._vanish(now, until)
             case keys.PartitionWorkers() if until > self._cut_until:
-                self._cut_until, self.cut = until, True
+                self._cut_until, self.cut_alone = until, True
                 self._vanish(now, until)
 
     def _speed_up(self, factor: float, now: float) -> None:
@@ -182,8 +183,9 @@ class Worker(Link):
     def _come_back(self, until: float, now: float) -> None:
         self.site.spell(self.number, records.DOUBT, until - 0.001, now)
         self.frozen &= until < self._frozen_until
-        self.cut &= until < self._cut_until
-        if not self.cut:
+        self.cut_alone &= until < self._cut_until
+        self.cut_with_machine &= until < self._machine_cut_until
+        if not (self.cut_alone or self.cut_with_machine):
             self._desk.sent(self._held_up, now)
             self._held_up = []
         self.reconnect(now)
@@ -217,5 +219,5 @@ class Worker(Link):
 
     def write_off(self) -> list[int]:
         """The rows of the tasks that a living worker still has."""
-        self.end_session()
+        self.end_session(inf)
         return [] if self.dead else [task.note for task in self.core.tasks.values()]

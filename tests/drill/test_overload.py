@@ -1,0 +1,111 @@
+"""Starving a node, the starts that this may skip, and the time until service is back."""
+
+import signal
+import threading
+from math import inf, nan
+
+import pytest
+
+from tallyhouse.drill import scenario
+from tallyhouse.drill.audit.findings import Findings, RoundRow
+from tallyhouse.drill.audit.recovery import longest_recovery_s
+from tallyhouse.drill.audit.timing import check_timing
+from tallyhouse.drill.audit.truth import Truth
+from tallyhouse.drill.faults import declared, outages, starve
+from tallyhouse.drill.plan import Plan
+from tallyhouse.drill.records import Fault, JobHistory, Logs, Outage, Troubles
+
+SCENARIO = scenario.parse("""
+duration_s = 36
+[[workers]]
+count = 10
+work_ms = { median = 10, p99 = 50 }
+[[jobs]]
+count = 2
+fanout = 5
+every_s = 2
+deadline_s = 2
+[[events]]
+at_s = 4
+do = "starve_node"
+target = "all"
+share = 0.25
+period_s = 2
+for_s = 6
+[[events]]
+at_s = 25
+do = "pause_workers"
+fraction = 1
+for_s = 1
+""")
+PLAN = Plan(SCENARIO)  # one of its jobs starts a round at each whole second up to 39
+
+
+def test_a_starved_node_runs_for_its_share_of_each_period_and_is_left_running():
+    class Time(threading.Event):
+        moment = 4.0
+
+        def now(self):
+            return self.moment
+
+        def wait(self, seconds):
+            self.moment = min(self.moment + seconds, 9.0)
+            return self.moment == 9.0
+
+    time, sent = Time(), []
+    starve(lambda number: sent.append((time.now(), number)), SCENARIO.events[0], time, time)
+    assert [moment for moment, _ in sent] == [4.5, 6, 6.5, 8, 8.5, 9]
+    assert [number for _, number in sent] == [signal.SIGSTOP, signal.SIGCONT] * 3
+
+
+def test_starving_every_node_is_no_outage():
+    troubles = declared(SCENARIO)
+    assert troubles.starved and not troubles.faults and not troubles.outages
+
+
+def test_an_outage_is_lifted_when_the_first_node_of_a_majority_may_be_back():
+    faults = [
+        Fault(do="kill_node", node=node, whole=True, start=start, lifted=lifted, end=lifted + 0.5)
+        for node, start, lifted in [("a", 1, 9), ("b", 2, 4)]
+    ]
+    assert outages(faults, 3) == [Outage(2, 4, 4.5)] and not outages(faults, 5)
+
+
+@pytest.mark.parametrize(
+    ("troubles", "broken", "overloaded"),
+    [
+        (Troubles(), 20, 20),
+        (Troubles(starved=[(4, 10)]), 14, 20),  # which excuses the starts from 4 s to 14 s
+        (Troubles(outages=[Outage(4, 10, 10)]), 16, 16),
+    ],
+)
+def test_a_start_may_be_skipped_only_near_trouble(troubles, broken, overloaded):
+    found = Findings()
+    check_timing(JobHistory(PLAN.jobs[0], [], skipped=20), [], Truth(PLAN, Logs(), troubles), found)
+    counts = {rule: breach.count for rule, breach in found.breaches.items()}
+    assert counts == {"a start was skipped though no node was starved or lost": broken}
+    assert [row.status for row in found.rounds] == ["skipped"] * overloaded and not found.answers_ms
+
+
+@pytest.mark.parametrize(
+    ("bad", "recovery_s"),
+    [
+        ({}, 0),
+        ({5: "skipped", 7: "short"}, 0),
+        ({9: "partial"}, 1),
+        ({11: "skipped", 13: "skipped", 15: "short"}, 7),
+        ({11: "skipped", 20: "short"}, 1),
+        (dict.fromkeys(range(9, 26), "skipped"), 14),
+        ({25: "short", 26: "short"}, 2),
+        ({26: "missing"}, inf),
+        (dict.fromkeys(range(26, 40), "skipped"), inf),
+    ],
+)
+def test_recovery_lasts_until_every_job_has_had_a_good_turn(bad, recovery_s):
+    took_ms = {"complete": 500, "partial": 2000, "short": 2000, "skipped": nan, "missing": inf}
+    statuses = [bad.get(start, "complete") for start in range(40)]
+    rounds = [
+        RoundRow(start % 2, 0, 0, start, took_ms[status], took_ms[status], status, "", 5)
+        for start, status in enumerate(statuses)
+    ]
+    assert longest_recovery_s(PLAN, rounds) == recovery_s
