@@ -64,11 +64,16 @@ def encode(value: object) -> bytes:
     try:
         return _pack(_lower(value, MAX_DEPTH))
     except UnicodeEncodeError as error:
-        around = error.object[max(0, error.start - 30) : error.start + 10]
-        raise TypeError(
-            f"cannot encode the text {around!r}: {error.object[error.start]!r} is a lone surrogate, "
-            "which is half of a character such as an emoji. Remove it, or restore the other half"
-        ) from None
+        raise TypeError(text_fault(error)) from None
+
+
+def text_fault(error: UnicodeEncodeError) -> str:
+    """Why some text is not Unicode, with the text at fault."""
+    around = error.object[max(0, error.start - 30) : error.start + 10]
+    return (
+        f"cannot encode the text {around!r}: {error.object[error.start]!r} is a lone surrogate, "
+        "which is half of a character such as an emoji. Remove it, or restore the other half"
+    )
 
 
 def canonical(data: bytes) -> bytes:

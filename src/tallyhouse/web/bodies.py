@@ -28,9 +28,13 @@ def parse(data: bytearray, shape: type) -> Any:
     limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
     limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
     try:
-        body: Any = msgspec.convert(values.parse_json(decode_text(data)), shape)
+        parsed = values.parse_json(decode_text(data))
+        msgspec.json.encode(parsed)  # JSON's escapes can spell text that is not Unicode
+        body: Any = msgspec.convert(parsed, shape)
         given = body.input is not msgspec.UNSET
         value = values.from_json(body.input) if given else None
+    except UnicodeEncodeError as error:
+        raise Invalid(f"bad body: {values.text_fault(error)}") from None
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise Invalid(f"bad body: {error}") from None
     body.input = encode_input(value) if given else None
