@@ -101,7 +101,7 @@ def _only_member(data: bytes) -> tuple[PurePath, bytes]:
 
 
 def _zstd_decompress(data: bytes) -> bytes:
-    """A frame at a time, as the library's readers take a file that is cut short for a whole one."""
+    """A frame at a time, so that a file that is cut short cannot pass for a whole one."""
     import zstandard
 
     parts = []
