@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 
-.PHONY: backup-drill decay demo lint model pin promises sim soak test test-slow
+.PHONY: backup-drill decay demo lint model pin promises sanitize sim soak test test-slow
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -13,6 +13,19 @@ test: lint
 # The long drills, and variants of the shorter ones.
 test-slow: .venv/.dev
 	$(PYTEST) -m slow
+
+# The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
+# The interpreter keeps memory until it exits, so leaks are not looked for.
+SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
+NATIVE_TESTS := tests/aggregates tests/rounds tests/gateway tests/drill/test_desk.py tests/fuzz/test_parsers.py
+sanitize: .venv/.dev
+	rm -rf build/sanitize && mkdir -p build/sanitize
+	cp -r pyproject.toml README.md src build/sanitize
+	CFLAGS="$(SANITIZERS) -g -O1" $(BIN)/pip install -q --disable-pip-version-check --no-deps \
+		--target build/sanitize/installed ./build/sanitize
+	PYTHONPATH=build/sanitize/installed PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
+		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
+		$(PYTEST) --capture=sys -m "not slow and not timed" $(NATIVE_TESTS)
 
 # Whole clusters on a fake clock, network and disk: see docs/simulator.md.
 SEEDS ?= 0 1999

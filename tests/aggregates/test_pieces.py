@@ -111,6 +111,7 @@ def cpu_seconds(work):
     return answer, time.thread_time() - began
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("kind", COSTLY)
 def test_no_check_and_no_piece_is_costly(kind):
     """In processor time, which a busy host does not add to."""
@@ -126,6 +127,7 @@ def test_no_check_and_no_piece_is_costly(kind):
             break
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("aggregate", [Sum(), Vote(), TopK(1), VectorMean(3), SEVERAL])
 def test_refusing_a_costly_value_is_cheap(aggregate):
     fault, seconds = cpu_seconds(lambda: aggregate.check(TINY_ITEMS))

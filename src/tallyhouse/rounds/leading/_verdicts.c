@@ -1,4 +1,6 @@
-/* Decides each result's outcome, an origin round at a time. It reads the sheets and changes none. */
+/* Decides each result's outcome, an origin round at a time. It changes no round.
+ *
+ * verdict_rules.py is the definition of all that this does, and has a function of the same name for each rule. */
 
 #include "../replicated/runs.h"
 #include <math.h>
@@ -25,7 +27,7 @@ typedef struct {
 } Item;
 
 typedef struct {
-    PyObject *sheets, *known, *route, *errors, *spares;
+    PyObject *sheets, *sealing, *known, *route, *judge, *errors, *spares;
     double clock;
     char *end;       /* of the runs written so far */
     uint64_t target; /* the round that took the last receipt, */
@@ -44,7 +46,8 @@ static size_t blob_bytes(const Item *item) {
     return item->result->kind == KIND_BLOB ? item->blob.size : 0;
 }
 
-static uint32_t judge(const RoundResults *sheet, Blob blob, Good *good) {
+static uint32_t judge(const Batch *batch, const RoundResults *sheet, const Item *item, Good *good) {
+    Blob blob = item->blob;
     for (const Blob *known = good->blobs; known < good->blobs + good->count; known++)
         if (known->size == blob.size && !memcmp(known->data, blob.data, blob.size))
             return 0;
@@ -52,14 +55,15 @@ static uint32_t judge(const RoundResults *sheet, Blob blob, Good *good) {
     if (!value)
         return MALFORMED;
     bool passed = PySet_GET_SIZE(sheet->passed) && PySet_Contains(sheet->passed, value);
-    uint32_t fault = passed ? 0 : as_outcome(PyObject_CallOneArg(sheet->judge, value));
+    unsigned long long origin = item->result->origin;
+    uint32_t fault = passed ? 0 : as_outcome(PyObject_CallFunction(batch->judge, "KO", origin, value));
     if (!fault && good->count < GOOD_BLOBS)
         good->blobs[good->count++] = blob;
     return fault;
 }
 
 /* Why the value fails its seat, or 0. */
-static uint32_t fault_of(const RoundResults *sheet, const Item *item, Good *good) {
+static uint32_t fault_of(const Batch *batch, const RoundResults *sheet, const Item *item, Good *good) {
     const Result *result = item->result;
     if (result->kind == KIND_FLOAT || result->kind == KIND_INT) {
         union { uint64_t bits; int64_t whole; double real; } word = {result->word};
@@ -72,7 +76,7 @@ static uint32_t fault_of(const RoundResults *sheet, const Item *item, Good *good
         return MALFORMED;
     if (result->kind != KIND_BLOB)
         return result->kind == KIND_ERROR ? HANDLER_ERROR : ABSTAINED;
-    return judge(sheet, item->blob, good);
+    return judge(batch, sheet, item, good);
 }
 
 /* What this worker was told about this seat before, or 0. */
@@ -101,12 +105,12 @@ static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, 
         } else if ((outcome = told_before(sheet, item->result))) {
             if (outcome == SECOND_SEAT)
                 append_new(batch->spares, Py_BuildValue("(KI)", (unsigned long long)item->result->origin, seat));
-        } else if (seen[seat / 8] >> seat % 8 & 1) {
+        } else if (goes == AGAIN || seen[seat / 8] >> seat % 8 & 1) {
             outcome = AGAIN;
         } else {
             seen[seat / 8] |= 1 << seat % 8;
             item->is_new = true;
-            if (!(outcome = fault_of(sheet, item, &good)))
+            if (!(outcome = fault_of(batch, sheet, item, &good)))
                 outcome = goes;
             if ((is_receipt(outcome) || outcome == WAIT) && is_receipt(cells_of(sheet)[seat].outcome))
                 outcome = SEAT_TAKEN;
@@ -233,10 +237,18 @@ static uint32_t route(const Batch *batch, const RoundResults *sheet, uint64_t or
     return as_outcome(PyObject_CallFunction(batch->route, "K", (unsigned long long)origin));
 }
 
+/* A round that is being sealed holds all that it ever will. */
+static bool is_being_sealed(const Batch *batch, uint64_t key) {
+    OWNED boxed = PySet_GET_SIZE(batch->sealing) ? PyLong_FromUnsignedLongLong(key) : NULL;
+    return boxed && PySet_Contains(batch->sealing, boxed) > 0;
+}
+
 /* Starts from where the origin's results would go, and takes away what may not go there. */
 static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t count) {
     RoundResults *sheet = (RoundResults *)Py_XNewRef(lookup(batch->sheets, origin, sheet_type));
     uint32_t goes = sheet && !sheet->sealed ? origin : route(batch, sheet, origin);
+    if (is_receipt(goes) && is_being_sealed(batch, target_of(origin, goes)))
+        goes = AGAIN;
     for (size_t i = 0; i < count; i++)
         *items[i].outcome = goes;
     if (!sheet)
@@ -330,8 +342,8 @@ static PyObject *decide_all(Batch *batch, const Item *listed, size_t count) {
 static PyObject *decide(PyObject *module, PyObject *args) {
     Batch batch = {0};
     PyObject *reports, *runs = NULL;
-    if (!PyArg_ParseTuple(args, "O!O!O!Od", &PyDict_Type, &batch.sheets, &PyTuple_Type, &reports, &PyDict_Type,
-                          &batch.known, &batch.route, &batch.clock))
+    if (!PyArg_ParseTuple(args, "O!O!O!O!OOd", &PyDict_Type, &batch.sheets, &PySet_Type, &batch.sealing, &PyTuple_Type,
+                          &reports, &PyDict_Type, &batch.known, &batch.route, &batch.judge, &batch.clock))
         return NULL;
     BUFFER(items);
     PyObject *replies = PyList_New(0);

@@ -1,11 +1,13 @@
 """Decides each result's outcome, a batch at a time. Reads the machine and changes nothing.
 
-The rules for single results are in _verdicts.c. Here are those that hold for a whole round's.
+verdict_rules.py defines the rules for single results, and _verdicts.c runs them.
+Here are those that hold for a whole round's.
 """
 
 from typing import NamedTuple
 
 from tallyhouse import limits
+from tallyhouse.aggregates import Aggregate
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading import _verdicts
 from tallyhouse.rounds.replicated.machine import Machine
@@ -31,16 +33,29 @@ def decide(machine: Machine, reports: list[Report], known: Routes, clock: float)
         job = machine.jobs.get(key >> 32)
         return Code.RETIRED if job is None or key & 0xFFFFFFFF <= job.retired else Code.UNKNOWN
 
+    def judge(key: int, blob: bytes) -> int:
+        return fault_in(machine.rounds[key].spec.aggregate, blob)
+
     if len(known) > len(machine.jobs):  # some are of jobs that have been forgotten
         known.clear()
     batches = tuple([(report.results, report.blobs) for report in reports])
-    outcomes, runs, failures, spares = _verdicts.decide(machine.sheets, batches, known, route, clock)
+    outcomes, runs, failures, spares = _verdicts.decide(
+        machine.sheets, set(), batches, known, route, judge, clock
+    )
     errors: dict[int, list[str]] = {}
     for key, blob in failures:
         text, held = blob[-limits.ERROR_BYTES :].decode(errors="replace"), machine.open[key].errors
         if len(held) < ERROR_SAMPLES and text not in held:
             errors.setdefault(key, []).append(text)
     return Verdicts(outcomes, runs, errors, spares)
+
+
+def fault_in(aggregate: Aggregate, blob: bytes) -> int:
+    """The code that fails this value's seat, or 0."""
+    if len(blob) > aggregate.max_value_bytes:
+        return Code.TOO_LARGE
+    fault = aggregate.check(blob)
+    return Code[fault.upper()] if fault else 0
 
 
 def destination(machine: Machine, origin: Round) -> int:

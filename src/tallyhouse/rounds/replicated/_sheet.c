@@ -1,4 +1,6 @@
-/* What every replica keeps of a round's results, and how logged runs get there and back out. */
+/* What every replica keeps of a round's results, and how logged runs get there and back out.
+ *
+ * run_rules.py is the definition of all that this does. */
 
 #include "runs.h"
 #include <structmember.h>
@@ -25,10 +27,10 @@ static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keyword
     RoundResults given = {0};
     BORROWED(accepted_runs);
     int sealed;
-    if (!PyArg_ParseTuple(args, "(SO!y*)p(ddd)(ddnnnnO!O)", &given.cells, &PyDict_Type, &given.others, &accepted_runs,
+    if (!PyArg_ParseTuple(args, "(SO!y*)p(ddd)(ddnnnnO!)", &given.cells, &PyDict_Type, &given.others, &accepted_runs,
                           &sealed, &given.started, &given.deadline, &given.expires, &given.low,
                           &given.high, &given.late_room, &given.blob_room, &given.result_room, &given.growth,
-                          &PySet_Type, &given.passed, &given.judge))
+                          &PySet_Type, &given.passed))
         return NULL;
     given.sealed = sealed;
     given.fanout = PyBytes_GET_SIZE(given.cells) / sizeof(SeatOutcome);
@@ -39,7 +41,7 @@ static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keyword
     given.ob_base = sheet->ob_base;
     *sheet = given;
     sheet->accepted_runs = PyBytes_FromString("");
-    Py_INCREF(given.cells), Py_INCREF(given.others), Py_INCREF(given.passed), Py_INCREF(given.judge);
+    Py_INCREF(given.cells), Py_INCREF(given.others), Py_INCREF(given.passed);
     for (const Run *run = NULL; (run = next_run(&accepted_runs, run)) && accept_run(sheet, run) == 0;)
         continue;
     if (PyErr_Occurred())
@@ -60,7 +62,7 @@ static PyObject *sheet_seal(RoundResults *sheet, PyObject *unused) {
 
 static void sheet_free(RoundResults *sheet) {
     Py_DECREF(sheet->cells), Py_DECREF(sheet->others), Py_DECREF(sheet->accepted_runs);
-    Py_DECREF(sheet->passed), Py_DECREF(sheet->judge);
+    Py_DECREF(sheet->passed);
     Py_TYPE(sheet)->tp_free(sheet);
 }
 
@@ -215,14 +217,16 @@ static int walk(const Py_buffer *runs, uint64_t key, Gathering *all) {
 #define RECENT_BLOBS 8
 #define SHORT_BLOB_BYTES 256
 
-static PyObject *blobs_of(const Found *found, const Sorted *order, size_t count) {
+/* The blobs after the first `skip`, until they pass `room` bytes. */
+static PyObject *blobs_of(const Found *found, const Sorted *order, size_t count, Py_ssize_t skip, Py_ssize_t room) {
     PyObject *blobs = PyList_New(0), *recent[RECENT_BLOBS];
     size_t known = 0;
-    for (size_t i = 0; blobs && i < count; i++) {
+    for (size_t i = 0; blobs && i < count && room >= 0; i++) {
         const Found *one = found + order[i].index;
-        if (one->row->kind != KIND_BLOB)
+        if (one->row->kind != KIND_BLOB || skip-- > 0)
             continue;
         Py_ssize_t size = one->row->word;
+        room -= size;
         PyObject *blob = NULL;
         for (size_t k = 0; k < known && !blob; k++)
             if (PyBytes_GET_SIZE(recent[k]) == size && !memcmp(PyBytes_AS_STRING(recent[k]), one->blob, size))
@@ -236,7 +240,7 @@ static PyObject *blobs_of(const Found *found, const Sorted *order, size_t count)
     return blobs;
 }
 
-static PyObject *columns_of(const Gathering *all, const Sorted *order) {
+static PyObject *columns_of(const Gathering *all, const Sorted *order, Py_ssize_t skip, Py_ssize_t room) {
     PyObject *people = PyBytes_FromStringAndSize(NULL, all->count * sizeof(Person));
     PyObject *kinds = PyBytes_FromStringAndSize(NULL, all->count);
     PyObject *words = PyBytes_FromStringAndSize(NULL, all->count * sizeof(uint64_t));
@@ -250,17 +254,17 @@ static PyObject *columns_of(const Gathering *all, const Sorted *order) {
     for (int bin = 0; arrivals && bin < ARRIVAL_BINS; bin++)
         if (append_new(arrivals, PyLong_FromUnsignedLong(all->arrivals[bin])) < 0)
             Py_CLEAR(arrivals);
-    return Py_BuildValue("(NNNNN)", people, kinds, words, blobs_of(all->found, order, all->count), arrivals);
+    PyObject *blobs = blobs_of(all->found, order, all->count, skip, room);
+    return Py_BuildValue("(NNNNN)", people, kinds, words, blobs, arrivals);
 }
 
 static PyObject *gather(PyObject *module, PyObject *args) {
-    PyObject *held, *more, *columns = NULL;
+    BORROWED(accepted_runs); BORROWED(runs);
+    PyObject *columns = NULL;
     unsigned long long key;
-    if (!PyArg_ParseTuple(args, "O!KS", &RoundResultsType, &held, &key, &more))
+    Py_ssize_t skip, room;
+    if (!PyArg_ParseTuple(args, "Ky*y*nn", &key, &accepted_runs, &runs, &skip, &room))
         return NULL;
-    const RoundResults *sheet = (RoundResults *)held;
-    Py_buffer accepted_runs = {.buf = PyBytes_AS_STRING(sheet->accepted_runs), .len = sheet->accepted_bytes};
-    Py_buffer runs = {.buf = PyBytes_AS_STRING(more), .len = PyBytes_GET_SIZE(more)};
     Gathering all = {0};
     if (walk(&accepted_runs, key, &all) < 0 || walk(&runs, key, &all) < 0)
         return NULL;
@@ -268,7 +272,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     if (!all.found || !all.order)
         PyErr_NoMemory();
     else if (walk(&accepted_runs, key, &all) == 0 && walk(&runs, key, &all) == 0)
-        columns = columns_of(&all, sort(all.order, all.count));
+        columns = columns_of(&all, sort(all.order, all.count), skip, room);
     PyMem_Free(all.found), PyMem_Free(all.order);
     return columns;
 }

@@ -1,6 +1,5 @@
-"""What every replica keeps of a round's results. Runs, and the other layouts, are in runs.h."""
+"""What every replica keeps of a round's results. run_rules.py defines the layout of runs and each rule."""
 
-from collections.abc import Callable
 from typing import Any
 
 Contents = tuple[bytes, dict[tuple[int, int], int], memoryview]  # cells, others, accepted_runs
@@ -8,8 +7,8 @@ Contents = tuple[bytes, dict[tuple[int, int], int], memoryview]  # cells, others
 Times = tuple[float, float, float]  # its start, its deadline from then, and the end of its late window
 
 # The lowest and highest number; room for late results, for blobs and in the result; what each value adds to
-# the result; blobs known to be good; and what gives the failure code, or 0, of any other.
-Rules = tuple[float, float, int, int, int, int, set[bytes], Callable[[bytes], int]]
+# the result; and blobs known to be good.
+Rules = tuple[float, float, int, int, int, int, set[bytes]]
 
 class RoundResults:
     """What a round holds of results. `record` copies the cells before it writes, if anyone else has them."""
@@ -33,9 +32,9 @@ def record(sheets: dict[int, RoundResults], runs: bytes, /) -> None:
     """Note each outcome with its origin, and add each run of receipts to the round that it names."""
 
 def gather(
-    sheet: RoundResults, key: int, runs: bytes, /
+    key: int, accepted_runs: bytes | memoryview, more_runs: bytes, skip: int, room_bytes: int, /
 ) -> tuple[bytes, bytes, bytes, list[bytes], list[int]]:
-    """What it counts with these runs added: CONTRIBUTOR rows, kinds, words, blobs and arrivals."""
+    """What the round counts of these runs: CONTRIBUTOR rows, kinds, words, some blobs, and arrivals."""
 
 def seats_by_outcome(runs: bytes, wanted: dict[int, Any], /) -> list[tuple[int, int, bytes]]:
     """For each run whose origin is in `wanted`: that origin's key, the outcome, and a bitmap of the seats.

@@ -45,7 +45,7 @@ typedef struct {
     Load load; /* of the accepted runs */
     double started, deadline, expires, low, high;
     Py_ssize_t late_room, blob_room, result_room, growth;
-    PyObject *passed, *judge;
+    PyObject *passed;
 } RoundResults;
 
 typedef struct {

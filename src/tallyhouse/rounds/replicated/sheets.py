@@ -9,7 +9,6 @@ from msgspec import Struct
 from tallyhouse import limits
 from tallyhouse.aggregates import Values
 from tallyhouse.model.job import share_of
-from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import CONTRIBUTOR
 from tallyhouse.rounds.replicated._sheet import RoundResults, gather
 from tallyhouse.rounds.replicated.state import Round
@@ -36,15 +35,9 @@ class Contributions(NamedTuple):
 def new_sheet(round_: Round, image: Image, cells: bytes) -> RoundResults:
     spec, aggregate = round_.spec, round_.spec.aggregate
 
-    def judge(blob: bytes) -> int:
-        if len(blob) > aggregate.max_value_bytes:
-            return Code.TOO_LARGE
-        fault = aggregate.check(blob)
-        return Code[fault.upper()] if fault else 0
-
     low, high = aggregate.bounds or (math.nan, math.nan)
     room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
-    rules = low, high, *room, aggregate.growth(0), aggregate.passed, judge
+    rules = low, high, *room, aggregate.growth(0), aggregate.passed
     contents = cells, image.others, image.accepted_runs
     return RoundResults(contents, round_.sealed, (round_.started, spec.deadline, round_.expires), rules)
 
@@ -55,7 +48,7 @@ def image_of(sheet: RoundResults) -> Image:
 
 def contributions(sheet: RoundResults, key: int, runs: bytes = b"") -> Contributions:
     """What a round holds, with its share of runs that have yet to be recorded."""
-    people, kinds, words, blobs, arrivals = gather(sheet, key, runs)
+    people, kinds, words, blobs, arrivals = gather(key, sheet.accepted_runs, runs, 0, limits.ROUND_BYTES)
     rows, kind, word = (
         np.frombuffer(people, CONTRIBUTOR),
         np.frombuffer(kinds, "u1"),
