@@ -19,6 +19,7 @@ from tallyhouse.replica.peers import ask_in_turn
 from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
+from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -27,7 +28,6 @@ from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command
 from tallyhouse.rounds.replicated.jobs import changed_spec, repeated
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,
@@ -43,6 +43,7 @@ from tallyhouse.wire.calls import (
     ShardCall,
     Submit,
 )
+from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.history import HistoryCall, HistoryReply
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import Clock
@@ -52,50 +53,17 @@ SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 
-class _ArchivedShard(Shard):
-    """The log may be cut only once the history that it led to is on disk."""
-
-    archive: Archive
-    recent: RecentSeals
-
-    def snapshot(self) -> Callable[[], bytes]:
-        self.store()
-        finish = super().snapshot()
-
-        def flushed() -> bytes:
-            self.archive.flush()
-            return finish()
-
-        return flushed
-
-    def restore(self, data: bytes, now: float) -> None:
-        self.store()
-        super().restore(data, now)
-        self.archive.skip_to(self.machine.seq)
-
-    def disown(self) -> None:
-        super().disown()
-        self.recent.clear()
-        self.archive.erase()
-
-    def store(self) -> None:
-        if self.machine.records:
-            self.archive.add(self.machine.records)
-            self.recent.add(self.machine.records)
-            self.machine.records = []
-
-
 class ShardApp(App):
-    service: _ArchivedShard
+    service: StoredShard
     calls = ShardCall | HistoryCall | BackupCall
-    notices = Routes.notices | Clock
+    notices = Routes.notices | Clock | ClockEstimate
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
         config = replica.config
-        self._anchor = Anchor(config.anchor(replica.group))
+        self._anchor = Anchor(config.anchor(replica.group), lambda: self.service.machine.stood_still)
         self._surroundings = Surroundings(lambda name: self._routes.is_gone(name))
-        self.service = shard = _ArchivedShard(
+        self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )
         self.archive = shard.archive = Archive(
@@ -105,7 +73,7 @@ class ShardApp(App):
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
-        shard.recent = RecentSeals()
+        shard.anchor, shard.recent = self._anchor, RecentSeals()
         self._reads = Reads(shard, self.archive, shard.recent, self._barrier)
         self._keys = Keys(self.archive)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
@@ -134,7 +102,9 @@ class ShardApp(App):
         self._routes.closed(link)
 
     def notice(self, link: Link, message: Any) -> None:
-        if not isinstance(message, Clock):
+        if isinstance(message, ClockEstimate):
+            self._anchor.hear(message, monotonic())
+        elif not isinstance(message, Clock):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
             self.service.clock.heard(message.term, message.now, monotonic())
@@ -147,6 +117,9 @@ class ShardApp(App):
         if shard.leader:
             for name, update in shard.leader.updates(shard.clock.read(monotonic())):
                 self._routes.send(name, update)
+        elif monotonic() - shard.clock.heard_at > 3 * CLOCK_S:
+            for link in self._peers():  # after each step, so that it arrives between a trial and a vote
+                link.send(self._anchor.estimate(monotonic()))
         shard.store()
         self._reads.sealed(shard.seals)
         shard.seals = []

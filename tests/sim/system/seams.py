@@ -13,6 +13,7 @@ from unittest.mock import patch
 
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
+from tallyhouse.replica import anchor
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
@@ -222,6 +223,7 @@ def simulated(ticking=False):
     log = logging.getLogger("tallyhouse")
     changes = [
         (replica_server, "Host", _host),
+        (anchor, "boot_id", lambda: repr(here().machine.origin)),  # which each loss of power changes
         (replica_shard, "Archive", InlineArchive),
         (replica_shard.Strain, "measure", lambda strain: None),  # it reads the real machine
         (gateway_server, "Sockets", Sockets),

@@ -49,3 +49,4 @@ class Entry(Struct, array_like=True):
     skips: list[Skip] = []
     opens: list[Open] = []
     commands: list[Command] = []
+    outage: float = 0.0  # seconds for which the clock stood still, which only periodic schedules count

@@ -23,6 +23,7 @@ Answer = int | Job | TallyhouseError
 class Machine:
     def __init__(self) -> None:
         self.clock = 0.0
+        self.stood_still = 0.0  # the sum of all outages
         self.jobs = Jobs()
         self.rounds: dict[int, Round] = {}
         self.open: dict[int, Round] = {}  # in the order of opening
@@ -49,6 +50,8 @@ class Machine:
         for opening in entry.opens:
             self._open(opening)
         answers = [self._command(command) for command in entry.commands]
+        if entry.outage:
+            self._pass_outage(entry.outage)
         while self.retiring and self.retiring[0][0] < self.clock:
             self._retire(heapq.heappop(self.retiring)[1])
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
@@ -96,6 +99,13 @@ class Machine:
         job.short += seal.status == "short"
         job.partial += seal.status == "partial"
         job.recent = [*job.recent[1 - RECENT_ROUNDS :], (seal.status, seal.elapsed)]
+
+    def _pass_outage(self, seconds: float) -> None:
+        """Each schedule keeps its phase, and the leader then skips the starts that it finds in the past."""
+        self.stood_still += seconds
+        for job in self.jobs.values():
+            if job.spec.every:
+                job.next_start -= seconds
 
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]

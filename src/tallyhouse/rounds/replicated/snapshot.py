@@ -25,15 +25,15 @@ class _Live(Struct, array_like=True):
     rounds: list[Round]
     names: Names
     retiring: list[tuple[float, int]]
+    stood_still: float = 0.0
 
 
 def capture(machine: Machine) -> Callable[[], bytes]:
     """Copies the state now. The slow part is in the function returned, which any thread may call."""
     rounds = list(machine.rounds.values())
+    jobs, names = list(machine.jobs.values()), machine.names
     live = encode(
-        _Live(
-            machine.clock, machine.seq, list(machine.jobs.values()), rounds, machine.names, machine.retiring
-        )
+        _Live(machine.clock, machine.seq, jobs, rounds, names, machine.retiring, machine.stood_still)
     )
     sheets = [machine.sheets[round_.key] for round_ in rounds]
     images, cells = list(map(image_of, sheets)), [sheet.cells for sheet in sheets]
@@ -55,7 +55,7 @@ def restore(data: bytes) -> Machine:
     head, images, pieces = decode(body, type=tuple[bytes, list[Image], list[bytes]])
     live = decode(zstandard.decompress(head), type=_Live)
     machine = Machine()
-    machine.clock, machine.seq = live.clock, live.seq
+    machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring = live.names, live.retiring
     machine.jobs.update((job.id, job) for job in live.jobs)
     machine.jobs.input_bytes = sum(map(inputs_size, live.jobs))

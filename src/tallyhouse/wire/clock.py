@@ -1,0 +1,10 @@
+"""What a shard's replicas tell each other about the time while they have no leader."""
+
+from tallyhouse.wire.mesh import Notice
+
+
+class ClockEstimate(Notice):
+    """replica.anchor explains both times."""
+
+    clock: float  # the shard's clock has surely come this far
+    calendar: float  # the sender's best guess, or infinity if it has none
