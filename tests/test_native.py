@@ -12,8 +12,8 @@ from tallyhouse import limits, values
 from tallyhouse.drill import records
 from tallyhouse.gateway import core, dispatch, mail
 from tallyhouse.model import outcome, seal
-from tallyhouse.rounds.leading import seats
-from tallyhouse.rounds.replicated import sheets
+from tallyhouse.rounds.leading import seats, verdict_rules
+from tallyhouse.rounds.replicated import run_rules, sheets
 from tallyhouse.wire import frames, mesh, spans, worker
 from tests.test_layers import SOURCE
 
@@ -52,6 +52,10 @@ FACTS = {
     "wire/spans.h": laid_out("Span", packed(spans.SPAN), "slot start stop"),
     "model/outcome.h": [
         f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES
+    ],
+    "rounds/leading/_verdicts.c": [
+        *equal(verdict_rules, "ERRORS_LOOKED_AT ARRIVAL_BINS"),
+        f"sizeof(Run) == {run_rules.RUN.size} && sizeof(Row) == {run_rules.ROW.size}",
     ],
     "aggregates/_encoded.c": equal(
         values, "MAX_DEPTH MAX_INT_BYTES EXT_ARRAY EXT_BIG_INT EXT_SCORED EXT_WEIGHTED"

@@ -52,6 +52,8 @@ for some in np.array_split(rows, ENTRIES):
     timed("record, Python", run_rules.record, plain, runs)
 for key in keys:
     arguments = key, bytes(native[key].accepted_runs), b"", 0, 0
-    assert timed("gather, C", _sheet.gather, *arguments) == timed("gather, Python", run_rules.gather, *arguments)
+    assert timed("gather, C", _sheet.gather, *arguments) == timed(
+        "gather, Python", run_rules.gather, *arguments
+    )
 for name, seconds in spent.items():
     print(f"{name:<16}{seconds / len(rows) * 1e9:8,.0f} ns a result")

@@ -5,7 +5,7 @@ from msgspec.msgpack import decode
 from msgspec.structs import replace
 
 from tallyhouse import limits, values
-from tallyhouse.aggregates import Collect, Stats
+from tallyhouse.aggregates import Collect, Stats, VectorMean, Vote, coerce
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated._sheet import seats_by_outcome
 from tallyhouse.rounds.replicated.entry import Entry
@@ -173,6 +173,35 @@ def test_blobs_are_read_as_far_as_their_array_is_whole(size):
     assert bench.deliver(rows, blobs, cut=1) == [1] * 16 + [Code.MALFORMED]
     [seal] = bench.seals
     assert [each.item for each in Collect().read(seal.result, seal.names)] == ["x" * size] * 16
+
+
+@pytest.mark.parametrize(
+    ("aggregate", "value", "sample"),
+    [
+        (
+            Stats(0, 10),
+            11,
+            "out_of_range: the handler returned 11, and it must be a finite number of at least 0",
+        ),
+        (Stats(), math.nan, "not_finite: the handler returned nan, and it must be a finite number"),
+        (Vote(["pass", "fail"]), "Pass.", "returned 'Pass.', and the choices are 'pass', 'fail'"),
+        (Vote(), 2.5, "wrong_type: the handler returned 2.5, and it must be a string"),
+        (VectorMean(3), [1] * 5000, "returned a value of 5,003 bytes, and it must be a list or array of 3"),
+        (
+            coerce({"a": {"b": Stats()}}),
+            {"a": {"b": "6"}},
+            "'6', and it must be a finite number (in 'b') (in 'a')",
+        ),
+        (coerce({"a": Stats()}), {"A": 1}, "returned {'A': 1}, and a dict with the keys ['a'] is needed"),
+    ],
+)
+def test_the_seal_shows_a_refused_value_and_what_was_wanted(aggregate, value, sample):
+    bench = Bench(aggregate=aggregate)
+    bench.submit()
+    bench.send(1, range(10), value)
+    bench.run(2)
+    [text] = bench.seals[0].errors
+    assert sample in text
 
 
 def test_a_run_s_seats_become_a_bitmap():

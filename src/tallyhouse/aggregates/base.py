@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates._encoded import is_value
-from tallyhouse.aggregates.encoded import scalar
+from tallyhouse.aggregates.encoded import quoted, scalar
 from tallyhouse.limits import RESULT_BYTES, VALUE_BYTES
 from tallyhouse.values import decode
 
@@ -102,6 +102,16 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def _judge(self, blob: bytes) -> str | None:
         """Why a well-formed value must be refused, or None."""
         return judge_number(scalar(blob), self.bounds or FINITE)
+
+    def describe_refused(self, blob: bytes) -> str:
+        """The end of the sentence "the handler returned", for a value that `check` or `bounds` refused."""
+        return f"{quoted(blob)}, and {self._expectation}"
+
+    @property
+    def _expectation(self) -> str:
+        low, high = self.bounds or FINITE
+        limits = [f"at least {low:g}"] * (low > -LARGEST) + [f"at most {high:g}"] * (high < LARGEST)
+        return f"it must be a finite number{' of ' if limits else ''}{' and '.join(limits)}"
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         """The encoded result in parts, some empty. `missing` counts the seats that have no fresh result."""

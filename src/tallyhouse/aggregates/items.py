@@ -97,6 +97,12 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
         halves = pair(blob, EXT_SCORED, _SCORED_KEYS)
         return "wrong_type" if halves is None else judge_number(scalar(halves[0]))
 
+    @property
+    def _expectation(self) -> str:
+        return (
+            f"it must be Scored(score, item) with a finite score, in at most {self.max_value_bytes:,} bytes"
+        )
+
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         scores: list[Any] = []
         for rows in batches(values.blobs):

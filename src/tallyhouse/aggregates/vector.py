@@ -72,6 +72,10 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
             return "not_finite"
         return judge_number(weight, _WEIGHTS)
 
+    @property
+    def _expectation(self) -> str:
+        return f"it must be a list or array of {self.dim:,} finite numbers, with any weight above zero"
+
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         parts: list[tuple[bytes, Any]] = []
         for rows in batches(values.blobs):

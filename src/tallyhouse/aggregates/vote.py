@@ -9,11 +9,12 @@ from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, Values, several
 from tallyhouse.aggregates.encoded import batches, end_to_end, map_head, scalar
-from tallyhouse.values import decode, encode
+from tallyhouse.values import decode, encode, shown
 
 MAX_CHOICES = 1024
 MAX_CHOICE_BYTES = 256
 BALLOTS_REMEMBERED = 32
+CHOICES_SHOWN = 10
 
 _unpack_string = msgspec.msgpack.Decoder(str).decode
 
@@ -71,6 +72,13 @@ class Vote(Base, frozen=True, tag="vote"):
         if type(value) is not str:
             return "wrong_type"
         return None if self.choices is None or value in self.choices else "not_a_choice"
+
+    @property
+    def _expectation(self) -> str:
+        if self.choices is None:
+            return "it must be a string"
+        more = ", ..." if len(self.choices) > CHOICES_SHOWN else ""
+        return f"the choices are {', '.join(map(shown, self.choices[:CHOICES_SHOWN]))}{more}"
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         counts = Counter(dict.fromkeys(self.choices or (), 0))

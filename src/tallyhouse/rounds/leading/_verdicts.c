@@ -7,6 +7,7 @@
 
 #define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
 #define GOOD_BLOBS 8
+#define FILTER_BITS 13
 
 typedef struct {
     const char *data; /* NULL if there is none */
@@ -121,15 +122,18 @@ static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, 
 
 static bool would_count(const Item *item) { return item->is_new && is_receipt(*item->outcome); }
 
+static uint64_t hash_of(uint64_t worker, int bits) { return worker * 0x9E3779B97F4A7C15u >> (64 - bits); }
+
 /* A worker's place in an open-addressed table of items. */
 static Item **place_of(Item **table, int bits, uint64_t worker) {
-    size_t at = worker * 0x9E3779B97F4A7C15u >> (64 - bits);
+    size_t at = hash_of(worker, bits);
     while (table[at] && table[at]->result->worker != worker)
         at = (at + 1) & (((size_t)1 << bits) - 1);
     return table + at;
 }
 
-/* A worker counts once for an origin, however many of its seats it was offered. */
+/* A worker counts once for an origin, however many of its seats it was offered. Every seat is looked at, and
+ * `may_be_here` lets nearly all be passed over by a branch that the processor predicts. */
 static void check_workers(const RoundResults *sheet, Item *items, size_t count) {
     int bits = 8;
     while ((size_t)1 << bits < 8 * count)
@@ -139,7 +143,7 @@ static void check_workers(const RoundResults *sheet, Item *items, size_t count) 
         PyErr_NoMemory();
         return;
     }
-    bool any = false;
+    bool any = false, may_be_here[1 << FILTER_BITS] = {0};
     for (Item *item = items; item < items + count; item++) {
         if (!would_count(item))
             continue;
@@ -147,9 +151,11 @@ static void check_workers(const RoundResults *sheet, Item *items, size_t count) 
         if (*place)
             *item->outcome = AGAIN;
         else
-            *place = item, any = true;
+            *place = item, any = may_be_here[hash_of(item->result->worker, FILTER_BITS)] = true;
     }
     for (const SeatOutcome *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
+        if (!may_be_here[hash_of(cell->worker, FILTER_BITS)])
+            continue;
         Item *item = *place_of(table, bits, cell->worker);
         if (item && is_receipt(cell->outcome))
             *item->outcome = SECOND_SEAT;
@@ -216,14 +222,31 @@ static void write_run(Batch *batch, Item *items, size_t count, uint8_t arrival_b
     batch->end += run_bytes(run);
 }
 
-static void note_errors(Batch *batch, const Item *items, size_t count) {
+/* An error's text, or an invalid value. A number is given as MessagePack, like any other value. */
+static Blob sample_of(const Item *item, char number[9]) {
+    uint16_t kind = item->result->kind;
+    bool is_invalid = *item->outcome >= WRONG_TYPE && *item->outcome <= NOT_A_CHOICE;
+    if (!is_logged(item) || !(is_invalid || kind > KIND_BLOB))
+        return (Blob){0};
+    if (kind >= KIND_BLOB)
+        return item->blob;
+    uint64_t big_endian = __builtin_bswap64(item->result->word);
+    number[0] = kind == KIND_FLOAT ? 0xCB : 0xD3;
+    memcpy(number + 1, &big_endian, sizeof big_endian);
+    return (Blob){number, 9};
+}
+
+static void error_samples(Batch *batch, const Item *items, size_t count) {
     int left = ERRORS_LOOKED_AT;
-    for (const Item *item = items; item < items + count && left && !PyErr_Occurred(); item++)
-        if (is_logged(item) && item->result->kind > KIND_BLOB && item->blob.size) {
-            unsigned long long key = item->result->origin;
-            append_new(batch->errors, Py_BuildValue("(Ky#)", key, item->blob.data, (Py_ssize_t)item->blob.size));
-            left--;
-        }
+    for (const Item *item = items; item < items + count && left && !PyErr_Occurred(); item++) {
+        char number[9];
+        Blob sample = sample_of(item, number);
+        if (!sample.size)
+            continue;
+        unsigned long long key = item->result->origin;
+        append_new(batch->errors, Py_BuildValue("(KIy#)", key, *item->outcome, sample.data, (Py_ssize_t)sample.size));
+        left--;
+    }
 }
 
 /* Where a good result goes whose origin is not open. */
@@ -259,7 +282,7 @@ static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t cou
     if (is_receipt(goes) && !PyErr_Occurred())
         check_room(batch, origin, goes, items, count);
     if (!sheet->sealed)
-        note_errors(batch, items, count);
+        error_samples(batch, items, count);
     double bin = (batch->clock - sheet->started) / sheet->deadline * ARRIVAL_BINS;
     for (size_t i = 0; i < count; i++)
         if (is_logged(items + i))

@@ -47,6 +47,8 @@ ERRORS_LOOKED_AT = 8  # for samples, of one round in one entry
 Route = Callable[[int], int]  # where a good result goes whose origin is not open: a round's number, or a code
 Judge = Callable[[int, bytes], int]  # for an origin and a value: a failure's code, AGAIN, or 0 if it is good
 
+Sample = tuple[int, int, bytes]  # an origin, a failure's code, and an error's text or an invalid value
+
 
 class Terms(NamedTuple):
     """What a round's job said when it opened."""
@@ -98,8 +100,8 @@ class Batch:
     clock: float
 
 
-def decide(batch: Batch, results: list[Result]) -> tuple[bytes, list[tuple[int, bytes]]]:
-    """Sets each result's outcome. Returns the runs to log, and some errors' texts with their origins.
+def decide(batch: Batch, results: list[Result]) -> tuple[bytes, list[Sample]]:
+    """Sets each result's outcome. Returns the runs to log, and samples of what failed seats.
 
     Origins go from the newest down, so a round takes its fresh results before any late ones.
     """
@@ -251,8 +253,16 @@ def _row_of(result: Result) -> Row:
     return Row(result.worker, len(result.blob), result.seat, BLOB, result.blob)
 
 
-def error_samples(results: list[Result]) -> list[tuple[int, bytes]]:
-    samples = [
-        (each.origin, each.blob) for each in results if each.is_logged and each.kind > BLOB and each.blob
-    ]
+def error_samples(results: list[Result]) -> list[Sample]:
+    samples = [(each.origin, each.outcome, sample) for each in results if (sample := sample_of(each))]
     return samples[:ERRORS_LOOKED_AT]
+
+
+def sample_of(result: Result) -> bytes | None:
+    """An error's text, or an invalid value. A number is given as MessagePack, like any other value."""
+    is_invalid = Code.WRONG_TYPE <= result.outcome <= Code.NOT_A_CHOICE
+    if not result.is_logged or not (is_invalid or result.kind > BLOB):
+        return None
+    if result.kind >= BLOB:
+        return result.blob
+    return (b"\xcb" if result.kind == FLOAT else b"\xd3") + result.word.to_bytes(8)

@@ -42,12 +42,23 @@ def decide(machine: Machine, reports: list[Report], known: Routes, clock: float)
     outcomes, runs, failures, spares = _verdicts.decide(
         machine.sheets, set(), batches, known, route, judge, clock
     )
+    return Verdicts(outcomes, runs, _error_samples(machine, failures), spares)
+
+
+def _error_samples(machine: Machine, failures: list[tuple[int, int, bytes]]) -> dict[int, list[str]]:
     errors: dict[int, list[str]] = {}
-    for key, blob in failures:
-        text, held = blob[-limits.ERROR_BYTES :].decode(errors="replace"), machine.open[key].errors
-        if len(held) < ERROR_SAMPLES and text not in held:
+    for key, code, blob in dict.fromkeys(failures):
+        round_ = machine.open[key]
+        held = round_.errors + errors.get(key, [])
+        if len(held) >= ERROR_SAMPLES:
+            continue
+        if code in (Code.HANDLER_ERROR, Code.ABSTAINED):
+            text = blob[-limits.ERROR_BYTES :].decode(errors="replace")
+        else:
+            text = f"{Code(code).reason}: the handler returned {round_.spec.aggregate.describe_refused(blob)}"
+        if text not in held:
             errors.setdefault(key, []).append(text)
-    return Verdicts(outcomes, runs, errors, spares)
+    return errors
 
 
 def fault_in(aggregate: Aggregate, blob: bytes) -> int:
