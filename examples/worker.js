@@ -2,7 +2,7 @@
 //
 //     node examples/worker.js cluster/worker.toml [NAME]
 "use strict";
-const fs = require("fs"), net = require("net"), tls = require("tls");
+const crypto = require("crypto"), fs = require("fs"), net = require("net"), tls = require("tls");
 
 const handlers = {
   async words(input) {
@@ -60,19 +60,35 @@ function unpack(data) {
 
 const profile = fs.readFileSync(process.argv[2], "utf8");
 const token = profile.match(/^token = "(.*)"/m)[1];
-const ca = profile.match(/-----BEGIN CERTIFICATE-----[^"]*/)?.[0];
+const caText = profile.match(/^ca\s*=\s*("""|'''|"|')([^]*?)\1/m)?.[2].replaceAll("\\n", "\n");
+const ca = caText?.match(/-----BEGIN CERTIFICATE-----[^]*?-----END CERTIFICATE-----/g);
+if (ca === null) throw new Error("the profile's ca is not a PEM certificate");
 const listed = Object.fromEntries(
   [...profile.split("[nodes]")[1].matchAll(/^([\w-]+) = "(.*)"/gm)].map((match) => match.slice(1)),
 );
-const loopback = Object.values(listed).every((address) => /^(127\.|localhost:|\[::1\])/.test(address));
-const secure = /^tls = true/m.test(profile) || (!/^tls = false/m.test(profile) && !loopback);
+const forcedTls = profile.match(/^tls\s*=\s*(true|false)/m)?.[1];
+const isLoopback = (address) => /^(127(\.\d+){3}|localhost|\[::1\]):\d+$/i.test(address);
+const usesTls = (address) => (forcedTls ? forcedTls === "true" : ![address, ...Object.values(listed)].every(isLoopback));
+
+// A cluster's private CA signs only its nodes, so its word is enough. Any other CA signs for strangers too.
+const isPrivate = (pem) => new crypto.X509Certificate(pem).subject.split("\n").includes("O=Tallyhouse private CA");
+const checkServerIdentity = ca?.every(isPrivate) ? () => undefined : tls.checkServerIdentity;
+
+// A seal keeps the text of an error for good, so credentials are taken out first.
+function redact(text) {
+  const secrets = Object.entries(process.env)
+    .filter(([name, value]) => /KEY|TOKEN|SECRET|PASS|CREDENTIAL|AUTH/i.test(name) && value.length >= 6)
+    .map(([, value]) => value);
+  for (const secret of [token, ...secrets].sort((a, b) => b.length - a.length)) text = text.replaceAll(secret, "[redacted]");
+  return text.replace(/(?<=:\/\/[^\s:/@]{0,256}:)\S{1,1024}(?=@)|(?<=\b(Bearer|Basic) )\S{12,}|\bsk-[\w-]{16,}/g, "[redacted]");
+}
 
 // The worker.
 
 const tasks = new Map(); // by job and origin: {ticket, deadline, frame}, from the offer to the outcome
 const refusers = new Set();
 let nodes = listed, node, socket, beat, identity = Buffer.alloc(0);
-let welcomed = false, draining = false, done = 0;
+let welcomed = false, draining = false, done = 0, busy = 0;
 
 const keyOf = (ticket) => ticket.toString("hex", 0, 8);
 
@@ -104,22 +120,22 @@ async function onTask(ticket, [, handler, , input, startMs, remainingMs]) {
   }
   const task = { ticket: Buffer.from(ticket), deadline: performance.now() + startMs + remainingMs };
   tasks.set(keyOf(ticket), task);
+  busy++;
   if (startMs) await new Promise((start) => setTimeout(start, startMs));
   try {
     task.frame = [NUMBERS, row(task.ticket, FLOAT, await handlers[handler](unpack(input)))];
   } catch (error) {
-    task.frame = [VALUES, pack([row(task.ticket, ERROR), [Buffer.from(String(error).slice(0, 500))]])];
+    task.frame = [VALUES, pack([row(task.ticket, ERROR), [Buffer.from(redact(String(error)).slice(0, 500))]])];
   }
-  if (tasks.get(keyOf(task.ticket)) !== task) return; // it was cancelled
-  done++;
-  send(...task.frame);
+  busy--;
+  done++; // only now is the slot free, even if the task was cancelled long ago
+  if (tasks.get(keyOf(task.ticket)) === task) send(...task.frame);
 }
 
 function onOutcome(outcome) {
   const task = tasks.get(keyOf(outcome)), number = outcome.readUInt32LE(12);
   if (!task?.ticket.subarray(0, 12).equals(outcome.subarray(0, 12))) return;
   if (Boolean(task.frame) === (number === CANCELLED)) return;
-  if (!task.frame) done++;
   tasks.delete(keyOf(outcome));
   const origin = outcome.readUInt32LE(4);
   console.log(JSON.stringify(number < FIRST_CODE ? { origin, round: number } : { origin, code: number - FIRST_CODE }));
@@ -151,8 +167,7 @@ function connect(wanted) {
   node = choices[Math.floor(Math.random() * choices.length)];
   const [, host, port] = nodes[node].match(/^\[?(.*?)\]?:(\d+)$/);
   const where = { host, port: Number(port) + 2 };
-  // The cluster's private CA signs only its nodes, so the chain is checked and the host name is not.
-  socket = secure ? tls.connect({ ...where, ca, checkServerIdentity() {} }) : net.connect(where);
+  socket = usesTls(nodes[node]) ? tls.connect({ ...where, ca, checkServerIdentity }) : net.connect(where);
   socket.setNoDelay(true);
 
   let rest = Buffer.alloc(0), moveTo = [];
@@ -186,7 +201,7 @@ function connect(wanted) {
     name: process.argv[3] ?? `js-${process.pid}`,
     handlers: Object.keys(handlers).map((name) => [name, null]),
     slots: 32,
-    busy: [...tasks.values()].filter((task) => !task.frame).length,
+    busy,
     identity,
   }));
 }

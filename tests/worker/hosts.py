@@ -8,6 +8,8 @@ import threading
 import time
 from contextlib import contextmanager
 
+import tallyhouse as th
+
 
 def eventually(condition, timeout=10):
     end = time.monotonic() + timeout
@@ -15,6 +17,12 @@ def eventually(condition, timeout=10):
         assert time.monotonic() < end, "the condition never held"
         time.sleep(0.01)
     return found
+
+
+def job_for(client, workers, **settings):
+    client.wait_for_workers(workers, timeout=20)
+    usual = {"handler": "h", "aggregate": th.Sum(), "fanout": workers, "quorum": 1, "deadline": 2}
+    return client.job("job", **usual | settings)
 
 
 @contextmanager
@@ -45,12 +53,12 @@ def running(*command):
             process.kill()
 
 
-def script(profile, body, options="", prefix=()):
+def script(profile, body, options="", prefix=(), last="worker.run()"):
     """A worker in a process of its own, which prints each outcome as `state round reason`."""
     source = (
         "import asyncio, ctypes, os, sys, time, tallyhouse as th\n"
         f"worker = th.Worker(sys.argv[1], {options})\n"
         "worker.on_outcome(lambda o: print(o.state, o.round, o.reason, flush=True))\n"
-        f"{textwrap.dedent(body)}\nworker.run()"
+        f"{textwrap.dedent(body)}\n{textwrap.dedent(last)}"
     )
     return running(*prefix, sys.executable, "-c", source, profile)

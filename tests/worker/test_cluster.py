@@ -19,23 +19,11 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire.api import CountLive, Live
-from tests.worker.hosts import eventually, running, script, serving
+from tests.worker.hosts import eventually, job_for, running, script, serving
 from tests.worker.proxy import impatient_proxy
 
 JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
 AS_PID_1 = ["unshare", "--user", "--map-root-user", "--pid", "--fork", "--kill-child"]
-
-
-@pytest.fixture
-def client(cluster):
-    with th.connect(cluster.profile()) as client:
-        yield client
-
-
-def job_for(client, workers, **settings):
-    client.wait_for_workers(workers, timeout=20)
-    usual = {"handler": "h", "aggregate": th.Sum(), "fanout": workers, "quorum": 1, "deadline": 2}
-    return client.job("job", **usual | settings)
 
 
 def fleet(profile, count, handler, isolate=False):

@@ -14,25 +14,11 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse import values
-from tallyhouse.config.profile import write_profile
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tests.worker.hosts import eventually, script, serving
-from tests.worker.scripted import Gateway, outcomes, pack, tasks
-
-
-@pytest.fixture
-def gateway():
-    gateway = Gateway()
-    yield gateway
-    gateway.close()
-
-
-@pytest.fixture
-def profile(gateway, tmp_path):
-    write_profile(tmp_path / "worker.toml", gateway.profile)
-    return tmp_path / "worker.toml"
+from tests.worker.scripted import outcomes, pack, tasks
 
 
 def worker_of(gateway, handler, isolate=False, **options):

@@ -38,6 +38,7 @@ class Isolated:
     def prepare(self) -> None:
         """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
         self._generators = Generators()
+        self._inherited = gc.get_objects()  # kept, or a finalizer here might delete the worker's own files
         gc.freeze()
 
     def main(self, reads: int, writes: int) -> None:

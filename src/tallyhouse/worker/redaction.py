@@ -29,7 +29,7 @@ _SECRET_FIELD = (
 )
 _PASSWORD_FIELD = r"(?:password|passwd|passphrase|pwd)"
 _IS = r"\\?[\"']?(?: ?[:=] ?|(?<=[\"']), ?(?=b?\\?[\"']))"  # as in a header, JSON, a repr or a pair
-_QUOTED = r"b?(?P<quote>\\?[\"'])(?P<secret>(?:\\.|[^\n])+?)(?:(?P=quote)|$)"
+_QUOTED = r"b?(?P<quote>\\?[\"'])(?P<secret>(?:\\.|(?!(?P=quote))[^\n]){3,}?)(?:(?P=quote)|$)"
 _KEY_LINE = re.compile(r"\s*[A-Za-z0-9+/=]*\s*")
 
 _KEY_SHAPES = (

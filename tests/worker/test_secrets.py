@@ -1,0 +1,208 @@
+"""Credentials stay on the worker. Every key here is made up."""
+
+import base64
+import shutil
+import socket
+import ssl
+import sys
+import time
+from pathlib import Path
+from urllib.parse import quote
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
+
+import tallyhouse as th
+from tallyhouse import limits
+from tallyhouse.config import certs
+from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.model.view import WORKER_PORT
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import frame
+from tallyhouse.worker.redaction import redact, redact_lines
+from tallyhouse.worker.results import of_exception, of_text
+from tests.worker.hosts import eventually, job_for, running, serving
+from tests.worker.scripted import pack, tasks, welcome
+
+JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
+BODY = "Zq7x" * 9
+PLAIN = "correct/horse+battery"  # has no shape, so it is found only by its value
+
+needs_node = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Incorrect key sk-proj-{}.", "sk-ant-api03-{}",
+        "'\\nsk-{}'", "hf_{}", "ghp_{}", "xoxb-1-{}", "AIza{}",
+        "eyJ{0}.{0}.{0}", "postgres://grader:{}@db:5432/x", "redis://:p@ss/{}@db", "https://{}@git.test/x",
+        "Authorization: Token {}", "{{'Authorization': 'Custom {}', 'a': 1}}", "[(b'x-api-key', b'{}')]",
+        "Illegal header value b'Bearer {}\\n'", "Basic {}==", "Cookie: a=1; session={}", "X-Api-Key: {}",
+        "GET /v1?key={}&a=1", "/f?X-Amz-Signature={}", '{{\\"client_secret\\": \\"{}\\"}}',
+        "Client(api_key='{}')", "host=db password={} user=a", "Invalid API key: {}", "AccountKey={}==;",
+        "-----BEGIN RSA PRIVATE KEY-----\n{0}\n{0}\n-----END RSA PRIVATE KEY-----",
+    ],
+)  # fmt: skip
+def test_a_credential_is_known_by_its_shape_or_its_place(text):
+    for safe in redact(text.format(BODY)), "".join(redact_lines(text.format(BODY).splitlines(True))):
+        assert "Zq7x" not in safe
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "KeyError: 'grade'", "max_tokens=4096 is over the limit", "Unexpected token: '<' at 12",
+        "http://localhost:8000/v1/chat?page=2", "key='essay-17'", "task-3f2a9c1e5b7d4f608a1b",
+        "in hf_hub_download_to_cache",
+        "Client(api_key=settings.key)", "Basic authentication failed", "429 Too Many Requests", "4096",
+    ],
+)  # fmt: skip
+def test_ordinary_text_is_left_alone(text, monkeypatch):
+    monkeypatch.setenv("MAX_TOKENS", "4096")
+    monkeypatch.setenv("KEYBOARD", "Too Many")
+    monkeypatch.setenv("API_KEY_FILE", "/v1/chat")
+    assert redact(text) == text
+
+
+def test_a_known_value_is_found_however_it_is_quoted_and_after_it_is_unset(monkeypatch):
+    monkeypatch.setenv("JUDGE_API_KEY", f"{PLAIN}\n")
+    monkeypatch.setenv("DATABASE_URL", "postgres://a:tr0ub%40dor@db/x")
+    redact("")
+    monkeypatch.undo()
+    for form in PLAIN, quote(PLAIN, safe=""), base64.b64encode(PLAIN.encode()).decode(), "tr0ub@dor":
+        assert redact(f"<{form}>") == "<[redacted]>"
+
+
+def test_no_cut_leaves_part_of_a_key():
+    key = f"sk-{BODY}"
+    for gap in range(45):
+        assert b"Zq7x" not in of_text(wire.ERROR, f"{key} " + "." * (limits.ERROR_BYTES - gap))[2]
+        assert b"Zq" not in of_exception(ValueError("." * (745 + gap) + f" {key} " + "." * 9000))[2]
+
+
+@pytest.mark.parametrize("unit", ["a", "://a:", "token=", "eyJ", "-eyJaaaaaaaa", "password='\\", "bearer a"])
+def test_long_text_is_searched_quickly(unit):
+    began = time.process_time()
+    of_exception(ValueError(unit * 1_000_000))
+    assert time.process_time() - began < 1
+
+
+def leak(task):
+    raise (th.Abstain if task.input["abstain"] else RuntimeError)(Path(task.input["path"]).read_text())
+
+
+async def leak_async(task):
+    leak(task)
+
+
+def test_no_credential_reaches_a_seal(cluster, client, monkeypatch, tmp_path):
+    monkeypatch.setenv("JUDGE_SECRET", PLAIN)
+    token = load_profile(cluster.profile("worker")).token
+    (tmp_path / "text").write_text(f"401 for {token}, {PLAIN}, from-a-vault, sk-{BODY} at db://a:hunter2@db")
+    worker = th.Worker(cluster.profile("worker"))
+    worker.add_secret("from-a-vault")
+    handlers = {"plain": leak, "async": leak_async, "isolated": leak}
+    for name, handler in handlers.items():
+        worker.handler(name, isolate=name == "isolated")(handler)
+    with serving(worker):
+        client.wait_for_workers(1, timeout=20)
+        for name in handlers:
+            job = client.job(name, handler=name, aggregate=th.Sum(), fanout=1, deadline=5)
+            seal = job.submit({"path": str(tmp_path / "text"), "abstain": False}).result(20)
+            assert seal.record.errors[0].endswith(
+                f"401 for {'[redacted], ' * 3}[redacted] at db://a:[redacted]@db"
+            )
+            seal = job.submit({"path": str(tmp_path / "text"), "abstain": True}).result(20)
+            assert seal.record.failures == {"abstained": 1}
+    stored = b"".join(path.read_bytes() for path in cluster.folder("a").rglob("*") if path.is_file())
+    assert b"401 for" in stored
+    assert not [each for each in (token, PLAIN, "from-a-vault", BODY, "hunter2") if each.encode() in stored]
+
+
+def test_a_commands_replies_and_logs_lose_their_credentials(cluster, client, monkeypatch):
+    monkeypatch.setenv("JUDGE_SECRET", PLAIN)
+    program = """
+import json, os, sys
+for line in sys.stdin:
+    said = "refused " + os.environ["JUDGE_SECRET"]
+    print(said, file=sys.stderr)
+    field = json.loads(line)["input"]
+    print(json.dumps({field: said}) if field else "." * 185 + said)
+"""
+    command = ["worker", "--profile", cluster.profile("worker"), "--handler", "h", "--", sys.executable]
+    with running(sys.executable, "-m", "tallyhouse", *command, "-uc", program) as process:
+        job = job_for(client, 1, deadline=5)
+        for field in "error", "":
+            assert "refused [redacted]" in job.submit(field).result(20).record.errors[0]
+        process.terminate()
+        logged = process.communicate(timeout=10)[1]
+    assert logged.count("refused [redacted]\n") == 2
+    assert "correct" not in logged
+
+
+def test_a_profile_without_tls_is_not_led_to_another_machine(gateway, caplog):
+    with socket.create_server(("127.0.0.1", 0)) as other:
+        port = other.getsockname()[1] - WORKER_PORT
+        worker = th.Worker(gateway.profile)
+        worker.handler("h")(print)
+        with serving(worker):
+            gateway.accept(welcome({"b": f"127.1:{port}"}))  # it leads here, but is not known to
+            gateway.send(frame(wire.MOVE, pack(["b"])))
+            eventually(lambda: "does not set `tls`" in caplog.text)
+
+
+def shared_ca():
+    return certs._self_signed(certs._name("A company", "root"), ec.generate_private_key(ec.SECP256R1()))
+
+
+@needs_node
+@pytest.mark.parametrize(
+    ("make_ca", "certified", "trusted"),
+    [
+        (shared_ca, "127.0.0.2", True),
+        (shared_ca, "stranger.test", False),
+        (lambda: certs.make_ca("c"), "moved.test", True),
+    ],
+)
+def test_the_javascript_worker_checks_the_name_under_a_shared_ca(
+    gateway, tmp_path, make_ca, certified, trusted
+):
+    ca = make_ca()
+    (tmp_path / "host.pem").write_text("".join(certs.make_node_cert(ca, "a", certified)))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "host.pem")
+    with socket.create_server(("127.0.0.2", 0)) as host:
+        host.settimeout(20)
+        nodes = {"a": f"127.0.0.2:{host.getsockname()[1] - WORKER_PORT}"}
+        profile = replace(gateway.profile, token="the-token", force_tls=True, ca=ca.cert, nodes=nodes)
+        write_profile(tmp_path / "worker.toml", profile)
+        with running("node", JS_WORKER, tmp_path / "worker.toml"), host.accept()[0] as connection:
+            try:
+                with context.wrap_socket(connection, server_side=True) as secured:
+                    heard = secured.recv(4096)
+            except (ssl.SSLError, ConnectionError):
+                heard = b""
+    assert (b"the-token" in heard) == trusted
+
+
+@needs_node
+def test_the_javascript_worker_refuses_an_empty_ca(profile):
+    profile.write_text('ca = ""\n' + profile.read_text())
+    with running("node", JS_WORKER, profile) as process:
+        assert "not a PEM certificate" in process.communicate(timeout=20)[1]
+
+
+@needs_node
+def test_the_javascript_workers_errors_lose_their_credentials(gateway, profile, monkeypatch, tmp_path):
+    monkeypatch.setenv("JUDGE_SECRET", PLAIN)
+    write_profile(tmp_path / "js.toml", replace(gateway.profile, token="the-token"))
+    throwing = JS_WORKER.read_text().replace("return input.text", "throw new Error(input);")
+    (tmp_path / "worker.js").write_text(
+        throwing.replace("async words", "async h").replace(";.split", ";''.split")
+    )
+    with running("node", tmp_path / "worker.js", tmp_path / "js.toml"):
+        gateway.accept()
+        gateway.send(tasks(1, input=f"the-token {PLAIN} sk-{BODY} db://a:hunter2@db"))
+        assert gateway.row()[2] == b"Error: [redacted] [redacted] [redacted] db://a:[redacted]@db"
