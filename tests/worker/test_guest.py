@@ -236,3 +236,24 @@ def test_a_loop_that_the_program_blocks_is_not_blamed_on_the_handler(gateway, ca
         served.cancel()
 
     asyncio.run(program())
+
+
+def test_a_handler_that_the_program_cancels_is_not_blamed(gateway):
+    worker, runs = th.Worker(gateway.profile), []
+
+    @worker.handler("h")
+    async def handler(task):
+        runs.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    async def program():
+        served = asyncio.create_task(worker.serve())
+        await asyncio.to_thread(gateway.accept)
+        gateway.send(tasks(1, remaining_ms=20_000))
+        await asyncio.to_thread(eventually, lambda: runs)
+        runs[0].cancel()
+        await asyncio.to_thread(eventually, lambda: len(runs) == 2)
+        return served
+
+    assert asyncio.run(program()).cancelled()
+    assert gateway.row() == (1, wire.RELEASED, 0)

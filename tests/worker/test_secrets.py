@@ -6,6 +6,7 @@ import socket
 import ssl
 import sys
 import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import quote
 
@@ -153,6 +154,24 @@ def test_a_profile_without_tls_is_not_led_to_another_machine(gateway, caplog):
             eventually(lambda: "does not set `tls`" in caplog.text)
 
 
+@contextmanager
+def tls_host(gateway, address):
+    with socket.create_server((address, 0)) as host:
+        host.settimeout(20)
+        nodes = {"a": f"{address}:{host.getsockname()[1] - WORKER_PORT}"}
+        yield host, replace(gateway.profile, token="the-token", force_tls=True, nodes=nodes)
+
+
+def greeting(host, certificate, folder):
+    """What the next worker to connect says to a host that shows this certificate."""
+    (folder / "host.pem").write_text("".join(certificate))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(folder / "host.pem")
+    with suppress(ssl.SSLError, ConnectionError), context.wrap_socket(host.accept()[0], True) as secured:
+        return secured.recv(4096)
+    return b""
+
+
 def shared_ca():
     return certs._self_signed(certs._name("A company", "root"), ec.generate_private_key(ec.SECP256R1()))
 
@@ -170,21 +189,24 @@ def test_the_javascript_worker_checks_the_name_under_a_shared_ca(
     gateway, tmp_path, make_ca, certified, trusted
 ):
     ca = make_ca()
-    (tmp_path / "host.pem").write_text("".join(certs.make_node_cert(ca, "a", certified)))
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(tmp_path / "host.pem")
-    with socket.create_server(("127.0.0.2", 0)) as host:
-        host.settimeout(20)
-        nodes = {"a": f"127.0.0.2:{host.getsockname()[1] - WORKER_PORT}"}
-        profile = replace(gateway.profile, token="the-token", force_tls=True, ca=ca.cert, nodes=nodes)
-        write_profile(tmp_path / "worker.toml", profile)
-        with running("node", JS_WORKER, tmp_path / "worker.toml"), host.accept()[0] as connection:
-            try:
-                with context.wrap_socket(connection, server_side=True) as secured:
-                    heard = secured.recv(4096)
-            except (ssl.SSLError, ConnectionError):
-                heard = b""
+    with tls_host(gateway, "127.0.0.2") as (host, profile):
+        write_profile(tmp_path / "worker.toml", replace(profile, ca=ca.cert))
+        with running("node", JS_WORKER, tmp_path / "worker.toml"):
+            heard = greeting(host, certs.make_node_cert(ca, "a", certified), tmp_path)
     assert (b"the-token" in heard) == trusted
+
+
+def test_a_running_worker_takes_up_a_new_ca(gateway, tmp_path):
+    old, new = certs.make_ca("c"), certs.make_ca("c")
+    with tls_host(gateway, "127.0.0.1") as (host, profile):
+        write_profile(tmp_path / "worker.toml", replace(profile, ca=old.cert))
+        worker = th.Worker(tmp_path / "worker.toml")
+        worker.handler("h")(print)
+        with serving(worker):
+            assert b"the-token" in greeting(host, certs.make_node_cert(old, "a", "a"), tmp_path)
+            write_profile(tmp_path / "worker.toml", replace(profile, ca=old.cert + new.cert))
+            assert b"the-token" in greeting(host, certs.make_node_cert(old, "a", "a"), tmp_path)
+            assert b"the-token" in greeting(host, certs.make_node_cert(new, "a", "a"), tmp_path)
 
 
 @needs_node

@@ -1,5 +1,6 @@
 """Calls a handler, and turns whatever it does into a result."""
 
+import asyncio
 import inspect
 import os
 import signal
@@ -7,11 +8,15 @@ import traceback
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol
 
-from tallyhouse.worker.results import Result, of_exception, of_value
+from tallyhouse.worker.results import Result, of_exception, of_retry, of_value
 from tallyhouse.worker.task import Task
 
 Handler = Callable[[Task], Any]
 Wait = Callable[[Coroutine[Any, Any, Result]], Result]
+
+# A task that the worker cancels has no result. If the program does it, as `asyncio.run` does to every task
+# at its end, that is no fault of the handler's: the seat is kept, and given up if the worker is leaving.
+INTERRUPTED = of_retry(0.25, "The program cancelled the handler.")
 
 
 class Finish(Protocol):
@@ -47,6 +52,9 @@ async def call_async(handler: Handler, task: Task) -> Result:
         _end_fork(pid, error)
         if isinstance(error, SystemExit) and _came_from_signal(error):
             raise
+        running = asyncio.current_task()
+        if isinstance(error, asyncio.CancelledError) and running and running.cancelling():
+            return INTERRUPTED
         return of_exception(error)
     _end_fork(pid, None)
     return of_value(value)

@@ -10,14 +10,12 @@ from typing import Protocol
 
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.abandoned import abandoned_calls
-from tallyhouse.worker.calls import Finish, Handler, call_async, call_plain
+from tallyhouse.worker.calls import INTERRUPTED, Finish, Handler, call_async, call_plain
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.results import NO_WORD, Result, of_text
+from tallyhouse.worker.results import Result, of_text
 from tallyhouse.worker.task import Task
 
 current_task: ContextVar[Task | None] = ContextVar("current_task", default=None)  # in an async handler
-
-_CANCELLED: Result = ERROR, NO_WORD, b"the handler was cancelled"
 
 
 class Runner(Protocol):
@@ -61,7 +59,7 @@ class Coroutines:
     ) -> None:
         del self._running[task]
         self._hub.on_app_loop.discard(task)
-        result = _CANCELLED if running.cancelled() or running.exception() else running.result()
+        result = INTERRUPTED if running.cancelled() or running.exception() else running.result()
         if abandoned:
             self._hub.io.post(finish, task, result, False)
         self._finish_after(abandoned, task, finish, result)
@@ -109,7 +107,7 @@ class Threads:
     def _main(self) -> None:
         while item := self._queue.get():
             task, finish = item
-            result = _CANCELLED if task.cancelled else call_plain(self._handler, self._hub.app.wait, task)
+            result = INTERRUPTED if task.cancelled else call_plain(self._handler, self._hub.app.wait, task)
             self._hub.io.post(self._done, task, finish, result)
 
     def _done(self, task: Task, finish: Finish, result: Result) -> None:
