@@ -9,6 +9,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse.client.background import Background
 from tallyhouse.node.local import LocalCluster
+from tests.worker.hosts import eventually
 
 
 @pytest.fixture(scope="module")
@@ -32,14 +33,14 @@ class Crew:
         self._cluster, self._client = cluster, client
         self._loop, self._hired, self._jobs = Background(), 0, itertools.count()
 
-    def hire(self, answer, count=10, **options):
+    def hire(self, answer, count=10, version=None, **options):
         """`answer(task, number)` may be async. Workers are named w0, w1, ... and alternate between zones."""
         for number in range(self._hired, self._hired + count):
             profile, zone = self._cluster.profile("worker"), ("east", "west")[number % 2]
             worker = th.Worker(profile, name=f"w{number}", zone=zone, **options)
             worker.on_outcome(self.outcomes.append)
 
-            @worker.handler(self.handler)
+            @worker.handler(self.handler, version=version)
             async def handle(task, number=number):
                 value = answer(task, number)
                 return await value if asyncio.iscoroutine(value) else value
@@ -59,6 +60,12 @@ class Crew:
 
     def dismiss(self):
         self._loop.stop()
+
+    def leave(self):
+        """Every worker is gone, and more can be hired."""
+        self.dismiss()
+        self._loop, self._hired = Background(), 0
+        eventually(lambda: self._client.live(handler=self.handler).count == 0)
 
 
 @pytest.fixture

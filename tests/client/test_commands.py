@@ -96,13 +96,15 @@ def test_on_a_terminal_the_bar_leaves_redirected_output_alone(shared, crew):
 
 
 def test_a_short_round_has_no_value_and_is_explained(run, crew, tmp_path):
-    crew.hire(lambda task, number: 1, 2)
-    job = crew.job(th.Sum(), deadline=0.3)
+    crew.hire(lambda task, number: 1 if number < 2 else None, 5)
+    job = crew.job(th.Sum(), deadline=1)
     assert "has not sealed" in run("explain", job.name, 1, status=1)
-    (seal,) = lines(run("submit", job.name, save(tmp_path / "in.jsonl", [0]), "--json"))
+    told = run("submit", job.name, save(tmp_path / "in.jsonl", [0]), "--json", "--no-retry", status=3)
+    seal = json.loads(told.splitlines()[0])
     assert (seal["status"], seal["value"], seal["unchecked_value"]) == ("short", None, 2)
-    assert "8 seats never offered: only 2 live workers" in run("explain", job.name, 1)
-    assert json.loads(run("explain", job.name, 1, "--json"))["seats"]["unoffered"] == 8
+    assert "5 seats never offered: only 5 live workers" in run("explain", job.name, 1)
+    assert json.loads(run("explain", job.name, 1, "--json"))["seats"]["unoffered"] == 5
+    assert "either ROUND or --key" in run("explain", job.name, 1, "--key", "a", status=2)
 
 
 def test_explain_finds_the_latest_short_round(run, crew):

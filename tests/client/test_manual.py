@@ -62,7 +62,7 @@ def test_the_grading_guide(cluster, reader):
         reader.start("judge.py")
     assert re.match(r"tides pass .*\ncats fail .*\nblank has no .*5 abstained", reader.run("python mark.py"))
     told = reader.run(*blocks(page, "sh"))
-    assert "(key 'blank') is short" in told and "3 rounds verified" in told
+    assert "(key 'blank') is short" in told and "4 rounds verified" in told
 
 
 def test_the_iterating_guide(cluster, reader):

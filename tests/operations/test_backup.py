@@ -27,7 +27,7 @@ def test_a_backup_under_load_restores_to_the_same_seals_and_jobs_go_on(cluster, 
     stop = threading.Event()
 
     def feed(job):
-        for _ in job.map((f"k{n}", n) for n in itertools.count(1)):
+        for _ in job.map(((f"k{n}", n) for n in itertools.count(1)), window=8):
             if stop.is_set():
                 return
 
@@ -69,7 +69,7 @@ def test_a_backup_under_load_restores_to_the_same_seals_and_jobs_go_on(cluster, 
             assert later.status == "complete" and later.contributors()[0].worker.startswith("new")
             keyed = client.job("keyed")
             for number in 1, kept["keyed"], kept["keyed"] + 1:
-                was = old["keyed"][number - 1]  # map's submits may overtake each other
+                was = old["keyed"][number - 1]
                 seal = keyed.submit(int(was.key[1:]), key=was.key).result(10)
                 assert (seal.round, seal.key, seal.value) == (number, was.key, seal.fresh * int(was.key[1:]))
                 assert (seal.digest == was.digest) == (number <= kept["keyed"])

@@ -33,6 +33,8 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     assert api("POST", ROUNDS, {"input": {"n": 0}, "after": 1}, job=name) == {"round": 2, "seal": None}
     second = api("GET", ROUND, job=name, round=2, wait=10)
     api("GET", ROUND, expect=404, job=name, round=3)
+    assert api("GET", JOB + "/keys/{key}", job=name, key="k") == first["seal"]
+    api("GET", JOB + "/keys/{key}", expect=404, job=name, key="a/b")
     assert api("GET", ROUNDS, job=name) == {"seals": [first["seal"], second], "ended": False}
     assert api("GET", ROUNDS, job=name, after=1, limit=1)["seals"] == [second]
 
@@ -59,6 +61,19 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     api("GET", ROUNDS, expect=404, job=name)
     described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
     assert api.answered == described
+
+
+def test_a_short_key_is_asked_again_on_request_and_a_missing_fleet_can_refuse_it(api):
+    name, asked = "retried", {"input": 1, "key": "a/b"}
+    api("PUT", JOB, {"spec": IDLE}, job=name)
+    assert api("POST", ROUNDS, asked, job=name, wait=10)["seal"]["status"] == "short"
+    assert api("POST", ROUNDS, asked, job=name)["round"] == 1
+    refused = api("POST", ROUNDS, asked | {"retry": True, "needs_workers": True}, 429, job=name)
+    assert "needs 1 live worker with handler 'nobody'" in refused["message"]
+    assert api("POST", ROUNDS, asked | {"retry": True}, job=name)["round"] == 2
+    assert api("GET", JOB + "/keys/{key}", job=name, key="a/b", wait=10)["round"] == 2
+    settings = {"priority": -5, "weight": 0.5, "attempts": 1, "version": "*"}
+    assert settings.items() <= api("PATCH", JOB, {"spec": settings}, job=name)["spec"].items()
 
 
 def test_each_operation_needs_the_role_that_it_names(shared):

@@ -18,7 +18,7 @@ _KINDS = {kind.__name__: kind for kind in get_args(Aggregate) if kind is not Fie
 _HELP = {
     "fanout": "Workers to ask in each round.",
     "deadline": "Seconds from a round's start to its seal, at most.",
-    "version": "Only workers whose handler has this version.",
+    "version": "Only workers whose handler has this version; '*' mixes versions. Default: one in each round.",
     "quorum": "Share of the live seats that closes a round.",
     "floor": "Share of the fan-out under which a round is short.",
     "every": "Start a round every so many seconds.",
@@ -29,6 +29,9 @@ _HELP = {
     "grace": "Seconds that a round stays open once it has its quorum.",
     "keep": "Seconds to keep seals. Default: until the job is deleted.",
     "keep_contributors": "Seconds to keep contributor lists.",
+    "priority": "A job with a higher one gets free slots first.",
+    "weight": "Jobs of one priority share busy workers in this proportion.",
+    "attempts": "The most workers that one seat is offered to.",
 }
 
 

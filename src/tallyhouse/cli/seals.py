@@ -10,14 +10,18 @@ import msgspec
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
-from tallyhouse.client.job import DETAILS_AT_ONCE, PAGE
+from tallyhouse.client.job import DETAILS_AT_ONCE
+from tallyhouse.client.mapping import PAGE
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid
 from tallyhouse.model import export as exports
 from tallyhouse.text import counted, printable
 
 VALUE_CHARS = 100
-HEADING = f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  {'key':<16}  value"
+HEADING = (
+    f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  "
+    f"{'version':<10}  {'key':<16}  value"
+)
 
 count_option = click.option("--count", type=click.IntRange(1), help="Stop after this many seals.")
 
@@ -31,7 +35,7 @@ def seal_line(seal: Seal, job: Job, as_json: bool) -> str:
     value = value if len(value) <= VALUE_CHARS else value[: VALUE_CHARS - 3] + "..."
     return printable(
         f"{seal.round:>7}  {seal.status:<8}  {f'{seal.fresh}/{seal.record.fanout}':>11}  {seal.late:>5}  "
-        f"{seal.record.elapsed:>7.3f}  {seal.key or '-':<16}  {value}"
+        f"{seal.record.elapsed:>7.3f}  {seal.version or '-':<10}  {seal.key or '-':<16}  {value}"
     )
 
 
@@ -78,13 +82,18 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
 @click.command()
 @click.argument("name", metavar="JOB")
 @click.argument("round", type=click.IntRange(1), required=False)
+@click.option("--key", help="Explain this key's latest round.")
 @profile_option
 @json_option
-def explain(name: str, round: int | None, profile: str | None, as_json: bool) -> None:
+def explain(name: str, round: int | None, key: str | None, profile: str | None, as_json: bool) -> None:
     """Account for every seat of a sealed round: by default the latest short one, or else the latest."""
+    if round is not None and key is not None:
+        raise click.UsageError("give either ROUND or --key")
     with connected(profile) as client:
         job = attach(client, name)
-        explanation = job.seal(round or _most_telling(job), timeout=0).explain()
+        if round is None and key is None:
+            round = _most_telling(job)
+        explanation = job.seal(round, timeout=0, key=key).explain()
     if as_json:
         echo_json(explanation)
     else:

@@ -2,10 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
 import threading
 import weakref
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 import uvloop
@@ -29,14 +30,26 @@ class Background:
         self._finalize = weakref.finalize(self, _stop, self._pid, self._loop, stopped, thread)
 
     def start(self, coroutine: Coroutine[Any, Any, T]) -> concurrent.futures.Future[T]:
-        if os.getpid() != self._pid:
+        try:
+            with self._open_loop() as loop:
+                return asyncio.run_coroutine_threadsafe(coroutine, loop)
+        except Invalid:
             coroutine.close()
+            raise
+
+    def call(self, function: Callable[[T], None], argument: T) -> None:
+        """On the loop, without waiting for it."""
+        with self._open_loop() as loop:
+            loop.call_soon_threadsafe(function, argument)
+
+    @contextlib.contextmanager
+    def _open_loop(self) -> Iterator[asyncio.AbstractEventLoop]:
+        if os.getpid() != self._pid:
             raise Invalid("a client cannot be used across a fork: call connect() again in the child")
         with self._lock:
-            if self._finalize.alive:
-                return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
-        coroutine.close()
-        raise Invalid("this client is closed")
+            if not self._finalize.alive:
+                raise Invalid("this client is closed")
+            yield self._loop
 
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return wait(self.start(coroutine))

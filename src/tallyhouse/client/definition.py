@@ -30,6 +30,9 @@ class Settings(TypedDict, total=False):
     keep: float | None
     keep_contributors: float
     keep_values: bool
+    priority: int
+    weight: float
+    attempts: int
 
 
 class Definition(Settings, total=False):

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from functools import partial
 from time import monotonic
 from types import EllipsisType
 from typing import Any, Unpack
@@ -15,26 +16,29 @@ from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, plain, seconds_until
+from tallyhouse.client.mapping import PAGE, Mapper
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
+from tallyhouse.client.window import Keyed, Window, pairs
 from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
+from tallyhouse.model.question import hash_of_input
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.calls import (
     ChangeJob,
     DescribeJob,
+    FindKey,
     ReadClock,
     ReadDetail,
     ReadSeals,
     Seals,
     Submit,
+    Taken,
     new_request,
 )
 
 POLL_S = 20.0
-PAGE = 256
 IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
 CLOCK_READS = 3
 DETAILS_AT_ONCE = 64
@@ -67,27 +71,64 @@ class Job:
     def __repr__(self) -> str:
         return f"<Job {self.name!r}>"
 
-    async def submit(self, input: Any, *, key: str | None = None, after: int | None = None) -> "Round":
+    async def submit(
+        self, input: Any, *, key: str | None = None, after: int | None = None, retry: bool = False
+    ) -> "Round":
         """Start a round, or find the one that has this key.
 
-        With `after`, it raises Conflict unless that is the job's latest round, so of two drivers one stops.
+        A key is asked again once the job's version has changed, and with `retry` if its round was short.
+        With `after`, a new key raises Conflict unless that is the latest round, so of two drivers one stops.
         """
-        return await self._submit(encode_input(input), key, after)
+        if key is not None:
+            check_name("a key", key)
+        data = encode_input(input)
+        call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after, retry=retry)
+        call.input_hash = hash_of_input(data)
+        return Round(self, await self._forward(call, int), key)
 
     async def map(
-        self, inputs: Keyed | AsyncIterable[tuple[str, Any]], *, window: int = WINDOW
+        self, inputs: Keyed | AsyncIterable[tuple[str, Any]], *, window: int | None = None, retry: bool = True
     ) -> AsyncIterator["Seal"]:
-        """A seal for each (key, input), in order, with at most `window` inputs taken ahead of the reader."""
-        rounds = Window(window, lambda key, input: asyncio.create_task(self._ask(key, encode_input(input))))
-        with contextlib.closing(rounds):
-            async for pair in inputs if isinstance(inputs, AsyncIterable) else _each(inputs):
-                for due in rounds.add(pair):
-                    yield await due
-            for due in rounds.drain():
-                yield await due
+        """A seal for each (key, input), in order. It waits while the job lacks workers or room.
 
-    async def seal(self, round: int, timeout: float | EllipsisType | None = ...) -> "Seal":
-        """One round's seal. It waits as long as any call does; with timeout=0 it raises NotFound."""
+        It takes `window` inputs ahead of the reader, or by default as many as keep the fleet busy. With
+        `retry` it asks again for a key that was short in an earlier run, or is let down by the fleet in this.
+        """
+        taken = Window(window)
+        mapper = self._mapper(taken, retry)
+
+        async def due() -> AsyncIterator[Seal]:
+            for record in taken.due():
+                if record is None:
+                    await mapper.wait()
+                else:
+                    yield Seal(record, self)
+
+        running = asyncio.create_task(mapper.run())
+        try:
+            async for pair in inputs if isinstance(inputs, AsyncIterable) else _each(inputs):
+                mapper.add(taken.add(pair))
+                async for seal in due():
+                    yield seal
+            taken.end()
+            async for seal in due():
+                yield seal
+        finally:
+            running.cancel()
+
+    async def seal(
+        self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
+    ) -> "Seal":
+        """The seal of a round, or of a key's latest round.
+
+        It waits as long as any call does; with timeout=0 it raises NotFound.
+        """
+        if key is not None and round is None:
+            check_name("a key", key)
+            round = await self._forward(FindKey(job=self.id, key=key), int)
+        elif key is not None or round is None:
+            raise Invalid("give either a round's number or key=")
+        assert round is not None
         if round < 1:
             raise Invalid(f"rounds are numbered from 1, not {round}")
         if timeout == 0:
@@ -173,14 +214,9 @@ class Job:
         """Drop the job and its history, and free its name."""
         await self._connection.call(DeleteJob(name=self.name, job=self.id), None)
 
-    async def _submit(self, input: bytes, key: str | None, after: int | None) -> "Round":
-        if key is not None:
-            check_name("a key", key)
-        call = Submit(job=self.id, input=input, request=new_request(), key=key, after=after)
-        return Round(self, await self._forward(call, int), key)
-
-    async def _ask(self, key: str, input: bytes) -> "Seal":
-        return await (await self._submit(input, key, None)).result()
+    def _mapper(self, window: Window, retry: bool) -> Mapper:
+        submit, read = partial(self._forward, reply=Taken), partial(self._next, timeout=None)
+        return Mapper(self.id, self.name, window, retry, submit, read)
 
     async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
         if follow:
@@ -221,9 +257,12 @@ class Job:
         deadline: Deadline | None = None,
     ) -> Any:
         local = self._connection.pinned and isinstance(call, ReadSeals | ReadDetail)
-        return await self._connection.call(
-            Forward(shard=self._shard, call=call, local=local), reply, deadline
-        )
+        attempts = itertools.count()
+
+        def forward() -> Forward:
+            return Forward(shard=self._shard, call=call, local=local, resent=next(attempts) > 0)
+
+        return await self._connection.call(forward, reply, deadline)
 
 
 async def _each(inputs: Keyed) -> AsyncIterator[tuple[str, Any]]:

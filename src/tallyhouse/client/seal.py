@@ -23,6 +23,10 @@ class BaseSeal:
         self.late: int = record.late
         self.quorum: int = record.quorum
         self.floor: int = record.floor
+        self.version: str | None = record.version
+        self.waiting: int = record.waiting
+        self.unknown: int = record.unknown
+        self.sealed_at: float | None = record.sealed_at
         self.digest: str = record.digest.hex()
         self._spec = spec
 

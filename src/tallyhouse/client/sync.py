@@ -1,6 +1,5 @@
 """The blocking client. Each method runs its namesake in `session` or `job`, which documents it."""
 
-import contextlib
 from collections.abc import Iterable, Iterator, Sequence
 from types import EllipsisType
 from typing import Any, Self, Unpack
@@ -10,13 +9,13 @@ from numpy.typing import NDArray
 
 from tallyhouse.client import job as aio_job
 from tallyhouse.client import session
-from tallyhouse.client.background import Background, wait
+from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import WINDOW, Keyed, Window, pairs
+from tallyhouse.client.window import Keyed, Window, pairs
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.model.contributors import Contributor
-from tallyhouse.model.job import JobInfo, JobSpec, encode_input
+from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import Live, Status
 from tallyhouse.wire.calls import Call
@@ -108,22 +107,38 @@ class Job:
     def spec(self) -> JobSpec:
         return self._job.spec
 
-    def submit(self, input: Any, *, key: str | None = None, after: int | None = None) -> "Round":
+    def submit(
+        self, input: Any, *, key: str | None = None, after: int | None = None, retry: bool = False
+    ) -> "Round":
         """Start a round, or find the one that has this key."""
-        return Round(self._loop.run(self._job.submit(input, key=key, after=after)), self._loop)
+        return Round(self._loop.run(self._job.submit(input, key=key, after=after, retry=retry)), self._loop)
 
-    def map(self, inputs: Keyed, *, window: int = WINDOW) -> Iterator["Seal"]:
+    def map(self, inputs: Keyed, *, window: int | None = None, retry: bool = True) -> Iterator["Seal"]:
         """A seal for each (key, input), in order. `inputs` is read lazily, on the caller's thread."""
-        rounds = Window(window, lambda key, input: self._loop.start(self._job._ask(key, encode_input(input))))
-        with contextlib.closing(rounds):
-            for pair in pairs(inputs):
-                for due in rounds.add(pair):
-                    yield Seal(wait(due), self._loop)
-            for due in rounds.drain():
-                yield Seal(wait(due), self._loop)
+        taken = Window(window)
+        mapper = self._job._mapper(taken, retry)
 
-    def seal(self, round: int, timeout: float | EllipsisType | None = ...) -> "Seal":
-        return Seal(self._loop.run(self._job.seal(round, timeout)), self._loop)
+        def due() -> Iterator[Seal]:
+            for record in taken.due():
+                if record is None:
+                    self._loop.run(mapper.wait())
+                else:
+                    yield Seal(aio_job.Seal(record, self._job), self._loop)
+
+        running = self._loop.start(mapper.run())
+        try:
+            for pair in pairs(inputs):
+                self._loop.call(mapper.add, taken.add(pair))
+                yield from due()
+            taken.end()
+            yield from due()
+        finally:
+            running.cancel()
+
+    def seal(
+        self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
+    ) -> "Seal":
+        return Seal(self._loop.run(self._job.seal(round, timeout, key=key)), self._loop)
 
     def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed."""

@@ -1,55 +1,85 @@
-"""The back-pressure of `map`, shared by the async and the sync client."""
+"""The caller's side of `map`: how many inputs it takes ahead of its reader, and the order of its seals."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import Any, Generic, Protocol, TypeVar
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
 
 from tallyhouse import limits
+from tallyhouse.client.retries import Item
 from tallyhouse.errors import Invalid
+from tallyhouse.model.job import check_name, encode_input
+from tallyhouse.model.question import hash_of_input
+from tallyhouse.model.seal import SealRecord
 
-WINDOW = 8
+FIRST_SIZE = 16
+MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
+READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for
 
 Keyed = Mapping[str, Any] | Iterable[tuple[str, Any]]
-
-
-class _Future(Protocol):
-    def done(self) -> bool: ...
-
-    def cancel(self) -> bool: ...
-
-    def add_done_callback(self, callback: Callable[[Any], object], /) -> None: ...
-
-
-F = TypeVar("F", bound=_Future)
 
 
 def pairs(inputs: Keyed) -> Iterable[tuple[str, Any]]:
     return inputs.items() if isinstance(inputs, Mapping) else inputs
 
 
-class Window(Generic[F]):
-    """Starts a round for each pair, and hands the futures back in order with at most `size` outstanding."""
+class Window:
+    """The items between the caller's iterator and its reader. Only the caller's thread adds or takes them."""
 
-    def __init__(self, size: int, start: Callable[[str, Any], F]) -> None:
-        if not 1 <= size <= limits.QUEUED_INPUTS:
+    def __init__(self, size: int | None) -> None:
+        """With no size, it follows the fleet."""
+        if size is not None and not 1 <= size <= limits.QUEUED_INPUTS:
             raise Invalid(f"window must be from 1 to {limits.QUEUED_INPUTS:,}, not {size!r}")
-        self._size, self._start = size, start
-        self._futures: deque[F] = deque()
+        self._follows_fleet = size is None
+        self._size = size or FIRST_SIZE
+        self._items: deque[Item] = deque()
+        self._input_bytes = 0
+        self._ended = False
 
-    def add(self, pair: tuple[str, Any]) -> Iterator[F]:
-        """The futures to wait for before another pair is taken."""
+    @property
+    def must_wait(self) -> bool:
+        """Whether the caller can neither take a seal nor add an input."""
+        if not self._items or self._items[0].outcome is not None:
+            return False
+        too_large = self._follows_fleet and self._input_bytes >= limits.JOB_INPUT_BYTES
+        return self._ended or too_large or len(self._items) >= self._size
+
+    def add(self, pair: tuple[str, Any]) -> Item:
         if not isinstance(pair, tuple | list) or len(pair) != 2:
             raise Invalid(f"map takes a mapping or (key, input) pairs, not a {type(pair).__name__} alone")
-        self._futures.append(self._start(*pair))
-        while self._futures and (len(self._futures) >= self._size or self._futures[0].done()):
-            yield self._futures.popleft()
+        key, input = pair
+        check_name("a key", key)
+        data = encode_input(input)
+        item = Item(key, data, hash_of_input(data))
+        self._items.append(item)
+        self._input_bytes += len(item.input)
+        return item
 
-    def drain(self) -> Iterator[F]:
-        while self._futures:
-            yield self._futures.popleft()
+    def end(self) -> None:
+        """There are no more inputs."""
+        self._ended = True
 
-    def close(self) -> None:
-        """Stop waiting. Rounds already submitted go on, and their keys find them again."""
-        for future in self._futures:
-            future.cancel()
-            future.add_done_callback(lambda done: done.cancelled() or done.exception())
+    def due(self) -> Iterator[SealRecord | None]:
+        """The seals to hand over before another input is taken. None stands for a wait while `must_wait`."""
+        while self._items:
+            if self.must_wait:
+                yield None
+            elif (outcome := self._items[0].outcome) is None:
+                return
+            else:
+                self._input_bytes -= len(self._items.popleft().input)
+                if isinstance(outcome, Exception):
+                    raise outcome
+                yield outcome
+
+    def follow(self, open_rounds: int, replaying: bool) -> bool:
+        """Resize, and return whether it grew.
+
+        A shard opens rounds only as slots come free. So a window that keeps as many inputs queued as there
+        are rounds open doubles until the fleet is full, and then stays.
+        """
+        if not self._follows_fleet:
+            return False
+        wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED)
+        before = self._size
+        self._size = max(wanted, READ_AHEAD if replaying else 0, before * 7 // 8)
+        return self._size > before

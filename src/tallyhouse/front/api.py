@@ -1,9 +1,7 @@
 """Answers wire.api calls, whichever way they came in."""
 
 import asyncio
-import contextlib
 import os
-from collections.abc import Iterator
 from types import NoneType
 from typing import Any
 
@@ -15,23 +13,30 @@ from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
+from tallyhouse.front.room import Room
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import read_status, survey
 from tallyhouse.front.usage import read_usage
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire import api
 from tallyhouse.wire.backup import ReadIndex, ShardRead
-from tallyhouse.wire.calls import AbandonGaps, ChangeJob, ForceRecover, Submit
+from tallyhouse.wire.calls import (
+    AbandonGaps,
+    ChangeJob,
+    ForceRecover,
+    ReadDetail,
+    ReadSeals,
+    Submit,
+    SubmitMany,
+)
 
-CALLS = 15_000  # in flight; under what a replica takes from one link
-INPUT_BYTES = 64 * limits.MIB  # in flight
 RECOVER_S = 10.0
 
 
 def role_for(call: api.ApiCall) -> str:
     match call:
         case api.Forward():
-            return "submitter" if isinstance(call.call, Submit | ChangeJob) else "reader"
+            return "submitter" if isinstance(call.call, Submit | SubmitMany | ChangeJob) else "reader"
         case (
             api.OpenJob(spec=None)
             | api.AllJobs()
@@ -50,7 +55,7 @@ class Front:
         self.mesh, self.config = mesh, mesh.config
         self.router = Router(mesh)
         self.jobs = Jobs(self.router)
-        self._calls = self._input_bytes = 0
+        self._room = Room(self.config.name)
 
     def authorize(self, token: str, role: str = "reader") -> Token:
         return self.config.authorize(token, self.mesh.view, role)
@@ -58,25 +63,12 @@ class Front:
     async def answer(self, token: str, call: api.ApiCall) -> Any:
         """The reply that the call's docstring names. That of a Forward may still be encoded, as Raw."""
         caller = self.authorize(token, role_for(call))
-        with self._room(call):
+        with self._room.hold(call):
             reply = await (
                 self._forward(call) if isinstance(call, api.Forward) else self._answer(caller, call)
             )
         self.authorize(token)  # it may have been revoked while the call waited
         return reply
-
-    @contextlib.contextmanager
-    def _room(self, call: api.ApiCall) -> Iterator[None]:
-        size = len(getattr(call.call if isinstance(call, api.Forward) else call, "input", None) or b"")
-        if self._calls >= CALLS or self._input_bytes + size > INPUT_BYTES:
-            raise Unavailable(f"node {self.config.name} has too many calls in flight")
-        self._calls += 1
-        self._input_bytes += size
-        try:
-            yield
-        finally:
-            self._calls -= 1
-            self._input_bytes -= size
 
     async def _forward(self, forward: api.Forward) -> Any:
         shard, call = forward.shard, forward.call
@@ -84,7 +76,7 @@ class Front:
             raise Invalid(f"shards are numbered from 1, not {shard}")
         if isinstance(call, ChangeJob):
             return await self.jobs.change(shard, call)
-        if forward.local and not isinstance(call, Submit):
+        if forward.local and isinstance(call, ReadSeals | ReadDetail):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
 

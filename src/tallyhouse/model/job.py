@@ -66,6 +66,13 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return Need(self.handler, self.version, tuple(sorted(set(self.needs))))
 
     @property
+    def worker_needs(self) -> str:
+        """What a worker must have, in words."""
+        version = "" if self.version in (None, ANY_VERSION) else f" at version {self.version!r}"
+        tags = f" and tags {', '.join(map(repr, self.needs))}" if self.needs else ""
+        return f"handler {self.handler!r}{version}{tags}"
+
+    @property
     def floor_count(self) -> int:
         return share_of(self.floor, self.fanout)
 

@@ -1,52 +1,51 @@
-"""Looks submitted keys up in history, which alone has those of retired rounds."""
+"""Finds a key's latest round, and decides whether a submit gets that round or a new one.
 
-import asyncio
-from collections import Counter
+A key names one input for as long as it is remembered. It can have several rounds: one for each time that the
+job's version changed, and one for each retry of a short round. The state machine knows only which rounds
+are in memory. How a sealed round ended is in history, which is why the leader looks before it logs.
+"""
 
-from tallyhouse.errors import Unavailable
+from tallyhouse import values
+from tallyhouse.model.question import question_in_format_1
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.calls import Submit
+from tallyhouse.wire.mesh import round_key
 
 
-class Keys:
-    """A job's calls return in the order of their arrival, which a client's pipeline of submits relies on."""
+async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
+    """The latest round of each label that has one. It misses no round that had sealed when it was called."""
+    found = {label: asked for label in labels if (asked := _unsealed(machine, job, label))}
+    wanted = [label for label in labels if label not in found and job.may_have_sealed(label)]
+    bodies = await archive.get([records.label_key(job.id, label) for label in wanted]) if wanted else []
+    stored = {label: body for label, body in zip(wanted, bodies, strict=True) if body is not None}
+    return found | {label: records.label_decoder.decode(body) for label, body in stored.items()}
 
-    def __init__(self, archive: Archive) -> None:
-        self._archive = archive
-        self._wanted: list[tuple[bytes, asyncio.Future[bytes | None]]] = []  # at most a link's calls each
-        self._any_wanted = asyncio.Event()
-        self._waiting: Counter[int] = Counter()  # calls, by job
 
-    async def find(self, job: Job, label: bytes) -> tuple[int, bytes] | None:
-        """The round and input hash of a sealed round with this label. None too if `job.labels` has it."""
-        if job.id not in self._waiting and (label in job.labels or not job.may_have_sealed(label)):
-            return None
-        future: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
-        self._wanted.append((records.label_key(job.id, label), future))
-        self._any_wanted.set()
-        self._waiting[job.id] += 1
-        try:
-            stored = await future
-        finally:
-            self._waiting[job.id] -= 1
-            if not self._waiting[job.id]:
-                del self._waiting[job.id]
-        return None if stored is None else records.label_decoder.decode(stored)
+async def asks_again(archive: Archive, job: Job, call: Submit, asked: Asked) -> bool:
+    """Whether a call with the same key and input needs a new round."""
+    if call.key is None or call.request == asked.request:
+        return False
+    if call.instead_of == asked.round:
+        return True
+    same_version, status = asked.version == job.spec.version, asked.status
+    if status is None:  # a record of format 1, whose seal has the rest
+        [body] = await archive.get([records.seal_key(job.id, asked.round)])
+        if body is None:
+            return False
+        seal = records.seal_decoder.decode(body)
+        question = question_in_format_1(values.canonical(call.input), call.key, job.spec.version)
+        same_version, status = seal.question == question, seal.status
+    return not same_version or (call.retry and status == "short")
 
-    async def run(self) -> None:
-        """All the calls that wait share one trip to the disk's thread."""
-        while True:
-            await self._any_wanted.wait()
-            self._any_wanted.clear()
-            wanted, self._wanted = self._wanted, []
-            try:
-                bodies = await self._archive.get([key for key, _ in wanted])
-            except Unavailable as error:
-                for _, future in wanted:
-                    if not future.done():
-                        future.set_exception(Unavailable(*error.args))
-                continue
-            for (_, future), body in zip(wanted, bodies, strict=True):
-                if not future.done():
-                    future.set_result(body)
+
+def _unsealed(machine: Machine, job: Job, label: bytes) -> Asked | None:
+    """A queued input will run under the version that the job has when its round opens."""
+    number, input_hash = job.labels.get(label, (0, b""))
+    if number <= job.sealed:
+        return None
+    spec = machine.open[round_key(job.id, number)].spec if number <= job.opened else job.spec
+    return Asked(number, input_hash, version=spec.version, status="unsealed")

@@ -4,17 +4,18 @@ import asyncio
 import random
 import time
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from time import monotonic
 from typing import Any
 
 from tallyhouse import limits
-from tallyhouse.errors import NotLeader, Overloaded
+from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.exports import Exports
-from tallyhouse.replica.keys import Keys
+from tallyhouse.replica.intake import Intake
 from tallyhouse.replica.peers import ask_in_turn
 from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
@@ -23,9 +24,8 @@ from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.rounds.replicated import records
-from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command
-from tallyhouse.rounds.replicated.jobs import changed_spec, repeated
+from tallyhouse.rounds.replicated.entry import Command
+from tallyhouse.rounds.replicated.jobs import changed_spec
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
@@ -34,6 +34,7 @@ from tallyhouse.wire.calls import (
     ChangeJob,
     CreateJob,
     DescribeJob,
+    FindKey,
     ListJobs,
     ReadClock,
     ReadDetail,
@@ -42,6 +43,7 @@ from tallyhouse.wire.calls import (
     ReplicaStatus,
     ShardCall,
     Submit,
+    SubmitMany,
 )
 from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.history import HistoryCall, HistoryReply
@@ -75,7 +77,7 @@ class ShardApp(App):
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
         shard.anchor, shard.recent = self._anchor, RecentSeals()
         self._reads = Reads(shard, self.archive, shard.recent, self._barrier)
-        self._keys = Keys(self.archive)
+        self._intake = Intake(shard, self.archive, self._leader, self._commit)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
 
@@ -86,7 +88,6 @@ class ShardApp(App):
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.archive.run())
-            tasks.create_task(self._keys.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
             while True:
@@ -129,7 +130,11 @@ class ShardApp(App):
             case ReadSeals():
                 return await self._reads.seals(call)
             case Submit():
-                return await self._submit(call)
+                return await self._intake.submit(call)
+            case SubmitMany():
+                return await self._intake.submit_many(call)
+            case FindKey():
+                return await self._intake.find(call)
             case ReadDetail():
                 return await self._reads.detail(call)
             case Recall():
@@ -164,41 +169,46 @@ class ShardApp(App):
         gauges = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
 
-    async def _submit(self, call: Submit) -> Answer | None:
-        """Keys of retired rounds are only in history, which the state machine cannot read."""
-        job = await self._reads.job(call.job)
-        label = records.label_of(call)
-        checked = job.retired if label in job.labels else job.sealed  # it may retire before this is applied
-        if known := await self._keys.find(job, label):
-            return repeated(call, *known)
-        if label not in job.labels and (refusal := self._leader().refusal):
-            raise Overloaded(refusal)
-        return await self._commit(CheckedSubmit(call, checked))
-
     async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
         job, shards = self.service.machine.jobs.get(call.job), len(self.replica.mesh.view.groups) - 1
         if isinstance(call, CreateJob) and job is None:
             self._leader().check_room(call.spec, None, shards)
         elif isinstance(call, ChangeJob) and job is not None and call.spec:
             self._leader().check_room(changed_spec(job.spec, call), job.spec, shards)
-        answer = await self._commit(call)
+        [answer] = await self._commit([call])
+        if isinstance(answer, TallyhouseError):
+            raise answer
         assert isinstance(answer, Job)
         return self._info(answer)
 
     async def _barrier(self) -> None:
-        await self._commit(None)
+        await self._commit([None])
 
-    async def _commit(self, command: Command | None) -> Answer | None:
-        def start(done: Callable[[Answer | None], None]) -> None:
-            def reply(answer: Answer | None) -> None:
+    async def _commit(self, commands: list[Command | None]) -> list[Answer | None]:
+        """Each command's answer, in order. None only proves that this replica leads, or raises."""
+        answers: list[Answer | None] = [None] * len(commands)
+        unanswered = set(range(len(commands)))
+
+        def start(done: Callable[[None], None]) -> None:
+            def reply(index: int, answer: Answer | None) -> None:
                 if isinstance(answer, Job) and answer.ended:  # even if the caller has given up
                     self._reads.wake(answer.id)
-                done(answer)
+                answers[index] = answer
+                unanswered.discard(index)
+                if not unanswered:
+                    done(None)
 
-            self._leader().command(command, reply)
+            leader = self._leader()
+            for index, command in enumerate(commands):
+                leader.command(command, partial(reply, index))
 
-        answer: Answer | None = await self.through_log(start)
-        return answer
+        await self.through_log(start)
+        for command, answer in zip(commands, answers, strict=True):
+            if isinstance(answer, NotLeader):
+                raise answer
+            if command is None and isinstance(answer, TallyhouseError):
+                raise Unavailable(*answer.args)
+        return answers
 
     def _leader(self) -> Leader:
         if self.service.leader is None:

@@ -17,6 +17,8 @@ from tallyhouse import limits, values
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
+from tallyhouse.model.question import hash_of_input
+from tallyhouse.web.shapes import NewRound
 
 # Checked before parsing, to bound its time and memory.
 BODY_NESTS = 200_000  # arrays, objects and members
@@ -24,7 +26,7 @@ BODY_ITEMS = 600_000
 
 
 def parse(data: bytearray, shape: type) -> Any:
-    """The body as that shape, with its `input` encoded."""
+    """The body as that shape, with its `input` encoded. A new round's is paired with its hash."""
     limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
     limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
     try:
@@ -38,6 +40,8 @@ def parse(data: bytearray, shape: type) -> Any:
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise Invalid(f"bad body: {error}") from None
     body.input = encode_input(value) if given else None
+    if isinstance(body, NewRound):
+        body.input = body.input, hash_of_input(body.input)
     return body
 
 

@@ -32,7 +32,8 @@ class Route(NamedTuple):
 
     @property
     def path_shape(self) -> type:
-        return s.RoundPath if "{round}" in self.path else s.JobPath if "{job}" in self.path else s.Strict
+        shapes = {"{round}": s.RoundPath, "{key}": s.KeyPath, "{job}": s.JobPath}
+        return next((shape for part, shape in shapes.items() if part in self.path), s.Strict)
 
     def arguments(self, raw_path: str, raw_query: str) -> tuple[Any, Any]:
         """The path's and the query's values, as their shapes."""
@@ -60,6 +61,7 @@ API = (
     Route("POST", JOB + "/rounds", "submitter", seals.submit, s.Submitted, s.WaitQuery, s.NewRound),
     Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),
     Route("GET", JOB + "/events", "reader", seals.stream_seals, str, s.StreamQuery, media=EVENTS),
+    Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.WaitQuery),
     Route("GET", ROUND, "reader", seals.get_seal, s.Seal, s.WaitQuery),
     Route("GET", ROUND + "/explanation", "reader", seals.explain_seal, Explanation, s.JobQuery),
     Route(

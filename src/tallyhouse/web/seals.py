@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from msgspec import Raw
 from msgspec.json import encode
+from msgspec.structs import asdict
 
 from tallyhouse import limits
 from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound, Unavailable
@@ -19,7 +20,7 @@ from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import PAGE
 from tallyhouse.wire.api import Forward
-from tallyhouse.wire.calls import ReadDetail, ReadSeals, Seals, Submit, new_request
+from tallyhouse.wire.calls import FindKey, ReadDetail, ReadSeals, Seals, Submit, new_request
 from tallyhouse.wire.link import decoder
 
 KEEP_ALIVE_S = 10.0
@@ -31,7 +32,9 @@ T = TypeVar("T")
 @on_job
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key. With `wait`, also wait for its seal."""
-    call = Submit(job=job.id, input=x.body.input, request=new_request(), key=x.body.key, after=x.body.after)
+    options = asdict(x.body)
+    data, input_hash = options.pop("input")
+    call = Submit(job=job.id, input=data, input_hash=input_hash, request=new_request(), **options)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
 
     def render(page: Seals) -> bytes:
@@ -57,13 +60,20 @@ async def list_seals(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def get_seal(x: Exchange, job: JobInfo) -> bytes:
     """One round's seal. It is not found until the round has sealed."""
-    return await _seal(x, job, x.query.wait, lambda seal: _json(seal, job))
+    return await _seal(x, job, x.path.round, x.query.wait, lambda seal: _json(seal, job))
+
+
+@on_job
+async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
+    """The seal of a key's latest round. It is not found until that round has sealed."""
+    found = await x.ask(Forward(shard=job.shard, call=FindKey(job=job.id, key=x.path.key)))
+    return await _seal(x, job, decoder(int).decode(found), x.query.wait, lambda seal: _json(seal, job))
 
 
 async def explain_seal(x: Exchange) -> bytes:
     """What became of every seat of a round, and when its results arrived."""
     job = await find(x)
-    return await _seal(x, job, 0.0, lambda seal: encode(explain(seal, job.spec)))
+    return await _seal(x, job, x.path.round, 0.0, lambda seal: encode(explain(seal, job.spec)))
 
 
 @on_job
@@ -75,7 +85,7 @@ async def list_contributors(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def export_seal(x: Exchange, job: JobInfo) -> bytes:
     """A round with all that `tallyhouse verify` needs. Contributors that have expired are left out."""
-    seal = await _seal(x, job, 0.0, lambda seal: seal)
+    seal = await _seal(x, job, x.path.round, 0.0, lambda seal: seal)
 
     def render(detail: Detail | None = None) -> bytes:
         return encode(export(seal, job.spec.aggregate, detail))
@@ -133,15 +143,15 @@ async def _page(
     return await x.convert(len(raw), lambda: render(decoder(Seals).decode(raw)))
 
 
-async def _seal(x: Exchange, job: JobInfo, wait: float, render: Callable[[SealRecord], T]) -> T:
+async def _seal(x: Exchange, job: JobInfo, round: int, wait: float, render: Callable[[SealRecord], T]) -> T:
     def first(page: Seals) -> T:
         if page.seals:
             return render(page.seals[0])
         if page.ended:
-            raise JobClosed(f"job {job.name!r} was closed before round {x.path.round} could open")
-        raise NotFound(f"round {x.path.round} of {job.name!r} has not sealed")
+            raise JobClosed(f"job {job.name!r} was closed before round {round} could open")
+        raise NotFound(f"round {round} of {job.name!r} has not sealed")
 
-    return await _page(x, job, x.path.round - 1, 1, wait, first)
+    return await _page(x, job, round - 1, 1, wait, first)
 
 
 async def _detail(x: Exchange, job: JobInfo, values: bool, render: Callable[[Detail], Any]) -> bytes:

@@ -15,6 +15,7 @@ from tallyhouse.wire import api
 PAGE = 256
 
 Count = Annotated[int, Meta(ge=0, le=2**32 - 1)]
+Whole = Annotated[int, Meta(ge=-(2**31), le=2**32 - 1)]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_S, description="Seconds to wait for a seal.")]
 Delay = Annotated[float, Meta(ge=0, le=1e8, description="Seconds to a periodic job's next start.")]
 Value = Annotated[Any, Meta(description="Any JSON. Bytes and arrays are tagged, as `$bytes` and `$array`.")]
@@ -30,6 +31,10 @@ class JobPath(Strict):
 
 class RoundPath(JobPath):
     round: Annotated[int, Meta(ge=1, le=2**32 - 2)]
+
+
+class KeyPath(JobPath):
+    key: Annotated[str, Meta(description="The key, percent-encoded.")]
 
 
 class JobQuery(Strict):
@@ -76,7 +81,7 @@ class NewJob(Strict):
 SpecChange = defstruct(
     "SpecChange",
     [
-        (field.name, (Count if field.type is int else field.type) | UnsetType, UNSET)
+        (field.name, (Whole if field.type is int else field.type) | UnsetType, UNSET)
         for field in fields(JobSpec)
         if field.name not in ("handler", "aggregate")
     ],
@@ -94,11 +99,17 @@ class JobChange(Strict):
 
 
 class NewRound(Strict):
-    """The same key gives the same round. With `after`, it is a conflict unless that is the latest round."""
+    """The same key gives the same round, until the job's version changes.
+
+    With `after`, a new key is a conflict unless that is the latest round. With `retry`, a key whose latest
+    round was short is asked again. With `needs_workers`, no round starts while too few workers are live.
+    """
 
     input: Value
     key: str | None = None
     after: Count | None = None
+    retry: bool = False
+    needs_workers: bool = False
 
 
 class Seal(Struct, kw_only=True):

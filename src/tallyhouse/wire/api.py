@@ -15,11 +15,13 @@ from tallyhouse.wire.calls import (
     Call,
     ChangeJob,
     DescribeJob,
+    FindKey,
     ReadClock,
     ReadDetail,
     ReadSeals,
     ReplicaStatus,
     Submit,
+    SubmitMany,
 )
 
 BUSY_BEAT_S = 0.04
@@ -27,7 +29,7 @@ IDLE_BEAT_S = 1.0
 SILENT_S = 0.15
 
 Role = Literal["worker", "reader", "submitter", "admin"]
-Forwarded = Submit | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ReadClock
+Forwarded = Submit | SubmitMany | FindKey | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ReadClock
 
 
 class OpenJob(Call, kw_only=True):
@@ -49,6 +51,7 @@ class Forward(Call, kw_only=True):
     shard: int
     call: Forwarded
     local: bool = False  # ReadSeals and ReadDetail: try this node's own replica before the leader
+    resent: bool = False  # an earlier attempt may have taken effect, so Overloaded could be untrue
 
 
 class DeleteJob(Call, kw_only=True):

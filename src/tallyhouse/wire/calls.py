@@ -2,13 +2,18 @@
 
 import os
 import time
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
+
+BATCH_INPUTS = 256  # of one job, in one call or one log entry
+BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
 
 
 class Call(Struct, tag=True, kw_only=True, forbid_unknown_fields=True):
@@ -29,13 +34,48 @@ class CreateJob(JobCall, kw_only=True):
     paused: bool = False
 
 
-class Submit(JobCall, kw_only=True):
-    """int: the round's number. A key that is already there gives its round, or Conflict for another input."""
+class Submit(JobCall, kw_only=True, omit_defaults=True):
+    """int: the round's number. A key that is already there gives its round, or Conflict for another input.
+
+    Such a key is asked again, in a new round, if the job's version has changed since its latest round.
+    """
 
     input: bytes
     request: bytes  # unique, and the same in each retry
     key: str | None = None
-    after: int | None = None  # Conflict unless this is the job's highest round so far
+    after: int | None = None  # for a new key: Conflict unless this is the job's highest round so far
+    retry: bool = False  # also ask again if the key's latest round was short,
+    instead_of: int = 0  # or if it is this one
+    needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
+    input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
+
+
+class SubmitMany(JobCall, kw_only=True):
+    """Taken. Each is answered as it would be alone, in order. With none, it only asks for the job's news."""
+
+    submits: Annotated[list[Submit], Meta(max_length=BATCH_INPUTS)]
+
+    def __post_init__(self) -> None:
+        if any(submit.job != self.job for submit in self.submits):
+            raise ValueError("a batch must hold one job's submits")
+
+
+class Refusal(Struct, array_like=True):
+    error: str  # the name of its class
+    message: str
+
+
+class Taken(Struct, array_like=True):
+    answers: list[int | Refusal]
+    opened: int
+    sealed: int
+    lacks_workers: str  # how the job's live workers fall short of its floor, or ""
+
+
+class FindKey(JobCall, kw_only=True):
+    """int: the key's latest round, sealed or not. NotFound if it has none."""
+
+    key: str
 
 
 def new_request() -> bytes:
@@ -122,6 +162,8 @@ class AbandonGaps(Call, kw_only=True):
 ShardCall = (
     CreateJob
     | Submit
+    | SubmitMany
+    | FindKey
     | ChangeJob
     | DescribeJob
     | ReadSeals

@@ -27,8 +27,9 @@ class Skip(Struct, array_like=True):
 
 class CheckedSubmit(Struct, tag=True):
     call: Submit
-    checked: int  # history had no round with its key, up to this one
+    checked: int  # history had no round with its key after `replaces`, up to this one
     opening: Open | None = None  # used if its round is the next, which saves an entry
+    replaces: int = 0  # the key's latest round, if the leader found that it must be asked again
 
 
 Command = CreateJob | CheckedSubmit | ChangeJob

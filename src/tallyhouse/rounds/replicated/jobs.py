@@ -1,20 +1,31 @@
-"""Applies clients' commands to a shard's jobs. A command that raises has changed nothing."""
+"""Applies clients' commands to a shard's jobs. A command that raises has changed nothing.
+
+An entry of format 1 is applied under the limits of its time, so that its replay refuses the same commands.
+"""
+
+from collections.abc import Iterable
 
 import msgspec
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.job import JobSpec, check_name
-from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.model.question import hash_of_input, short_hash
+from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit
+from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of
 from tallyhouse.rounds.replicated.records import label_of
-from tallyhouse.rounds.replicated.state import Job, Queued, short_hash
+from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
 CLIENTS_REMEMBERED = 32
+FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
 
 
 class Jobs(dict[int, Job]):
-    input_bytes = 0  # standing and queued
+    def __init__(self) -> None:
+        self.format = FORMAT  # of the entry that is being applied
+        self.held = HeldInputs()
+        self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
 
     def find(self, job_id: int) -> Job:
         job = self.get(job_id)
@@ -34,8 +45,8 @@ class Jobs(dict[int, Job]):
             raise Overloaded(f"the shard holds {limits.JOBS:,} jobs; delete some, or add nodes")
         self._check_spec(call.spec, call.input)
         start = clock + _delay(call.start_in)
-        self._hold(call.input or b"")
-        job = Job(call.job, call.name, call.spec, call.spec, "running", call.input, start)
+        job = Job(call.job, call.name, call.spec, call.spec, "running", None, start)
+        self._set_standing(job, call.input)
         job.state = "paused" if call.paused else "running"
         self[job.id] = job
         return job
@@ -43,26 +54,54 @@ class Jobs(dict[int, Job]):
     def submit(self, command: CheckedSubmit, clock: float) -> int:
         call = command.call
         job = self.find(call.job)
-        if known := job.labels.get(label_of(call)):
-            return repeated(call, *known)
+        label = label_of(call)
+        input_hash = short_hash(call.input) if self.format == 1 else input_hash_of(call)
+        known_round, known_hash = job.labels.get(label, (0, b""))
+        if known_round > command.replaces:
+            check_same_input(call, known_round, input_hash == known_hash)
+            return known_round
         if job.retired > command.checked:
             raise Unavailable("the key must be looked up again")
-        if job.ended:
-            raise JobClosed(f"job {job.name!r} is closed")
-        if call.key is not None:
-            check_name("key", call.key)
-        limits.check_size("the request id", len(call.request), 64)
-        _check_input(job.spec, call.input)
+        self._check_call(job, call)
         last = job.opened + len(job.queue)
-        if call.after is not None and call.after != last:
+        if call.after not in (None, last) and not command.replaces:
             raise Conflict(f"job {job.name!r} is at round {last}, not {call.after}: another driver went on")
-        if len(job.queue) >= limits.QUEUED_INPUTS:
-            raise Overloaded(f"job {job.name!r} has {len(job.queue):,} inputs queued; wait for some rounds")
-        self._hold(call.input)
-        _wake(job, clock)
-        job.queue.append(Queued(call.input, call.key, label_of(call)))
-        job.labels[label_of(call)] = last + 1, short_hash(call.input)
+        self._check_queue(job)
+        self._hold(job, len(call.input), cost_of(call.input, label))
+        _wake(job, clock, job.has_input)
+        job.queue.append(Queued(call.input, call.key, label, call.request, input_hash))
+        job.labels[label] = last + 1, input_hash
         return last + 1
+
+    def check_submit(self, job: Job, call: Submit) -> None:
+        """Raise what a submit that needs a new round would raise now, so that it need not be logged."""
+        self._check_call(job, call)
+        self._check_queue(job)
+        if refusal := self.held.refusal(job, cost_of(call.input, label_of(call))):
+            raise Overloaded(refusal)
+
+    def next_input(self, job: Job) -> Queued:
+        """The input of a round that is opening. It is held until `release`."""
+        if job.queue:
+            asked = job.queue.pop(0)
+            self.unopened_bytes -= len(asked.input)
+            return _with_hash(asked)
+        standing = job.input or b""
+        job.input_hash = job.input_hash or hash_of_input(standing)
+        self.held.add(job.id, cost_of(standing))
+        return Queued(standing, None, b"", input_hash=job.input_hash)
+
+    def release(self, job_id: int, asked: Queued) -> None:
+        self.held.add(job_id, -cost_of(asked.input, asked.label))
+
+    def recount(self, open_rounds: Iterable[Round]) -> None:
+        """Count the inputs of jobs that were read from a snapshot."""
+        for job in self.values():
+            self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
+            self.held.add(job.id, cost_of(job.input) + sum(cost_of(q.input, q.label) for q in job.queue))
+        for round_ in open_rounds:
+            _with_hash(round_.asked)
+            self.held.add(round_.key >> 32, cost_of(round_.asked.input, round_.asked.label))
 
     def change(self, call: ChangeJob, clock: float) -> Job:
         job = self.find(call.job)
@@ -74,32 +113,62 @@ class Jobs(dict[int, Job]):
         spec = changed_spec(job.spec, call)
         standing = job.input if call.input is None else call.input
         self._check_spec(spec, standing)
+        if self.format > 1 and spec.fanout > job.spec.fanout and job.queue:
+            _check_input(spec, max((queued.input for queued in job.queue), key=len), "a queued input")
         start_in = call.start_in if call.start_at is None else call.start_at - clock
         start = None if start_in is None else clock + _delay(start_in)
-        self._hold(standing or b"", instead_of=job.input or b"")
+        had_input = job.has_input
+        self._set_standing(job, standing)
         if start is not None:
             job.next_start = start
         elif spec.every and spec.every != job.spec.every:
             job.next_start = max(clock, min(job.next_start, clock + spec.every))
         else:
-            _wake(job, clock)
-        job.spec, job.input, job.state = spec, standing, call.state or job.state
+            _wake(job, clock, had_input)
+        job.spec, job.state = spec, call.state or job.state
         job.serials.pop(call.client, None)
         job.serials[call.client] = call.serial
         if len(job.serials) > CLIENTS_REMEMBERED:
             del job.serials[next(iter(job.serials))]
         if job.ended:
-            self.input_bytes -= inputs_size(job)
-            for queued in job.queue:
-                job.labels.pop(queued.label, None)  # a restored standing input has none
-            job.queue, job.input = [], None
+            self._drop_inputs(job)
         return job
 
-    def _hold(self, data: bytes, instead_of: bytes = b"") -> None:
-        total = self.input_bytes + len(data) - len(instead_of)
-        if total > max(limits.QUEUED_BYTES, self.input_bytes):  # a restored shard may start over the limit
-            raise Overloaded(f"the shard holds {self.input_bytes:,} bytes of inputs; wait for some rounds")
-        self.input_bytes = total
+    def _drop_inputs(self, job: Job) -> None:
+        self._set_standing(job, None)
+        for queued in job.queue:
+            self._hold(job, -len(queued.input), -cost_of(queued.input, queued.label))
+            job.labels.pop(queued.label, None)  # a restored standing input has none
+        job.queue = []
+
+    def _set_standing(self, job: Job, data: bytes | None) -> None:
+        self._hold(job, len(data or b"") - len(job.input or b""), cost_of(data) - cost_of(job.input))
+        if data != job.input:
+            job.input, job.input_hash = data, b""
+
+    def _hold(self, job: Job, more_bytes: int, cost: int) -> None:
+        """Letting go is never refused, as a restored shard may start over a limit."""
+        if self.format > 1:
+            if refusal := self.held.refusal(job, cost):
+                raise Overloaded(refusal)
+        elif more_bytes > 0 and self.unopened_bytes + more_bytes > FORMAT_1_UNOPENED_BYTES:
+            raise Overloaded(f"the shard holds {self.unopened_bytes:,} bytes of inputs; wait for some rounds")
+        self.unopened_bytes += more_bytes
+        self.held.add(job.id, cost)
+
+    @staticmethod
+    def _check_call(job: Job, call: Submit) -> None:
+        if job.ended:
+            raise JobClosed(f"job {job.name!r} is closed")
+        if call.key is not None:
+            check_name("key", call.key)
+        limits.check_size("the request id", len(call.request), 64)
+        _check_input(job.spec, call.input)
+
+    @staticmethod
+    def _check_queue(job: Job) -> None:
+        if len(job.queue) >= limits.QUEUED_INPUTS:
+            raise Overloaded(f"job {job.name!r} has {len(job.queue):,} inputs queued; wait for some rounds")
 
     @staticmethod
     def _check_spec(spec: JobSpec, standing: bytes | None) -> None:
@@ -122,25 +191,30 @@ def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
         raise Invalid(str(error)) from None
 
 
-def repeated(call: Submit, number: int, input_hash: bytes) -> int:
-    if input_hash != short_hash(call.input):
+def input_hash_of(call: Submit) -> bytes:
+    return call.input_hash or hash_of_input(call.input)
+
+
+def _with_hash(asked: Queued) -> Queued:
+    """An input that was stored in format 1 has none."""
+    asked.input_hash = asked.input_hash or short_hash(asked.input)
+    return asked
+
+
+def check_same_input(call: Submit, number: int, is_same: bool) -> None:
+    if not is_same:
         raise Conflict(f"key {call.key!r} is round {number}, which has another input")
-    return number
 
 
-def inputs_size(job: Job) -> int:
-    return len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
-
-
-def _wake(job: Job, clock: float) -> None:
+def _wake(job: Job, clock: float, had_input: bool) -> None:
     """Starts that passed while a job was paused or had no input were not missed. It keeps its phase."""
-    if job.spec.every and job.next_start < clock and not (job.state == "running" and job.has_input):
+    if job.spec.every and job.next_start < clock and not (job.state == "running" and had_input):
         job.next_start = clock + (job.next_start - clock) % job.spec.every
 
 
-def _check_input(spec: JobSpec, data: bytes) -> None:
-    limits.check_size("the input", len(data), limits.INPUT_BYTES)
-    limits.check_size("the input times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
+def _check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
+    limits.check_size(what, len(data), limits.INPUT_BYTES)
+    limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
 
 
 def _delay(start_in: float) -> float:

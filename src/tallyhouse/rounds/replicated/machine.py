@@ -5,14 +5,16 @@ import math
 
 from msgspec.msgpack import encode
 
+from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.model.seal import Detail, KeptValues, SealRecord
 from tallyhouse.rounds.replicated import _sheet, records
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Open, Skip
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
-from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round, short_hash
+from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
@@ -36,7 +38,7 @@ class Machine:
 
     def apply(self, entry: Entry) -> list[Answer]:
         """Returns the answer to each command."""
-        self.clock = entry.clock
+        self.clock, self.jobs.format = entry.clock, entry.format
         self._store_names(self.names.tell(entry.names, self.clock))
         _sheet.record(self.sheets, entry.runs)
         for key, errors in entry.errors.items():
@@ -88,9 +90,10 @@ class Machine:
         )
         if label := round_.asked.label:
             until = self.clock + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
-            self._store(records.label_key(job.id, label), encode(job.labels[label]), until)
+            self._store(records.label_key(job.id, label), self._label_record(job, round_, seal), until)
             if not job.may_have_sealed(label):
                 job.last_labels[label[0]] = label
+        self.jobs.release(job.id, round_.asked)
         round_.sealed = True
         sheet.seal()
         round_.errors.clear()
@@ -107,6 +110,16 @@ class Machine:
             if job.spec.every:
                 job.next_start -= seconds
 
+    def _label_record(self, job: Job, round_: Round, seal: SealRecord) -> bytes:
+        """A `records.Asked`. By now `job.labels` may name the key's next round instead."""
+        asked = round_.asked
+        if self.jobs.format == 1:
+            return encode(job.labels[asked.label])
+        if seal.key is None:
+            return encode((seal.round, asked.input_hash))
+        version = round_.spec.version
+        return encode(records.Asked(seal.round, asked.input_hash, asked.request, version, seal.status))
+
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]
         job.next_start += skip.starts * (job.spec.every or 0.0)
@@ -115,24 +128,25 @@ class Machine:
 
     def _open(self, opening: Open) -> None:
         job = self.jobs[opening.job]
-        if job.queue:
-            asked = job.queue.pop(0)
-            self.jobs.input_bytes -= len(asked.input)
-        else:
-            asked = Queued(job.input or b"", None, b"")
+        asked = self.jobs.next_input(job)
         job.opened += 1
         job.next_start = opening.started + (job.spec.every or 0.0)
-        question = short_hash(asked.input, asked.key, job.spec.version)
+        version = job.spec.version or opening.version
+        if self.jobs.format == 1:
+            question = question_in_format_1(asked.input, asked.key, job.spec.version)
+        else:
+            question = question_of(asked.input_hash, asked.key, version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
-        round_.version, job.awaits_workers = job.spec.version or opening.version, False
+        round_.version, job.awaits_workers = version, False
         self.admit(round_, Image(), bytes(job.spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
 
     def _submit(self, command: CheckedSubmit) -> int:
         number = self.jobs.submit(command, self.clock)
         job = self.jobs[command.call.job]
-        if command.opening and number == job.opened + 1 and job.room:
+        has_room = job.opened - job.sealed <= limits.OPEN_ROUNDS if self.jobs.format == 1 else job.room > 0
+        if command.opening and number == job.opened + 1 and has_room:
             self._open(command.opening)
         return number
 
@@ -163,7 +177,9 @@ class Machine:
         expires = self.clock + records.OUTCOME_MEMORY_S
         self._store(records.ledger_key(job.id, round_.number), ledger, expires)
         self.seats_held -= round_.spec.fanout
-        job.labels.pop(round_.asked.label, None)
+        latest, _ = job.labels.get(round_.asked.label, (0, b""))
+        if latest == round_.number:
+            del job.labels[round_.asked.label]
         job.retired = round_.number
 
     def _forget(self, job: Job) -> None:

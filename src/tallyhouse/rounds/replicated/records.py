@@ -1,14 +1,16 @@
 """What a shard writes to its history, and how it is read back."""
 
 import struct
+from typing import Literal
 
 import numpy as np
+from msgspec import Struct
 from msgspec.msgpack import Decoder
 from numpy.typing import NDArray
 
 from tallyhouse.model._packing import pack, unpack
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.seal import Detail, SealRecord, Status
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.history import DROP, Record
@@ -19,9 +21,20 @@ REQUEST_MEMORY_S = 3600.0  # for a repeated submit without a key
 # A retired round's ledger: the outcomes that its own contributor list does not give.
 _LEDGER_ROW = struct.Struct("<IIQ")  # outcome, seat and worker
 
+
+class Asked(Struct, array_like=True):
+    """A label's latest round. That of a request id, and any of format 1, has only the first two fields."""
+
+    round: int
+    input_hash: bytes
+    request: bytes = b""  # of the submit that started it
+    version: str | None = None  # the job's setting as the round opened
+    status: Status | Literal["unsealed"] | None = None
+
+
 seal_decoder = Decoder(SealRecord)
 detail_decoder = Decoder(Detail)
-label_decoder = Decoder(tuple[int, bytes])
+label_decoder = Decoder(Asked)
 _KEY = struct.Struct(">IcI")
 
 
@@ -68,12 +81,16 @@ def round_of(record: Record) -> int | None:
         case b"s" | b"d":
             return int.from_bytes(record.key[5:])
         case b"k" | b"r":
-            return label_decoder.decode(record.body)[0]
+            return label_decoder.decode(record.body).round
     return None
 
 
 def label_of(call: Submit) -> bytes:
-    return b"r" + call.request if call.key is None else b"k" + call.key.encode()
+    return b"r" + call.request if call.key is None else key_label(call.key)
+
+
+def key_label(key: str) -> bytes:
+    return b"k" + key.encode()
 
 
 def ledger_of(number: int, sheet: RoundResults) -> bytes:

@@ -9,7 +9,6 @@ from msgspec.msgpack import decode, encode
 
 from tallyhouse.errors import Invalid
 from tallyhouse.rounds.replicated.entry import FORMAT
-from tallyhouse.rounds.replicated.jobs import inputs_size
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of
@@ -58,11 +57,11 @@ def restore(data: bytes) -> Machine:
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring = live.names, live.retiring
     machine.jobs.update((job.id, job) for job in live.jobs)
-    machine.jobs.input_bytes = sum(map(inputs_size, live.jobs))
     for at, (round_, image) in enumerate(zip(live.rounds, images, strict=True)):
         if not at % PIECE_ROUNDS:
             cells = io.BytesIO(zstandard.decompress(pieces[at // PIECE_ROUNDS]))
         machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
+    machine.jobs.recount(machine.open.values())
     return machine
 
 

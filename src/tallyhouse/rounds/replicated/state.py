@@ -1,11 +1,9 @@
 """The jobs and rounds that a shard keeps in memory."""
 
-import hashlib
 import math
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
@@ -18,6 +16,8 @@ class Queued(Struct, array_like=True):
     input: bytes
     key: str | None
     label: bytes  # what a repeated submit is recognised by: its key, or else its request id
+    request: bytes = b""  # of the submit that queued it
+    input_hash: bytes = b""  # see model.question
 
 
 class Job(Struct, array_like=True):
@@ -29,7 +29,7 @@ class Job(Struct, array_like=True):
     input: bytes | None
     next_start: float  # of a periodic job
     queue: list[Queued] = []
-    labels: dict[bytes, tuple[int, bytes]] = {}  # round and input hash, until the round retires
+    labels: dict[bytes, tuple[int, bytes]] = {}  # the latest round and its input's hash, until that retires
     serials: dict[bytes, int] = {}  # the last change of each recent client
     opened: int = 0
     sealed: int = 0
@@ -42,6 +42,7 @@ class Job(Struct, array_like=True):
     recent: list[tuple[str, float]] = []
     last_labels: dict[int, bytes] = {}  # the furthest key and request id sealed, by their first byte
     awaits_workers: bool = False  # it was restored, and opens no round until its floor of workers is live
+    input_hash: bytes = b""  # of the standing input, once a round has needed it
 
     @property
     def ended(self) -> bool:
@@ -54,7 +55,10 @@ class Job(Struct, array_like=True):
     @property
     def room(self) -> int:
         """How many more rounds it may have open."""
-        return limits.OPEN_ROUNDS + 1 - (self.opened - self.sealed)
+        most = limits.OPEN_ROUNDS + 1
+        if self.spec.every is None:
+            most = max(most, min(limits.SUBMITTED_ROUNDS, limits.SUBMITTED_SEATS // self.spec.fanout))
+        return max(0, most - (self.opened - self.sealed))
 
     @property
     def load(self) -> float:
@@ -114,7 +118,7 @@ class Round(Struct, array_like=True):
 
     @property
     def carries(self) -> bool:
-        """Whether its late work could join any round. A key is never asked twice."""
+        """Whether its late work could join any round. A key's own rounds take none of each other's."""
         return self.spec.late == "carry" or (self.spec.late == "auto" and self.asked.key is None)
 
     def errors_with(self, more: list[str]) -> list[str]:
@@ -124,7 +128,3 @@ class Round(Struct, array_like=True):
 def load_of(spec: JobSpec, extra: int = 0) -> float:
     """Seats a second, with some more for each round."""
     return (spec.fanout + extra) / (spec.every or math.inf)
-
-
-def short_hash(*parts: object) -> bytes:
-    return hashlib.sha256(encode(parts)).digest()[:16]

@@ -1,0 +1,204 @@
+"""The cluster's side of `map`: one task submits inputs in batches, and another reads seals in pages.
+
+One batch is in flight at a time, so rounds are numbered in the inputs' order, and a driver that is refused
+sends less and not more. Each reply also says how many rounds are open and whether the job has its workers.
+While it only waits, the driver asks for that news with an empty batch.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Awaitable, Callable
+from time import monotonic
+
+from tallyhouse import errors
+from tallyhouse.client.retries import Item, Retries
+from tallyhouse.client.window import Window
+from tallyhouse.errors import Expired, JobClosed, Overloaded, Unavailable
+from tallyhouse.model.seal import SealRecord
+from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit, SubmitMany, Taken, new_request
+
+PAGE = 256
+PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
+QUIET_S = 1.0  # a shorter wait is not worth a message
+REMIND_S = 60.0
+
+log = logging.getLogger("tallyhouse")
+
+
+class Mapper:
+    def __init__(
+        self,
+        job_id: int,
+        name: str,
+        window: Window,
+        retry: bool,
+        submit: Callable[[SubmitMany], Awaitable[Taken]],
+        read: Callable[[int, int], Awaitable[list[SealRecord]]],
+    ) -> None:
+        """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
+        self._job_id, self._name, self._window = job_id, name, window
+        self._submit, self._read = submit, read
+        self._retries = Retries(retry)
+        self._notice = _WaitNotice(name)
+        self._awaited: dict[int, list[Item]] = {}  # by round
+        self._reader: asyncio.Task[None] | None = None
+        self._reading_from = 0
+        self._has_work = asyncio.Event()
+        self._progressed = asyncio.Event()
+        self._error: Exception | None = None
+
+    def add(self, item: Item) -> None:
+        self._retries.add(item)
+        self._has_work.set()
+
+    async def wait(self) -> None:
+        """Until the caller has a seal to take, or room for an input."""
+        while self._window.must_wait:
+            if self._error:
+                raise self._error
+            self._progressed.clear()
+            await self._progressed.wait()
+
+    async def run(self) -> None:
+        """Until it is cancelled. Rounds already submitted then go on, and their keys find them again."""
+        try:
+            await self._feed()
+        except Exception as error:
+            self._stop(error)
+        finally:
+            if self._reader:
+                self._reader.cancel()
+
+    def _stop(self, error: Exception) -> None:
+        self._error = error
+        self._progressed.set()
+
+    async def _feed(self) -> None:
+        pause_s, refusal = PAUSE_S[0], ""
+        while True:
+            if not self._awaited:
+                await self._rest(None)
+            batch = self._retries.take(1 if refusal else BATCH_INPUTS, BATCH_BYTES)
+            refusal, changed = await self._exchange(batch)
+            pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
+            if refusal:
+                await asyncio.sleep(pause_s * random.uniform(0.5, 1))
+            else:
+                await self._rest(pause_s)
+
+    async def _rest(self, seconds: float | None) -> None:
+        """Until there is something to send, or it is time for news."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                while not self._retries.sendable:
+                    self._has_work.clear()
+                    await self._has_work.wait()
+
+    async def _exchange(self, batch: list[Item]) -> tuple[str, bool]:
+        """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
+        try:
+            taken = await self._submit(SubmitMany(job=self._job_id, submits=list(map(self._call, batch))))
+        except Overloaded as error:
+            self._retries.put_back(batch)
+            self._notice.update(str(error))
+            return str(error), False
+        except TimeoutError:
+            if batch:
+                raise
+            return "", False  # a reader waits for its seals for as long as it takes
+        if taken.lacks_workers:
+            self._retries.saw_outage()
+        refusal = self._record(batch, taken)
+        has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
+        self._notice.update(refusal or (taken.lacks_workers if has_unsealed else ""))
+        replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
+        grew = self._window.follow(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
+        self._moved()
+        return refusal, grew or (bool(batch) and not refusal)
+
+    def _call(self, item: Item) -> Submit:
+        return Submit(
+            job=self._job_id,
+            input=item.input,
+            input_hash=item.input_hash,
+            request=new_request(),
+            key=item.key,
+            retry=self._retries.enabled and item.key not in self._retries.short_keys,
+            instead_of=item.seal.round if item.seal else 0,
+            needs_workers=True,
+        )
+
+    def _record(self, batch: list[Item], taken: Taken) -> str:
+        """Returns why some of the batch was refused for now, or an empty string."""
+        refused, refusal = [], ""
+        for item, answer in zip(batch, taken.answers, strict=True):
+            if isinstance(answer, int):
+                self._await_round(answer, item)
+            elif isinstance(error := errors.by_name(answer.error)(answer.message), Overloaded | Unavailable):
+                refused.append(item)
+                refusal = answer.message
+            else:
+                self._retries.failed(item, error)
+        self._retries.put_back(refused)
+        return refusal
+
+    def _await_round(self, number: int, item: Item) -> None:
+        """A reader that waits for a later round starts over."""
+        self._awaited.setdefault(number, []).append(item)
+        if self._reader and (self._reader.done() or number < self._reading_from):
+            self._reader.cancel()
+            self._reader = None
+        if self._reader is None:
+            self._reading_from = 0
+            self._reader = asyncio.create_task(self._read_seals())
+
+    async def _read_seals(self) -> None:
+        try:
+            while self._awaited:
+                await self._read_page()
+                self._moved()
+        except Exception as error:
+            self._stop(error)
+
+    async def _read_page(self) -> None:
+        first = self._reading_from = min(self._awaited)
+        try:
+            seals = await self._read(first - 1, min(PAGE, max(self._awaited) + 1 - first))
+            if not seals:
+                raise JobClosed(f"job {self._name!r} was closed before round {first} could open")
+        except (Expired, JobClosed) as error:
+            for item in self._awaited.pop(first):
+                self._retries.failed(item, error)
+            return
+        for seal in seals:
+            for item in self._awaited.pop(seal.round, ()):
+                self._retries.sealed(item, seal)
+
+    def _moved(self) -> None:
+        self._retries.advance()
+        self._has_work.set()
+        self._progressed.set()
+
+
+class _WaitNotice:
+    """Tells the user why a map is waiting, through the `tallyhouse` logger."""
+
+    def __init__(self, job: str) -> None:
+        self._job = job
+        self._since: float | None = None
+        self._told_at: float | None = None
+
+    def update(self, reason: str) -> None:
+        """With no reason, it is not waiting."""
+        now = monotonic()
+        if not reason:
+            self._since = self._told_at = None
+            return
+        if self._since is None:
+            self._since = now
+        is_news = self._told_at is None or now - self._told_at > REMIND_S
+        if is_news and now - self._since > QUIET_S:
+            self._told_at = now
+            log.warning("job %r is waiting: %s", self._job, reason)

@@ -1,0 +1,144 @@
+"""Which of `map`'s inputs go to the cluster next, and which are asked again after a bad round. It is pure.
+
+A round can miss its quorum through its input or through the fleet, and only the fleet's faults are worth
+another round. The seal usually tells them apart. Failed seats and slow workers point at the input. Seats
+that never ran point at the fleet.
+
+Lost workers could be either. An input that ends its worker's process also takes along the other tasks that
+ran there, and those would fail again for as long as they were asked in its company. So inputs that lose
+their workers are **suspects**. New inputs are held back, and the suspects are asked again apart: in small
+groups, and then singly. A suspect that was the only one among the rounds that ran together keeps its short
+seal.
+
+No input is asked more than `ASKS` times in one run.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from tallyhouse.model.seal import SealRecord
+
+ASKS = 4
+
+
+@dataclass(slots=True, eq=False)
+class Item:
+    """One (key, input) pair, from when it is taken until its outcome is known."""
+
+    key: str
+    input: bytes
+    input_hash: bytes
+    outcome: SealRecord | Exception | None = None
+    seal: SealRecord | None = None  # of its latest round
+    asks: int = 0  # rounds of its that have sealed
+    lost_workers: bool = False  # in an earlier round of this run
+    asked_apart: bool = False
+    outages_before: int = 0  # how many the run had seen when it was last sent
+
+
+class Retries:
+    def __init__(self, enabled: bool) -> None:
+        self.enabled = enabled
+        self.short_keys: set[str] = set()  # which this run has given up, should they come again
+        self._unsent: deque[Item] = deque()
+        self._suspects: list[Item] = []  # among the rounds that are now running together
+        self._groups: deque[deque[Item]] = deque()  # of earlier suspects; the first is being sent
+        self._apart = False  # the rounds that are running are one group's
+        self._running = 0
+        self._outages = 0
+
+    @property
+    def sendable(self) -> deque[Item]:
+        """The items that may be submitted now, in order."""
+        return deque() if self._suspects and not self._apart else self._source
+
+    @property
+    def _source(self) -> deque[Item]:
+        return self._groups[0] if self._apart else self._unsent
+
+    def add(self, item: Item) -> None:
+        self._unsent.append(item)
+
+    def saw_outage(self) -> None:
+        self._outages += 1
+
+    def take(self, most: int, most_bytes: int) -> list[Item]:
+        """The next batch. Each of its items must come back by `put_back`, `failed` or `sealed`."""
+        sendable = self.sendable
+        batch: list[Item] = []
+        while sendable and len(batch) < most:
+            most_bytes -= len(sendable[0].input)
+            if batch and most_bytes < 0:
+                break
+            batch.append(sendable.popleft())
+            batch[-1].outages_before = self._outages
+        self._running += len(batch)
+        return batch
+
+    def put_back(self, refused: list[Item]) -> None:
+        """The cluster has no room or no workers for these yet."""
+        self._source.extendleft(reversed(refused))
+        self._running -= len(refused)
+
+    def failed(self, item: Item, error: Exception) -> None:
+        item.outcome = error
+        self._running -= 1
+
+    def sealed(self, item: Item, seal: SealRecord) -> None:
+        item.seal, item.asks = seal, item.asks + 1
+        self._running -= 1
+        if not self.enabled or item.asks >= ASKS or seal.status == "complete" or seal.closed_by == "decided":
+            self._settle(item)
+        elif seal.status == "short" and seal.silent and not _handlers_failed(seal):
+            self._lost_workers(item, seal)
+        elif self._fleet_was_missing(item, seal):
+            self._unsent.append(item)
+        else:
+            self._settle(item)
+
+    def advance(self) -> None:
+        """Once the rounds that ran together have sealed, judge their suspects and start the next group."""
+        if self._running or (self._apart and self._groups[0]):
+            return
+        if self._apart:
+            self._groups.popleft()
+        suspects, self._suspects = self._suspects, []
+        if len(suspects) == 1:
+            self._settle(suspects[0])
+        elif suspects:
+            self._split(suspects)
+        self._apart = bool(self._groups)
+
+    def _lost_workers(self, item: Item, seal: SealRecord) -> None:
+        """The first time, a seat that had attempts left and found no worker is taken for an outage."""
+        if seal.closed_by == "deadline" and not item.lost_workers:
+            self._unsent.append(item)
+        else:
+            self._suspects.append(item)
+        item.lost_workers = True
+
+    def _fleet_was_missing(self, item: Item, seal: SealRecord) -> bool:
+        """An outage explains failed seats too, since a program that is ending may fail its tasks."""
+        if self._outages > item.outages_before or seal.eligible < seal.floor:
+            return True
+        has_idle_seats = bool(seal.unoffered or seal.waiting or seal.unknown)
+        return seal.status == "short" and has_idle_seats and not _handlers_failed(seal)
+
+    def _split(self, suspects: list[Item]) -> None:
+        size = 1 if any(item.asked_apart for item in suspects) else math.isqrt(len(suspects))
+        for item in suspects:
+            item.asked_apart = True
+        groups = [deque(suspects[at : at + size]) for at in range(0, len(suspects), size)]
+        self._groups.extendleft(reversed(groups))
+
+    def _settle(self, item: Item) -> None:
+        assert item.seal is not None
+        item.outcome = item.seal
+        if item.seal.status == "short":
+            self.short_keys.add(item.key)
+
+
+def _handlers_failed(seal: SealRecord) -> bool:
+    """Whether the failed and abstained seats alone put the floor out of reach."""
+    return seal.fanout - seal.failed < seal.floor

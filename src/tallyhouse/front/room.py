@@ -1,0 +1,58 @@
+"""Bounds the calls and inputs that a front holds, and keeps one job's flood from using up the bound."""
+
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, Unavailable
+from tallyhouse.wire import api
+from tallyhouse.wire.calls import Submit, SubmitMany
+
+CALLS = 15_000  # in flight; under what a replica takes from one link
+INPUT_BYTES = 64 * limits.MIB  # in flight
+SHARE = 2  # one job's submits may hold this many times what is left free, so alone it gets two thirds
+
+
+@dataclass(slots=True)
+class _Held:
+    calls: int = 0
+    input_bytes: int = 0
+
+    def add(self, calls: int, input_bytes: int) -> None:
+        self.calls += calls
+        self.input_bytes += input_bytes
+
+
+class Room:
+    def __init__(self, node: str) -> None:
+        self._node = node
+        self._all = _Held()
+        self._by_job: dict[int, _Held] = {}  # of submits
+
+    @contextlib.contextmanager
+    def hold(self, call: api.ApiCall) -> Iterator[None]:
+        inner = call.call if isinstance(call, api.Forward) else call
+        parts = inner.submits if isinstance(inner, SubmitMany) else [inner]
+        size = sum(len(getattr(part, "input", None) or b"") for part in parts)
+        job = inner.job if isinstance(inner, Submit | SubmitMany) else None
+        own = _Held() if job is None else self._by_job.setdefault(job, _Held())
+        self._all.add(1, size)
+        own.add(1, size)
+        try:
+            self._check(own, isinstance(call, api.Forward) and call.resent)
+            yield
+        finally:
+            self._all.add(-1, -size)
+            own.add(-1, -size)
+            if job is not None and not own.calls:
+                del self._by_job[job]
+
+    def _check(self, own: _Held, resent: bool) -> None:
+        free_calls, free_bytes = CALLS - self._all.calls, INPUT_BYTES - self._all.input_bytes
+        if own.calls > 1 and (own.calls > SHARE * free_calls or own.input_bytes > SHARE * free_bytes):
+            raise (Unavailable if resent else Overloaded)(
+                f"node {self._node} holds {own.calls - 1:,} of this job's submits; send fewer at once"
+            )
+        if free_calls < 0 or free_bytes < 0:
+            raise Unavailable(f"node {self._node} has too many calls in flight")

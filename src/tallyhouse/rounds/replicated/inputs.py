@@ -1,0 +1,53 @@
+"""Counts the inputs that a shard holds, and decides whose are refused when there are too many.
+
+An input is held from its submit until its round seals, and is in every snapshot and backup meanwhile. So
+there is a bound for each job, which fits in one page of a backup, and one for the shard's snapshot.
+
+Jobs with backlogs share the first half of the shard's bound. Past that, a job may hold only a small part of
+what is still free. So backlogs are refused while there is still room for a job that holds little.
+"""
+
+from collections import Counter
+
+from tallyhouse import limits
+from tallyhouse.rounds.replicated.state import Job
+
+RECORD_BYTES = 512  # besides the input and its label, of what is kept for each
+LABEL_COPIES = 3
+SMALL_SHARE = 64  # the part of the free bytes that one job may hold on a crowded shard
+
+
+def cost_of(data: bytes | None, label: bytes = b"") -> int:
+    return 0 if data is None else len(data) + LABEL_COPIES * len(label) + RECORD_BYTES
+
+
+class HeldInputs:
+    """Standing inputs, queued ones and those of open rounds, as `cost_of` counts them."""
+
+    def __init__(self) -> None:
+        self.total = 0
+        self._by_job: Counter[int] = Counter()
+
+    def add(self, job_id: int, cost: int) -> None:
+        """A negative cost lets go."""
+        self.total += cost
+        self._by_job[job_id] += cost
+        if not self._by_job[job_id]:
+            del self._by_job[job_id]
+
+    def refusal(self, job: Job, cost: int) -> str:
+        """Why the job may not hold this much more, or an empty string."""
+        held, limit = self._by_job[job.id], self._limit(self.total + cost)
+        if cost <= 0 or held + cost <= limit:
+            return ""
+        crowded = "" if limit == limits.JOB_INPUT_BYTES else f" while its shard holds {self.total:,}"
+        return (
+            f"job {job.name!r} holds {held:,} bytes of inputs, and may hold {limit:,}{crowded}; "
+            "wait for some of its rounds to seal"
+        )
+
+    @staticmethod
+    def _limit(total: int) -> int:
+        if total <= limits.SHARD_INPUT_BYTES // 2:
+            return limits.JOB_INPUT_BYTES
+        return max(0, limits.SHARD_INPUT_BYTES - total) // SMALL_SHARE
