@@ -338,7 +338,7 @@ async def test_the_stored_sample_opens_and_another_format_is_refused(shard, monk
 
 
 @in_loop
-async def test_a_drop_order_goes_in_the_end_and_a_replica_that_missed_it_scrubs_its_rows(shard, _):
+async def test_a_drop_order_goes_in_the_end_and_a_replica_that_missed_it_sweeps_its_rows(shard, _):
     before = records(600, size=10)
     left = [record for record in before if record.key[0] != 1]
     b = shard.start("b", [*before, Record(601, DROP + b"\1", b"", 5)])
@@ -350,7 +350,7 @@ async def test_a_drop_order_goes_in_the_end_and_a_replica_that_missed_it_scrubs_
     await shard.run_until(lambda: shard.rows("b") == len(left))
     a = shard.start("a", before)
     a.skip_to(601)
-    a.is_orphan = b.is_orphan
+    a.prefix_bytes, a.is_orphan = 1, b.is_orphan
     await shard.run_until(lambda: a.whole and shard.rows("a") == len(left))
     assert await everything(a) == pairs(left)
 

@@ -29,6 +29,10 @@ class Write(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cut: int  # entries up to here are no longer needed
 
 
+class Roll(Write, frozen=True):
+    """A write that starts a new file. It is stored like any other."""
+
+
 @dataclass(frozen=True)
 class Read:
     """Fetch the entries from `first` to `last`, for a follower that is behind."""
@@ -43,6 +47,7 @@ class Save:
 
     position: Position
     produce: Callable[[], bytes]
+    purge: bool = False  # then remove each file of the log that it covers
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,6 @@ from random import Random
 
 from tallyhouse.consensus.disk import Save, Scrub, Snapshot
 from tallyhouse.consensus.log import Log
-from tallyhouse.consensus.messages import Position
 from tallyhouse.consensus.service import Service
 from tallyhouse.consensus.tuning import Tuning
 
@@ -32,6 +31,7 @@ class Machine:
         if not self.backlog:
             return
         last = min(self._log.commit, self.applied + self._tuning.apply_entries)
+        last = min(last, self._log.batch_end(self.applied + 1, self._tuning.apply_bytes))
         for entry in self._log.entries(self.applied + 1, last):
             self.applied += 1
             if entry.data is not None:
@@ -45,15 +45,16 @@ class Machine:
     def may_save(self, now: float) -> bool:
         return not self.saving and now >= self._retry_at
 
-    def next_save(self, now: float) -> Save | None:
+    def next_save(self, purge: bool, now: float) -> Save | None:
         due = (
-            self.snapshot_wanted
+            purge
+            or self.snapshot_wanted
             or self.applied - self.snapshot_index >= self._interval_entries
             or self._log.size_bytes(self.snapshot_index, self.applied) >= self._interval_bytes
         )
         if not due or not self.may_save(now):
             return None
-        return Save(self._log.position(self.applied), self.service.snapshot())
+        return Save(self._log.position(self.applied), self.service.snapshot(), purge)
 
     def next_scrub(self, now: float) -> Scrub | None:
         if now < self._scrub_at or self.saving or self.snapshot_wanted:
@@ -73,10 +74,11 @@ class Machine:
         self.snapshot_wanted = True  # only a success clears the alarm
         self._retry_at = now + self._tuning.snapshot_retry_s
 
-    def saved(self, position: Position) -> None:
-        """Cut the log, but leave half an interval so that a follower just behind needs no snapshot."""
-        self._log.cut(min((self.snapshot_index + position.index) // 2, self.applied))
-        self.snapshot_index = position.index
+    def saved(self, save: Save) -> None:
+        """Cut the log. Except in a purge, leave half an interval for a follower that is just behind."""
+        index = save.position.index
+        self._log.cut(min(index if save.purge else (self.snapshot_index + index) // 2, self.applied))
+        self.snapshot_index = index
         self.snapshot_wanted = False
         self.error = ""
         self._draw_interval()

@@ -27,6 +27,7 @@ from tallyhouse.consensus.messages import (
     VoteRequest,
 )
 from tallyhouse.consensus.placement import Placement
+from tallyhouse.consensus.purge import Purge
 from tallyhouse.consensus.service import MemberStatus, Role, Service
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
@@ -61,6 +62,7 @@ class Member:
         self._log = Log(stored.snapshot.position if stored.snapshot else Position())
         self._writer = Writer(stored.state, self._log, tuning)
         self._machine = Machine(service, self._log, tuning, random)
+        self._purge = Purge(self._log, self._writer, tuning, random)
         self._election = Election(self._placement, self._log, self._writer, self._output, tuning, random, now)
         self._leader: Leader | None = None
         self._follower: Follower | None = None
@@ -115,7 +117,7 @@ class Member:
     def finished(self, job: Job, result: Result, now: float) -> None:
         error = result if isinstance(result, OSError) else None
         if isinstance(job, Write):
-            self._writer.finished(error, now)
+            self._writer.finished(job, error, now)
         elif isinstance(job, Scrub):
             self._machine.scrubbed(error, now)
             if error:
@@ -132,6 +134,10 @@ class Member:
 
     def set_cramped(self, cramped: bool) -> None:
         self._placement.cramped = cramped
+
+    def purge(self, now: float) -> None:
+        """Soon leave nothing on this disk but the state, and the entries that are yet to be applied."""
+        self._purge.request(now)
 
     def hand_over(self) -> None:
         self._placement.retiring = True
@@ -263,13 +269,15 @@ class Member:
     def _apply_due(self, now: float, sent: bool = False) -> bool:
         """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""
         backlog, tuning = self._machine.backlog, self._tuning
-        if backlog >= tuning.apply_entries or not self._follower:
+        backlog_bytes = self._log.size_bytes(self._machine.applied, self._log.commit)
+        if backlog >= tuning.apply_entries or backlog_bytes >= tuning.apply_bytes or not self._follower:
             return backlog > 0
         replying = self._log.synced < self._log.last or (self._output.sends and not sent)
         return backlog > 0 and not replying and now - self._applied_at >= tuning.apply_gap_s
 
     def _start_jobs(self, now: float) -> None:
         machine = self._machine
+        self._purge.step(machine.applied, now)
         if write := self._writer.next_write(machine.snapshot_index, now):
             self._output.jobs.append(write)
         if scrub := machine.next_scrub(now):
@@ -278,7 +286,7 @@ class Member:
         save: Save | None
         if incoming and incoming.complete and machine.may_save(now):
             save = self._installing = Save(incoming.position, incoming.assemble)
-        elif not (save := machine.next_save(now)):
+        elif not (save := machine.next_save(self._purge.is_ready(machine.applied), now)):
             return
         machine.saving = True
         self._output.jobs.append(save)
@@ -291,7 +299,9 @@ class Member:
         if installing:
             assert isinstance(result, Snapshot)
             self._install(result, now)
-        self._machine.saved(job.position)
+        if job.purge:
+            self._purge.finished()
+        self._machine.saved(job)
 
     def _install(self, snapshot: Snapshot, now: float) -> None:
         log, position, follower = self._log, snapshot.position, self._follower

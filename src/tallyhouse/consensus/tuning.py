@@ -22,6 +22,7 @@ class Tuning:
     disk_retry_s: float = 0.2
     snapshot_retry_s: float = 2.0
     scrub_s: float = 1.0  # between pieces
+    purge_s: float = 20.0  # the longest wait before a purge starts
     transfer_s: float = 0.2  # for a successor to take over
     steady_s: float = 5.0  # before leadership returns to the preferred node,
     longest_steady_s: float = 320.0  # doubling up to this while that node keeps losing it
@@ -36,6 +37,7 @@ class Tuning:
     chunks_in_flight: int = 4
     memory_bytes: int = 8 * MIB  # of applied entries; older ones are read back from disk
     apply_entries: int = 16  # in one step, so that a backlog does not hold up replies
+    apply_bytes: int = 4 * MIB  # likewise
     apply_gap_s: float = 0.08  # on a follower
     snapshot_bytes: int = 128 * MIB
     snapshot_entries: int = 20_000

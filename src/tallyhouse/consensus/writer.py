@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from tallyhouse.consensus.disk import HardState, Write
+from tallyhouse.consensus.disk import HardState, Roll, Write
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.tuning import Tuning
 
@@ -13,6 +13,8 @@ class Writer:
     def __init__(self, state: HardState, log: Log, tuning: Tuning) -> None:
         self.state = state
         self.error = ""
+        self.rolled_after: int | None = None  # the entry that the file last asked for follows, once it exists
+        self._roll_wanted = False
         self._log = log
         self._tuning = tuning
         self._changes = self._changes_writing = self._changes_synced = 0
@@ -28,21 +30,26 @@ class Writer:
         self.state = replace(self.state, **fields)
         self._changes += 1
 
+    def roll(self) -> None:
+        """Have the next write start a new file."""
+        self._roll_wanted, self.rolled_after = True, None
+
     def alarm(self, now: float) -> str:
         stalled = now - self._started_at > self._tuning.disk_stall_s
         return self.error or ("the disk has stalled" if stalled else "")
 
     def next_write(self, snapshot_index: int, now: float) -> Write | None:
         log = self._log
-        due = log.synced < log.last or not self.settled or self.error
+        due = log.synced < log.last or not self.settled or self.error or self._roll_wanted
         if not due or self._started_at < math.inf or now < self._retry_at:
             return None
         self._started_at, self._changes_writing, log.writing = now, self._changes, log.last
         entries = log.entries(log.synced + 1, log.last)
         cut = min(log.base, snapshot_index)
-        return Write(self.state, log.synced, log.term(log.synced), entries, log.commit, cut)
+        kind = Roll if self._roll_wanted else Write
+        return kind(self.state, log.synced, log.term(log.synced), entries, log.commit, cut)
 
-    def finished(self, error: OSError | None, now: float) -> None:
+    def finished(self, write: Write, error: OSError | None, now: float) -> None:
         self._started_at = math.inf
         if error:
             self.error = f"cannot write the log: {error.strerror or error}"
@@ -50,3 +57,5 @@ class Writer:
         else:
             self.error = ""
             self._changes_synced, self._log.synced = self._changes_writing, self._log.writing
+            if isinstance(write, Roll):
+                self._roll_wanted, self.rolled_after = False, write.prev_index

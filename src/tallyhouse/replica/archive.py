@@ -36,6 +36,7 @@ STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves 
 RETRY_S = 0.25
 READ_PATIENCE_S = 0.5
 MAX_GAPS_ASKED = 256
+JOB_BYTES = 4  # a key starts with its job's id
 
 T = TypeVar("T")
 
@@ -58,7 +59,8 @@ class Archive:
         self._write_error = ""
         self._no_peer_helps = False
         self._abandoned: Spans = ()
-        self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether a drop order took it
+        self.prefix_bytes = JOB_BYTES  # of the keys that one drop order takes
+        self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether one has; from any thread
         self._measure_disk()
         with contextlib.suppress(OSError):  # `run` tries again, and raises the alarm
             self._history.scrub()
@@ -202,10 +204,9 @@ class Archive:
                 if time.monotonic() >= chores_at:
                     chores_at = time.monotonic() + WRITE_EVERY_S
                     await self._on_disk(self._measure_disk)
-                    scrubbed = await self._on_disk(self._history.scrub)
-                    if orphans := list(filter(self.is_orphan, scrubbed)):
-                        await self._on_disk(self._history.discard, orphans)
+                    await self._on_disk(self._history.scrub)
                 more_due = await self._on_disk(self._history.write, self.clock())
+                more_due |= await self._on_disk(self._history.sweep, self.prefix_bytes, self.is_orphan)
                 self._write_error = ""
             except OSError as error:
                 self._write_error = str(error)

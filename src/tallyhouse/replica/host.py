@@ -104,6 +104,10 @@ class Host:
         """While the disk is nearly full, leave the leadership to a replica that has room."""
         self._member.set_cramped(cramped)
 
+    def purge(self, now: float) -> None:
+        """Soon take the entries that have been applied off the disk."""
+        self._member.purge(now)
+
     def hand_over(self) -> None:
         """Pass on the leadership if it is here, and never take it again."""
         self._member.hand_over()

@@ -6,6 +6,7 @@ from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire.history import DROP
 
 
 class StoredShard(Shard):
@@ -14,6 +15,7 @@ class StoredShard(Shard):
     anchor: Anchor
     archive: Archive
     recent: RecentSeals
+    needs_purge = False  # the files of the log may hold a job that the state has forgotten
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()
@@ -29,6 +31,7 @@ class StoredShard(Shard):
         self.store()
         super().restore(data, now)
         self.archive.skip_to(self.machine.seq)
+        self.needs_purge = True
 
     def disown(self) -> None:
         super().disown()
@@ -37,6 +40,7 @@ class StoredShard(Shard):
 
     def store(self) -> None:
         if self.machine.records:
+            self.needs_purge |= any(record.key.startswith(DROP) for record in self.machine.records)
             self.archive.add(self.machine.records)
             self.recent.add(self.machine.records)
             self.machine.records = []

@@ -1,5 +1,6 @@
 """The few file operations that storage needs, so that a simulator can stand in for the disk."""
 
+import contextlib
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -14,7 +15,7 @@ class Folder(Protocol):
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes: ...
 
     def uncache(self, name: str) -> None:
-        """Make the next reads come from the disk itself."""
+        """Sync what can be, and make the next reads come from the disk itself."""
 
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         """Create the file if need be. The contents are synced on return, but not the name."""
@@ -46,6 +47,9 @@ class DiskFolder:
 
     def uncache(self, name: str) -> None:
         with open(self._prefix + name, "rb") as file:
+            # The system keeps what it has yet to write. If it cannot write that, the reads will show it.
+            with contextlib.suppress(OSError):
+                os.fdatasync(file)
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:

@@ -43,6 +43,8 @@ class History:
         self._applied = 0  # how many of `_pending` are in the file's open transaction
         self._applied_head = 0  # `head` as of then: a later one would show a gap that is not there
         self._salvage_from = 0
+        self._skips = self._swept_skips = 0  # each skip may pass a drop order, and so calls for a sweep
+        self._sweep_from: bytes | None = b""
 
     def add(self, records: list[Record]) -> None:
         with self._lock:
@@ -60,6 +62,7 @@ class History:
     def skip_to(self, seq: int) -> None:
         with self._lock:
             self.head = max(self.head, seq)
+            self._skips += 1
 
     def gaps(self) -> Spans:
         with self._lock:
@@ -69,13 +72,17 @@ class History:
         return self._use(lambda file: history_work.answer(file, call, self._applied_head, file.state.held))
 
     def write(self, now: float) -> bool:
-        """Sync what was added and delete some of what has expired. Returns whether more is due."""
+        """Sync what was added, and delete or wipe some of what must go. Returns whether more is due."""
 
         def step(file: HistoryFile) -> bool:
             changed = history_work.expire(file, now)
             if changed or self._applied:
                 self._commit(file)
-            return changed >= history_work.EXPIRY_ROWS
+            if changed >= history_work.EXPIRY_ROWS:
+                return True
+            if file.state.unwiped:
+                file.wipe_some()
+            return file.state.unwiped
 
         return self._use(step)
 
@@ -93,6 +100,7 @@ class History:
         def step(file: HistoryFile) -> None:
             file.merge_all(copied.rows)
             file.state.held = spans.union(file.state.held, copied.held)
+            file.start_wipe()  # a drop order may have come and gone in the gap
             self._commit(file)
 
         self.skip_to(copied.head)
@@ -105,25 +113,38 @@ class History:
     def scrub(self) -> list[Row]:
         return self._use(history_work.scrub)
 
-    def discard(self, orphans: list[Row]) -> None:
-        """Delete rows whose drop order came and went while this replica was away."""
+    def sweep(self, prefix_bytes: int, is_orphan: Callable[[Row], bool]) -> bool:
+        """Delete some rows whose drop order came and went while this replica was away.
 
-        def step(file: HistoryFile) -> None:
-            for row in orphans:
-                if not history_work.orders(file, [row.key]):
-                    file.delete(row.seq)
-            self._commit(file)
+        Orders are for prefixes of `prefix_bytes`. Returns whether more is due.
+        """
+        if self._swept_skips != self._skips:
+            self._swept_skips, self._sweep_from = self._skips, b""
+        start = self._sweep_from
+        if start is None or self.gaps():  # with gaps, the order may yet come, and not be due
+            return False
 
-        if not self.gaps():  # or else the order may yet come, and not be due
-            self._use(step)
+        def step(file: HistoryFile) -> bytes | None:
+            rest = history_work.sweep(file, start, prefix_bytes, is_orphan)
+            if file.state.unwiped:  # it has deleted rows
+                self._commit(file)
+            return rest
+
+        self._sweep_from = self._use(step)
+        return self._sweep_from is not None
 
     def salvage(self) -> bool:
-        """Copy some of what is still sound from a file that was set aside. Returns whether there is one."""
+        """Copy some of what is still sound from a file that was set aside. Returns whether it may have more.
+
+        The file is deleted only when it has nothing that is wanted, since a disk's errors can pass.
+        """
         if not self._aside.exists():
             return False
         try:
             copied = self._read_aside()
         except Damaged:
+            if self.gaps():
+                return False
             copied = None
         if copied is None:
             shutil.rmtree(self._aside)
@@ -149,9 +170,10 @@ class History:
         old = HistoryFile(self._aside)
         try:
             self.skip_to(old.state.head)
-            wanted = spans.without(spans.common(self.gaps(), old.state.held), ((0, self._salvage_from),))
-            if not wanted:
+            if not (lacking := spans.common(self.gaps(), old.state.held)):
                 return None
+            if not (wanted := spans.without(lacking, ((0, self._salvage_from),))):
+                raise Damaged("the rest cannot be read")
             for limit in (PAGE_ROWS, 16, 1):
                 try:
                     return HistoryReply(old.state.head, *history_work.copy(old, wanted, limit))
@@ -218,10 +240,17 @@ class History:
         """Start a new file. The old one is kept for salvage if the disk has room for both."""
         with self._lock:
             self._stored, self._salvage_from = (), 0
+        if _bytes_in(self._aside) > _bytes_in(self._folder):  # a disk that goes on failing must not cost both
+            shutil.rmtree(self._folder)
+            return
         shutil.rmtree(self._aside, ignore_errors=True)
         self._folder.rename(self._aside)
-        if sum(path.stat().st_size for path in self._aside.iterdir()) > shutil.disk_usage(self._aside).free:
+        if _bytes_in(self._aside) > shutil.disk_usage(self._aside).free:
             shutil.rmtree(self._aside)
+
+
+def _bytes_in(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.glob("*"))
 
 
 def _spans_of(records: list[Record]) -> Spans:

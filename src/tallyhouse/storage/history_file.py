@@ -4,6 +4,7 @@ SQLite checksums none of its pages. A checksum of our own covers what a row says
 a damaged tree no longer finds. So every search is made in two separate trees, which must agree.
 """
 
+import contextlib
 import math
 import sqlite3
 from collections.abc import Sequence
@@ -16,24 +17,27 @@ from msgspec.structs import replace
 
 from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
 from tallyhouse.wire.history import DROP, Row, Spans
 
 VERSION = 1
 PAGE_ROWS = 256
 BATCH_ROWS = 32  # in one statement, since each hands the interpreter to another thread and back
 
+_CHECKPOINTS = "wal_autocheckpoint = 4096"
 _SETTINGS = (
     "locking_mode = EXCLUSIVE",  # no shared-memory file, whose mapping would fault on a full disk
-    "page_size = 2048",
+    f"page_size = {PAGE_BYTES}",
+    "max_page_count = 4294967294",  # or a damaged page number could read as a full disk
     "auto_vacuum = FULL",
     "journal_mode = WAL",
     "synchronous = FULL",
-    "wal_autocheckpoint = 4096",
+    _CHECKPOINTS,
     "journal_size_limit = 16777216",
     "cache_size = -8192",
     "cache_spill = OFF",  # only a commit writes, so uncommitted rows stay readable on a full disk
     "temp_store = MEMORY",
-    "secure_delete = OFF",
+    "secure_delete = ON",
     "cell_size_check = ON",
 )
 _SCHEMA = [
@@ -49,8 +53,20 @@ _FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
 _AMONG = "SELECT key, seq FROM records {} WHERE key IN (%s) ORDER BY key"
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
-_NOT_DAMAGE = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY")
-_BAD_SECTOR = ("SQLITE_IOERR_READ", "SQLITE_IOERR_SHORT_READ", "SQLITE_IOERR_CORRUPTFS")
+_DAMAGE = (  # any other error is trouble with the machine, and says nothing about the file
+    "SQLITE_CORRUPT",
+    "SQLITE_NOTADB",
+    "SQLITE_IOERR_CORRUPTFS",  # a bad sector
+    "SQLITE_IOERR_SHORT_READ",
+    # Our statements are fixed, so only a damaged schema, index or row can cause these:
+    "SQLITE_ERROR",
+    "SQLITE_CONSTRAINT",
+    "SQLITE_MISMATCH",
+    "SQLITE_TOOBIG",
+    "UnicodeDecodeError",
+    "OperationalError",  # with no code of SQLite's: a text that is not UTF-8
+)
+_WRITE_VERSION_AT, _WAL_VERSION = 18, 2  # in the file's header. SQLite takes a higher one for read-only.
 
 T = TypeVar("T")
 
@@ -71,6 +87,7 @@ class State(msgspec.Struct):
     held: Spans = ()
     order_lengths: set[int] = set()
     unscrubbed: Spans = ()  # what is left of the scrub's present pass
+    unwiped: bool = True  # copies of dropped rows may be left, as in any file that lacks this field
 
 
 class HistoryFile:
@@ -79,13 +96,11 @@ class HistoryFile:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         path = folder / "history.sqlite"
-        path.touch(0o600)
-        self._db = sqlite3.connect(path, timeout=1, isolation_level=None, check_same_thread=False)
-        try:
+        with contextlib.ExitStack() as opened:
+            self._wiper = opened.enter_context(contextlib.closing(Wiper(path)))
+            self._db = opened.enter_context(contextlib.closing(_connect(path)))
             self.state = self._start(folder)
-        except BaseException:
-            self.close()
-            raise
+            self._opened = opened.pop_all()
 
     def _start(self, folder: Path) -> State:
         for setting in _SETTINGS:
@@ -99,7 +114,7 @@ class HistoryFile:
                 self._run(statement)
             for parent in folder.parents[:2]:
                 DiskFolder(parent).sync()
-            return State(VERSION)
+            return State(VERSION, unwiped=False)
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
         if state.version != VERSION:
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
@@ -109,12 +124,29 @@ class HistoryFile:
 
     def close(self) -> None:
         """Let go of the file and of whatever was not committed."""
-        self._db.close()
+        self._opened.close()
 
     def commit(self) -> None:
         self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", _checked(self.state))
         self._run("COMMIT")
         self._run("BEGIN")
+
+    def start_wipe(self) -> None:
+        self.state.unwiped = True
+        self._wiper.start_pass()
+
+    def wipe_some(self) -> None:
+        """Empty the WAL, and take the next step of the wipe. Everything must have been committed."""
+        suspects = self._wiper.suspects_in_wal()
+        self._run("COMMIT")
+        self._run("PRAGMA wal_autocheckpoint = 0")  # so that the next step sees every page written until then
+        self._run("PRAGMA wal_checkpoint(TRUNCATE)")
+        self.state.unwiped = not self._wiper.step(suspects)
+        self.forget_cache()
+        self._run("BEGIN")
+        if not self.state.unwiped:
+            self._run(f"PRAGMA {_CHECKPOINTS}")
+            self.commit()
 
     def forget_cache(self) -> None:
         self._run("PRAGMA shrink_memory")
@@ -213,15 +245,25 @@ class HistoryFile:
     def _run(self, statement: str, *arguments: object) -> list[Any]:
         try:
             return self._db.execute(statement, arguments).fetchall()
-        except (
-            sqlite3.Error,
-            UnicodeDecodeError,
-            MemoryError,
-        ) as error:  # a damaged length asks for gigabytes
-            name = getattr(error, "sqlite_errorname", type(error).__name__)
-            if name.startswith(_NOT_DAMAGE) and name not in _BAD_SECTOR:
-                raise OSError(str(error)) from error
-            raise Damaged(name) from None
+        except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
+            raise _meaning_of(error) from error
+
+
+def _meaning_of(error: Exception) -> Damaged | OSError:
+    name = getattr(error, "sqlite_errorname", type(error).__name__)
+    return Damaged(name) if name.startswith(_DAMAGE) else OSError(str(error) or "out of memory")
+
+
+def _connect(path: Path) -> sqlite3.Connection:
+    with path.open("rb") as file:
+        if file.read(100)[_WRITE_VERSION_AT:][:1] > bytes([_WAL_VERSION]):
+            raise Damaged("the header is wrong")
+    with contextlib.suppress(FileNotFoundError):  # a commit whose sync failed may be whole in the cache alone
+        DiskFolder(path.parent).uncache(f"{path.name}-wal")
+    try:
+        return sqlite3.connect(path, timeout=1, isolation_level=None, check_same_thread=False)
+    except (sqlite3.Error, MemoryError) as error:
+        raise _meaning_of(error) from error
 
 
 def _batches(items: Sequence[T]) -> list[Sequence[T]]:

@@ -1,5 +1,7 @@
 """The bounded steps of work on a history file: answering, copying, expiring and scrubbing."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from tallyhouse.storage import spans
@@ -10,7 +12,7 @@ MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
 EXPIRY_ROWS = 1024
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
-ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their scrub finds the rows to delete
+ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds the rows to delete
 LAST_SEQ = 2**63 - 1
 
 
@@ -70,19 +72,48 @@ def expire(file: HistoryFile, now: float) -> int:
     return changed
 
 
-def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
-    """Delete some of an order's rows, and in the end the order."""
-    start = order.key[len(DROP) :]
-    stem = start.rstrip(b"\xff")
-    end = min(stem[:-1] + bytes([stem[-1] + 1]), DROP) if stem else DROP
-    deleted = 0
-    while page := file.keys(start, end, PAGE_ROWS):
-        for seq in (seq for _, seq in page if seq < order.seq):
+def drop(file: HistoryFile, prefix: bytes, before: int) -> int:
+    """Delete about EXPIRY_ROWS at most of the rows with this prefix and a lower number. Returns how many."""
+    start, deleted = prefix, 0
+    while deleted < EXPIRY_ROWS and (page := file.keys(start, _after(prefix), PAGE_ROWS)):
+        for seq in (seq for _, seq in page if seq < before):
             file.delete(seq)
             deleted += 1
-        if deleted >= EXPIRY_ROWS:
-            return deleted
         start = page[-1][0] + b"\0"
+    if deleted:
+        file.start_wipe()
+    return deleted
+
+
+def _after(prefix: bytes) -> bytes:
+    """The first key past all that have this prefix."""
+    stem = prefix.rstrip(b"\xff")
+    return min(stem[:-1] + bytes([stem[-1] + 1]), DROP) if stem else DROP
+
+
+def sweep(
+    file: HistoryFile, start: bytes, prefix_bytes: int, is_orphan: Callable[[Row], bool]
+) -> bytes | None:
+    """Drop the next few prefixes whose order came and went unseen. Returns where to go on, if anywhere."""
+    for _ in range(SCRUB_ROWS):
+        if not (first := file.keys(start, DROP, 1)):
+            return None
+        row = file.load(first[0][1])
+        prefix = row.key[:prefix_bytes]
+        if is_orphan(row) and not orders(file, [row.key]):  # an order that is here may not be due
+            drop(file, prefix, LAST_SEQ)
+            break
+        start = _after(prefix)
+    return start
+
+
+def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
+    """Delete some of an order's rows, and in the end the order."""
+    if order.due == order.expires:  # its rows may have expired already, and left copies
+        file.start_wipe()
+    deleted = drop(file, order.key[len(DROP) :], order.seq)
+    if deleted >= EXPIRY_ROWS:
+        return deleted
     more_may_come = spans.gaps(file.state.held, order.seq)
     due = now + ORDER_RETRY_S if more_may_come else order.expires + ORDER_KEPT_S
     if due > now:

@@ -6,11 +6,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from tallyhouse.consensus.disk import Write
+from tallyhouse.consensus.disk import Roll, Write
 from tallyhouse.consensus.messages import Entry
 from tallyhouse.storage.folder import Folder
 from tallyhouse.storage.mark import Mark
-from tallyhouse.storage.record import DamageError, Format, Record, Stamp
+from tallyhouse.storage.record import DamageError, Format, Record, Stamp, is_damage
 
 PREFIX = "log-"
 SEGMENT_BYTES = 8 << 20
@@ -71,7 +71,7 @@ class LogFiles:
         self._segments: list[Segment] = []
         self._places: list[Place] = []
         self._number = 0
-        self._torn = False
+        self._torn: tuple[str, int] | None = None  # where a write that failed began
 
     def open(self) -> Replay:
         """Replay the last unbroken run of segments. Whatever comes before a break is listed as damaged."""
@@ -91,7 +91,7 @@ class LogFiles:
                 write = _decode(record.body)
                 replay.add(write, record.stamp)
                 self._note(write, name if position == 0 else None, record.stamp, record.size)
-        if self._segments:  # drop a torn tail, and sync what a killed process may have left unsynced
+        if self._segments:  # drop a torn tail
             self._folder.truncate(self._segments[-1].name, self._segments[-1].size)
         return replay
 
@@ -106,19 +106,17 @@ class LogFiles:
         header, stamp = self._format.header(self._number + 1, body)
         last = self._segments[-1] if self._segments else None
         name, offset = f"{PREFIX}{stamp.number:016d}", 0
-        if last and last.size < self._segment_bytes and not last.spoiled:
+        if last and last.size < self._segment_bytes and not last.spoiled and not isinstance(write, Roll):
             name, offset = last.name, last.size
         is_new = not offset
-        if self._torn and is_new:
-            self._folder.remove(name)
-        elif self._torn:
-            self._folder.truncate(name, offset)
-        self._torn = True
+        if self._torn:
+            self._undo(*self._torn)
+        self._torn = name, offset
         self._folder.write(name, offset, [header, body])
         if is_new:
             self._folder.sync()
         self._mark.set(stamp)
-        self._torn = False
+        self._torn = None
         self._note(write, name if is_new else None, stamp, len(header) + len(body))
         self._cut(write.cut)
 
@@ -142,15 +140,34 @@ class LogFiles:
         starts = [at for at, segment in enumerate(segments) if segment.prev_index <= index]
         return segments[max(starts, default=0) :]
 
+    def remove_through(self, index: int) -> None:
+        """Remove the files that a snapshot at `index` covers. Safe to call from any thread."""
+        needed = self.segments_after(index)
+        for name in self._folder.names():
+            if needed and name.startswith(PREFIX) and name < needed[0].name:
+                self._folder.remove(name)
+        self._folder.sync()
+
+    def _undo(self, name: str, offset: int) -> None:
+        if not offset:
+            self._folder.remove(name)
+        elif not self._segments[-1].spoiled:
+            self._folder.truncate(name, offset)
+
     def _scan(self, name: str, is_last: bool) -> list[Record] | None:
         """A segment's records, or None if it is damaged.
 
         Only one write is ever in flight. So a bad record at the very end may be a torn write,
-        but one with any record after it is damage.
+        but one with any record after it is damage. A write whose sync failed may still be whole in the
+        system's cache, where no later sync would store it, so the last segment is read from the disk itself.
         """
         try:
+            if is_last:
+                self._folder.uncache(name)
             data = self._folder.read(name)
-        except OSError:
+        except OSError as error:
+            if not is_damage(error):
+                raise
             return None
         records, offset = [], 0
         while record := self._format.parse(data, offset):

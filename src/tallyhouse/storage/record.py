@@ -1,5 +1,6 @@
 """The checksummed, versioned record that the log, the snapshot and the mark are all made of."""
 
+import errno
 import struct
 from typing import NamedTuple
 
@@ -13,6 +14,12 @@ VERSION = 1
 _FIELDS = struct.Struct("<4sHQQQ")  # magic, version, owner, count, length of the body
 _CHECKSUM = struct.Struct("<Q")  # of the fields and the body
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
+_LOST_BYTES = (
+    errno.ENOENT,
+    errno.EIO,
+    errno.EBADMSG,
+    errno.EUCLEAN,
+)  # the last two from a file system's checks
 
 
 class ForeignDataError(TallyhouseError):
@@ -21,6 +28,11 @@ class ForeignDataError(TallyhouseError):
 
 class DamageError(OSError):
     """A stored file fails its checksum."""
+
+
+def is_damage(error: OSError) -> bool:
+    """Whether stored bytes are wrong or gone. A lack of memory, descriptors or rights is not that."""
+    return isinstance(error, DamageError) or error.errno in _LOST_BYTES
 
 
 class Stamp(NamedTuple):

@@ -6,7 +6,7 @@ from collections import deque
 from tallyhouse.storage import snapshot as snapshot_file
 from tallyhouse.storage.folder import Folder
 from tallyhouse.storage.log import LogFiles, Segment
-from tallyhouse.storage.record import HEADER_BYTES, DamageError, Format, claimed_size
+from tallyhouse.storage.record import HEADER_BYTES, DamageError, Format, claimed_size, is_damage
 
 PIECE_BYTES = 256 << 10  # a step, on average
 
@@ -40,6 +40,9 @@ class Scrubber:
                 self._left.extend(needed)
                 self._check_snapshot(snapshot_index)
         except OSError as error:
+            if not is_damage(error):
+                log.warning("cannot check %s now: %s", name, error)
+                return
             log.error("%s is damaged: %s", name, error)
             raise DamageError(f"{name} is damaged") from error
 
@@ -51,9 +54,10 @@ class Scrubber:
     def _check_segment(self, segment: Segment) -> None:
         try:
             self._owed_bytes = self._check_piece(segment)
-        except OSError:
-            segment.spoiled = True
-            self._next_segment()
+        except OSError as error:
+            if is_damage(error):
+                segment.spoiled = True
+                self._next_segment()
             raise
         self._offset += self._owed_bytes
         if self._offset == segment.size:

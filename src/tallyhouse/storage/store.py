@@ -8,7 +8,7 @@ from tallyhouse.storage import snapshot as snapshot_file
 from tallyhouse.storage.folder import Folder
 from tallyhouse.storage.log import SEGMENT_BYTES, LogFiles, Replay
 from tallyhouse.storage.mark import Mark
-from tallyhouse.storage.record import Format
+from tallyhouse.storage.record import Format, is_damage
 from tallyhouse.storage.scrub import Scrubber
 
 SET_ASIDE = "damaged-"  # such files are kept for inspection until the next snapshot
@@ -76,7 +76,9 @@ class Store:
             return snapshot_file.load(self._folder, self._format), []
         except FileNotFoundError:
             return None, []
-        except OSError:
+        except OSError as error:
+            if not is_damage(error):
+                raise
             return None, [snapshot_file.NAME]
 
     def _judge(self, replay: Replay, stored: Stored) -> None:
@@ -94,4 +96,6 @@ class Store:
                 self._folder.remove(name)
         snapshot = Snapshot(job.position, job.produce())
         snapshot_file.save(self._folder, self._format, snapshot)
+        if job.purge:
+            self._log.remove_through(job.position.index)
         return snapshot

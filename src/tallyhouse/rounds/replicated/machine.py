@@ -67,9 +67,12 @@ class Machine:
             self.open[round_.key] = round_
 
     def is_orphan(self, record: Record) -> bool:
-        """Whether its job has been deleted and forgotten. A record newer than this state proves nothing."""
+        """Whether its job has been deleted and forgotten. A record newer than this state proves nothing.
+
+        Another thread may ask, so the record's age is checked before its job.
+        """
         job = records.job_of(record.key)
-        return job is not None and job not in self.jobs and record.seq <= self.seq
+        return job is not None and record.seq <= self.seq and job not in self.jobs
 
     def _seal(self, seal: SealRecord, contributors: bytes) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
