@@ -65,7 +65,7 @@ def restore(path: Path, root: Path, init: Callable[[Path, int], None], paused: b
     with _drafting(root) as draft:
         contents = survey(path)
         for _, job in contents.jobs:
-            job.state = "paused" if paused and not job.ended else job.state
+            job.state = "paused" if paused and job.takes_inputs else job.state
             job.awaits_workers = not job.ended
         init(draft, contents.head.shards)
         nodes = {name: load_node(draft / name) for name in load_profile(draft / "admin.toml").nodes}

@@ -207,7 +207,7 @@ class Job:
         )
 
     async def close(self) -> None:
-        """End the job for good. Open rounds finish, queued inputs are dropped, and seals stay readable."""
+        """Take no more inputs. Rounds finish, unless a pause or a period keeps them queued; seals stay."""
         await self._change(state="closed")
 
     async def delete(self) -> None:

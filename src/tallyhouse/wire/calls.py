@@ -84,7 +84,7 @@ def new_request() -> bytes:
 
 
 class ChangeJob(JobCall, kw_only=True):
-    """JobInfo. Closing lets open rounds finish and drops queued inputs. Deleting also drops history."""
+    """JobInfo. Closing drops a paused or periodic job's queue. Deleting drops any queue, and history."""
 
     client: bytes  # random for each client
     serial: int  # rises with each of its changes, so that a delayed retry cannot undo a later one

@@ -85,6 +85,8 @@ class Jobs(dict[int, Job]):
         if job.queue:
             asked = job.queue.pop(0)
             self.unopened_bytes -= len(asked.input)
+            if job.closing and not job.queue:
+                job.state = "closed"
             return _with_hash(asked)
         standing = job.input or b""
         job.input_hash = job.input_hash or hash_of_input(standing)
@@ -107,7 +109,8 @@ class Jobs(dict[int, Job]):
         job = self.find(call.job)
         if job.serials.get(call.client, -1) >= call.serial:
             return job
-        if job.ended and (call.input is not None or call.spec or call.state in ("running", "paused")):
+        revives = call.input is not None or call.spec or call.state in ("running", "paused")
+        if revives and not job.takes_inputs:
             raise JobClosed(f"job {job.name!r} is closed")
         limits.check_size("the client id", len(call.client), 64)
         spec = changed_spec(job.spec, call)
@@ -125,7 +128,11 @@ class Jobs(dict[int, Job]):
             job.next_start = max(clock, min(job.next_start, clock + spec.every))
         else:
             _wake(job, clock, had_input)
-        job.spec, job.state = spec, call.state or job.state
+        job.spec = spec
+        if call.state == "closed" and self._finishes_queue(job):
+            job.closing = True
+        else:
+            job.state = call.state or job.state
         job.serials.pop(call.client, None)
         job.serials[call.client] = call.serial
         if len(job.serials) > CLIENTS_REMEMBERED:
@@ -133,6 +140,10 @@ class Jobs(dict[int, Job]):
         if job.ended:
             self._drop_inputs(job)
         return job
+
+    def _finishes_queue(self, job: Job) -> bool:
+        """Inputs that wait only for free slots are as good as started, so closing does not drop them."""
+        return self.format > 1 and bool(job.queue) and job.state == "running" and job.spec.every is None
 
     def _drop_inputs(self, job: Job) -> None:
         self._set_standing(job, None)
@@ -158,7 +169,7 @@ class Jobs(dict[int, Job]):
 
     @staticmethod
     def _check_call(job: Job, call: Submit) -> None:
-        if job.ended:
+        if not job.takes_inputs:
             raise JobClosed(f"job {job.name!r} is closed")
         if call.key is not None:
             check_name("key", call.key)

@@ -43,10 +43,15 @@ class Job(Struct, array_like=True):
     last_labels: dict[int, bytes] = {}  # the furthest key and request id sealed, by their first byte
     awaits_workers: bool = False  # it was restored, and opens no round until its floor of workers is live
     input_hash: bytes = b""  # of the standing input, once a round has needed it
+    closing: bool = False  # it was closed with inputs queued, and runs until the last of them opens
 
     @property
     def ended(self) -> bool:
         return self.state in ("closed", "deleted")
+
+    @property
+    def takes_inputs(self) -> bool:
+        return not self.ended and not self.closing
 
     @property
     def has_input(self) -> bool:
@@ -76,7 +81,7 @@ class Job(Struct, array_like=True):
             id=self.id,
             shard=shard,
             spec=self.spec,
-            state="closed" if self.state == "deleted" else self.state,
+            state="closed" if self.state == "deleted" or self.closing else self.state,
             submitted=self.opened + len(self.queue),
             opened=self.opened,
             sealed=self.sealed,

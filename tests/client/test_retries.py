@@ -1,0 +1,63 @@
+"""How `map` tells an input that ends workers from those that ran beside it, on a model of the fleet."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tallyhouse.client.retries import ASKS, Item, Retries
+
+
+def seal(status="short", closed_by="deadline", **counts):
+    """Of a round with three seats and a floor of two."""
+    usual = dict.fromkeys(["silent", "failed", "unoffered", "waiting", "unknown"], 0) | {"eligible": 9}
+    return SimpleNamespace(status=status, closed_by=closed_by, fanout=3, floor=2, **usual | counts)
+
+
+def run(count, outcome, at_once=64):
+    """`outcome(key, company)` is the seal of a round that runs beside those of the keys in `company`."""
+    retries, items, asked = Retries(True), [Item(str(n), b"", b"") for n in range(count)], Counter()
+    for item in items:
+        retries.add(item)
+    while batch := retries.take(at_once, 1):
+        company = {item.key for item in batch}
+        asked.update(company)
+        for item in batch:
+            retries.sealed(item, outcome(item.key, company))
+        retries.advance()
+    return {item.key for item in items if item.outcome.status != "complete"}, asked
+
+
+@given(st.sets(st.integers(0, 199).map(str), max_size=5), st.sampled_from(["deadline", "exhausted"]))
+def test_only_poison_stays_short_even_if_it_takes_all_its_company_along(poison, closed_by):
+    def outcome(key, company):
+        return seal(silent=3, closed_by=closed_by) if poison & company else seal("complete")
+
+    short, asked = run(200, outcome)
+    assert short == poison and max(asked.values()) <= ASKS
+
+
+def test_an_input_that_alone_used_up_its_attempts_is_not_asked_again():
+    short, asked = run(
+        50, lambda key, _: seal("complete") if key != "7" else seal("short", "exhausted", silent=3)
+    )
+    assert short == {"7"} and set(asked.values()) == {1}
+
+
+@pytest.mark.parametrize(
+    ("always", "asks"),
+    [
+        (seal(failed=3, closed_by="exhausted"), 1),
+        (seal(failed=2, silent=1), 1),
+        (seal(), 1),
+        (seal("partial"), 1),
+        (seal("partial", "decided", eligible=0), 1),
+        (seal("partial", eligible=0), ASKS),
+        (seal(unoffered=3), ASKS),
+        (seal(unknown=2), ASKS),
+    ],
+)
+def test_only_the_fleets_faults_are_worth_another_round_and_never_for_ever(always, asks):
+    assert run(1, lambda key, company: always) == ({"0"}, {"0": asks})
