@@ -39,9 +39,10 @@ class Log:
 
     def fill(self, job, data, opens=False, key=lambda count: None):
         """How many more it takes."""
-        for count in itertools.count():
-            if isinstance(self.submit(job, data, opens, key(count)), Overloaded):
-                return count
+        count = 0
+        while not isinstance(self.submit(job, data, opens, key(count)), Overloaded):
+            count += 1
+        return count
 
 
 def test_open_rounds_count_toward_a_jobs_bound_but_did_not_in_format_1():

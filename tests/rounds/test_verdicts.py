@@ -115,6 +115,25 @@ def test_a_refusal_stands_when_a_later_round_would_have_room():
     assert bench.send(1, [8, 9]) == [2, Code.LATE_SHARE]
 
 
+@pytest.mark.parametrize(
+    ("key", "late", "answers", "refusal"),
+    [
+        ("k", "auto", 8, Code.OTHER_QUESTION),
+        (None, "refuse", 8, Code.LATE_REFUSED),
+        (None, "carry", 10, Code.SEAT_TAKEN),
+    ],
+)
+def test_a_round_that_can_have_no_late_work_retires_early_and_remembers_as_long(key, late, answers, refusal):
+    bench = Bench(late=late, deadline=600)
+    bench.submit(key=key)
+    bench.send(1, range(answers))
+    bench.run(5)
+    machine = bench.follower.machine
+    assert not machine.rounds
+    assert bench.recall(1, [0]) + bench.recall(1, [9], worker=7) == [1, refusal]
+    assert min(record.expires for record in machine.records) > 600 + 30 + 120
+
+
 def test_history_gives_the_outcomes_of_a_retired_round():
     bench = one_sealed(late="carry", late_window=0.1)
     bench.submit()

@@ -176,8 +176,12 @@ class Jobs(dict[int, Job]):
         limits.check_size("the request id", len(call.request), 64)
         _check_input(job.spec, call.input)
 
-    @staticmethod
-    def _check_queue(job: Job) -> None:
+    def _check_queue(self, job: Job) -> None:
+        if self.format > 1 and job.sealed - job.retired >= limits.SEALED_ROUNDS and job.spec.every is None:
+            raise Overloaded(
+                f"job {job.name!r} has {job.sealed - job.retired:,} sealed rounds that wait for late work; "
+                "give its inputs keys, or shorten its deadline or late_window"
+            )
         if len(job.queue) >= limits.QUEUED_INPUTS:
             raise Overloaded(f"job {job.name!r} has {len(job.queue):,} inputs queued; wait for some rounds")
 

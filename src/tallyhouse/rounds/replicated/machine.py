@@ -7,6 +7,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.model.seal import Detail, KeptValues, SealRecord
 from tallyhouse.rounds.replicated import _sheet, records
@@ -18,6 +19,8 @@ from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
+
+RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 
 Answer = int | Job | TallyhouseError
 
@@ -81,10 +84,11 @@ class Machine:
         if spec.keep_values:
             values = contributions(sheet, round_.key).values
             kept = KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
-        job.retire_at = max(job.retire_at, self.clock, round_.expires)
+        job.retire_at = max(job.retire_at, self.clock, self._needed_until(round_, seal))
+        job.late_until = max(job.late_until, round_.expires)
         heapq.heappush(self.retiring, (job.retire_at, round_.key))
         expires = self.clock + (spec.keep or math.inf)
-        remembered = job.retire_at + records.OUTCOME_MEMORY_S
+        remembered = max(job.retire_at, round_.expires) + records.OUTCOME_MEMORY_S
         self._store(records.seal_key(job.id, seal.round), encode(seal), expires)
         self._store(
             records.detail_key(job.id, seal.round),
@@ -112,6 +116,13 @@ class Machine:
         for job in self.jobs.values():
             if job.spec.every:
                 job.next_start -= seconds
+
+    def _needed_until(self, round_: Round, seal: SealRecord) -> float:
+        """A job can seal thousands of rounds a second, so those that can have no late work leave early."""
+        is_spent = not round_.carries or seal.fresh == seal.fanout
+        if self.jobs.format > 1 and round_.spec.every is None and is_spent:
+            return min(round_.expires, self.clock + RESEND_S)
+        return round_.expires
 
     def _label_record(self, job: Job, round_: Round, seal: SealRecord) -> bytes:
         """A `records.Asked`. By now `job.labels` may name the key's next round instead."""
@@ -176,8 +187,9 @@ class Machine:
             self._forget(job)
             return
         round_ = self.rounds.pop(key)
-        ledger = records.ledger_of(round_.number, self.sheets.pop(key))
-        expires = self.clock + records.OUTCOME_MEMORY_S
+        refusal = round_.late_refusal if self.clock < round_.expires else Code.TOO_OLD
+        ledger = records.ledger_of(round_.number, self.sheets.pop(key), refusal)
+        expires = max(self.clock, round_.expires) + records.OUTCOME_MEMORY_S
         self._store(records.ledger_key(job.id, round_.number), ledger, expires)
         self.seats_held -= round_.spec.fanout
         latest, _ = job.labels.get(round_.asked.label, (0, b""))
@@ -190,7 +202,8 @@ class Machine:
         if job.retired < job.opened:
             heapq.heappush(self.retiring, (self.clock + records.OUTCOME_MEMORY_S, round_key(job.id, 0)))
         else:
-            self._store(records.drop_key(job.id), b"", job.retire_at + records.OUTCOME_MEMORY_S)
+            remembered = max(job.retire_at, job.late_until) + records.OUTCOME_MEMORY_S
+            self._store(records.drop_key(job.id), b"", remembered)
             del self.jobs[job.id]
 
     def _store_names(self, names: list[tuple[int, str, float]]) -> None:

@@ -20,6 +20,7 @@ REQUEST_MEMORY_S = 3600.0  # for a repeated submit without a key
 
 # A retired round's ledger: the outcomes that its own contributor list does not give.
 _LEDGER_ROW = struct.Struct("<IIQ")  # outcome, seat and worker
+_ANYONE_ELSE = 0xFFFFFFFF, 0  # the seat and worker of a row for results that the round never heard of
 
 
 class Asked(Struct, array_like=True):
@@ -93,8 +94,11 @@ def key_label(key: str) -> bytes:
     return b"k" + key.encode()
 
 
-def ledger_of(number: int, sheet: RoundResults) -> bytes:
+def ledger_of(number: int, sheet: RoundResults, refusal: Code) -> bytes:
+    """`refusal` is for any result that comes from now on."""
     others = [_LEDGER_ROW.pack(told, seat, worker) for (seat, worker), told in sheet.others.items()]
+    if refusal != Code.TOO_OLD:
+        others.append(_LEDGER_ROW.pack(refusal, *_ANYONE_ELSE))
     return pack(b"".join([sheet.ledger(number), *others]))
 
 
@@ -106,4 +110,5 @@ def recall(number: int, detail: bytes | None, ledger: bytes | None, rows: NDArra
     people = people[(people["origin"] == number) & np.isin(people["seat"], rows["seat"])]
     known = {(seat, worker): origin for origin, seat, worker in people.tolist()}
     known |= {(seat, worker): outcome for outcome, seat, worker in _LEDGER_ROW.iter_unpack(unpack(ledger))}
-    return [known.get(pair, Code.TOO_OLD) for pair in rows[["seat", "worker"]].tolist()]
+    refusal = known.get(_ANYONE_ELSE, Code.TOO_OLD)
+    return [known.get(pair, refusal) for pair in rows[["seat", "worker"]].tolist()]

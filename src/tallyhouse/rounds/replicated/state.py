@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
+from tallyhouse.model.outcome import Code
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
@@ -44,6 +45,7 @@ class Job(Struct, array_like=True):
     awaits_workers: bool = False  # it was restored, and opens no round until its floor of workers is live
     input_hash: bytes = b""  # of the standing input, once a round has needed it
     closing: bool = False  # it was closed with inputs queued, and runs until the last of them opens
+    late_until: float = 0.0  # the end of its sealed rounds' windows for late work
 
     @property
     def ended(self) -> bool:
@@ -125,6 +127,13 @@ class Round(Struct, array_like=True):
     def carries(self) -> bool:
         """Whether its late work could join any round. A key's own rounds take none of each other's."""
         return self.spec.late == "carry" or (self.spec.late == "auto" and self.asked.key is None)
+
+    @property
+    def late_refusal(self) -> Code:
+        """For a new result once it has sealed, if it does not carry or if every seat has answered."""
+        if self.carries:
+            return Code.SEAT_TAKEN
+        return Code.LATE_REFUSED if self.spec.late == "refuse" else Code.OTHER_QUESTION
 
     def errors_with(self, more: list[str]) -> list[str]:
         return list(dict.fromkeys(self.errors + more))[:ERROR_SAMPLES]
