@@ -139,7 +139,7 @@ def test_a_connection_that_cannot_be_opened_again_fails_and_says_what_to_do(clus
 def test_no_two_tasks_draw_alike(cluster, client, per_process):
     body = f"""
         import gc, random, numpy as np
-        at_import = np.random.default_rng()
+        at_import, sequence = np.random.default_rng(), np.random.SeedSequence()
         gc.freeze()
 
         @worker.on_start(per_process={per_process})
@@ -154,7 +154,8 @@ def test_no_two_tasks_draw_alike(cluster, client, per_process):
         @worker.handler("h", isolate=True)
         def draw(task):
             time.sleep(0.02)
-            streams = at_import, fresh, seeded, fresh.spawn(1)[0], plain, random, np.random
+            spawned = fresh.spawn(1)[0], np.random.default_rng(sequence.spawn(1)[0])
+            streams = at_import, fresh, seeded, *spawned, plain, random, np.random
             return [os.getpid(), legacy.normal(), *(stream.random() for stream in streams)]
     """
     with script(cluster.profile("worker"), body, "slots=4"):
@@ -162,7 +163,7 @@ def test_no_two_tasks_draw_alike(cluster, client, per_process):
             *(seal.value[0].item for seal in ask_all(client, aggregate=th.Collect())), strict=True
         )
     assert len(set(pids)) > 1
-    assert [len(set(stream)) for stream in draws] == [ITEMS] * 8
+    assert [len(set(stream)) for stream in draws] == [ITEMS] * 9
 
 
 def test_only_the_hooks_that_need_it_run_again_and_a_failure_costs_one_task(gateway, profile):
@@ -197,23 +198,26 @@ def test_only_the_hooks_that_need_it_run_again_and_a_failure_costs_one_task(gate
 def test_logs_queues_and_datagrams_still_reach_the_parent(gateway, profile, tmp_path):
     body = f"""
         import multiprocessing, socket
-        log, queue = open({str(tmp_path / "log")!r}, "w", buffering=1), multiprocessing.SimpleQueue()
+        log, queue = open({str(tmp_path / "log")!r}, "wb"), multiprocessing.SimpleQueue()
         server, sender = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
         server.bind(("127.0.0.1", 0))
+        log.write(b"unflushed ")
         sender.connect(server.getsockname())
 
         @worker.handler("h", isolate=True)
         def tell(task):
             queue.put("queued")
-            return log.write("child\\n") + sender.send(b"sent")
+            log.write(b"child ")
+            log.flush()
+            return sender.send(b"sent")
 
-        worker.on_outcome(lambda _: print(log.write("parent\\n"), queue.get(), server.recv(9), flush=True))
+        worker.on_outcome(lambda _: print(log.flush(), queue.get(), server.recv(9), flush=True))
     """
     with script(profile, body) as process:
         gateway.accept()
-        assert gateway.ask(1)[1] == 10
-        assert [process.stdout.readline() for _ in range(2)] == ["counted 1 None\n", "7 queued b'sent'\n"]
-    assert (tmp_path / "log").read_text() == "child\nparent\n"
+        assert gateway.ask(1)[1] == 4
+        assert [process.stdout.readline() for _ in range(2)] == ["counted 1 None\n", "None queued b'sent'\n"]
+    assert (tmp_path / "log").read_text() == "child unflushed "
 
 
 def test_a_fork_that_returns_from_the_handler_does_not_answer_the_next_task(gateway, profile):

@@ -102,6 +102,7 @@ def _serve(link: socket.socket, program: Forked) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.unfreeze()  # frozen objects cannot be searched
     inherited.cut_connections(keep={link.fileno(), *program.descriptors})
+    inherited.reset_buffers()
     inherited.reopen_files()
     program.prepare()
     children: set[int] = set()

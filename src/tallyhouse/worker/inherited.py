@@ -18,6 +18,7 @@ import stat
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection
+from io import BufferedWriter
 from multiprocessing.connection import Connection
 from typing import TypeVar
 
@@ -56,6 +57,13 @@ def cut_connections(keep: Collection[int]) -> None:
     for connection in instances(HTTPConnection):  # it has no pool, but connects again once it is closed
         with suppress(Exception):
             connection.close()
+
+
+def reset_buffers() -> None:
+    """Forget what the parent has yet to write, and any lock that one of its threads held as it wrote."""
+    for writer in instances(BufferedWriter):
+        with suppress(OSError, ValueError):  # it is closed
+            BufferedWriter.__init__(writer, writer.raw)
 
 
 def reopen_files() -> None:

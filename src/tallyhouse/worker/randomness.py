@@ -1,7 +1,9 @@
 """Gives a forked process random streams of its own. Copies of one generator would all draw alike."""
 
 import random
+import secrets
 import sys
+from typing import Any
 
 import numpy as np
 
@@ -15,15 +17,19 @@ class Generators:
         self._plain = instances(random.Random)
         self._bits = instances(np.random.BitGenerator)
         self._legacy = instances(np.random.RandomState)
+        self._sequences = instances(np.random.SeedSequence)
 
     def reseed(self) -> None:
         for plain in self._plain:
-            plain.seed()
+            random.Random.seed(plain)  # a subclass may want arguments
         for bits in self._bits:
             if type(bits).__module__.startswith("numpy."):
                 fresh = type(bits)().__getstate__()  # unlike `state`, it has the sequence that `spawn` uses
                 bits.__setstate__(fresh)  # type: ignore[attr-defined]
         for legacy in self._legacy:
             legacy.set_state({**legacy.get_state(legacy=False), "has_gauss": 0})  # a draw kept for later
+        for sequence in self._sequences:  # it keeps its own seed, but spawns from another place in its series
+            state: dict[str, Any] = {**sequence.state, "n_children_spawned": secrets.randbits(31)}
+            np.random.SeedSequence.__init__(sequence, **state)
         if torch := sys.modules.get("torch"):
             torch.default_generator.seed()

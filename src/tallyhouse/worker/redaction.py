@@ -9,6 +9,7 @@ import json
 import os
 import re
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import lru_cache
 from urllib.parse import quote, quote_plus, unquote
 
@@ -69,7 +70,8 @@ def add_secret(value: str) -> None:
 
 def remember_environment() -> None:
     """Learn the environment's secrets as they are now. A program may later unset them and still use them."""
-    _known.update(_environment_secrets(tuple(os.environ.items())))
+    with suppress(KeyError):  # another thread has just unset a variable; what was learnt before still holds
+        _known.update(_environment_secrets(tuple(os.environ.items())))
 
 
 def redact(text: str, start: int = 0, end: int | None = None) -> str:
