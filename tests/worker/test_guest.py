@@ -134,7 +134,7 @@ def test_sigterm_to_every_process_loses_no_task(gateway, profile, kind):
         gateway.accept()
         gateway.send(tasks(1, remaining_ms=20_000))
         assert process.stderr.readline() == "working\n"
-        for each in [process, *psutil.Process(process.pid).children(recursive=True)]:
+        for each in [*psutil.Process(process.pid).children(recursive=True), process]:
             each.terminate()
         assert gateway.row()[2] == 1
 
@@ -157,9 +157,7 @@ def test_the_programs_pipes_close_when_it_closes_them(gateway, profile, register
     """
     with script(profile, body) as process:
         gateway.accept()
-        gateway.send(tasks(1, expires_ms=0, start_ms=0))
-        if gateway.row()[1] != wire.RELEASED:
-            gateway.send(outcomes(1, 1))
+        gateway.ask(1)
         assert "0\n" in iter(process.stdout.readline, "")
 
 

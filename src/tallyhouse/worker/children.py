@@ -18,6 +18,7 @@ from tallyhouse.worker.process import private
 from tallyhouse.worker.results import Result, of_retry, of_text
 from tallyhouse.worker.task import Task
 
+SIGNAL_GAP_S = 0.5  # a SIGTERM for a whole service may reach a child before the worker has acted on it
 _TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)  # the second is how a shell reports it
 
 
@@ -69,6 +70,8 @@ class Child(asyncio.Protocol):
             code = 0
             self._fail(f"failed: {error}")
         text = f"the handler's process {self._failure or _fate(code)}"
+        if code in _TERMINATED and not self._draining():
+            await asyncio.sleep(SIGNAL_GAP_S)
         if code in _TERMINATED and self._draining():  # the worker's SIGTERM went to all of its processes
             self._finish(of_retry(0, text))
         else:

@@ -143,7 +143,7 @@ class Worker:
         redaction.add_secret(value)
 
     def run(self) -> None:
-        """Serve until drained. After SIGTERM the process ends within the grace, whatever is stuck."""
+        """Serve until drained. After SIGTERM, no stuck handler keeps the process past the grace."""
         if blocking.running_loop():
             raise Invalid(
                 "run() cannot be used where an event loop is running, as in a notebook; use "
