@@ -315,6 +315,8 @@ async def test_records_past_the_memory_bound_hold_the_log_until_copied(shard, mo
     added = records(200)
     shard.start("b", added)
     monkeypatch.setattr(history, "MAX_PENDING_BYTES", 10_000)
+    shard.start("c", added).flush()  # a burst on a sound disk sheds nothing
+    monkeypatch.setattr(archive_module, "STALL_S", -1)
     a = shard.start("a", added)
     with pytest.raises(OSError, match="memory"):
         a.flush()

@@ -18,9 +18,9 @@ from tallyhouse import limits
 from tallyhouse.config.private import ignore_in_checkout
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.storage.folder import DiskFolder
-from tallyhouse.wire.backup import HistoryPage, JobPage
+from tallyhouse.wire.backup import HistoryPage, InputPage, JobPage
 
-VERSION = 1
+VERSION = 2  # 1 has no InputPage
 MAGIC = b"tallyhouse backup "
 _FRAME = struct.Struct("<IQ")  # the part's length and checksum
 
@@ -35,7 +35,7 @@ class End(Struct, tag=True):
     pass
 
 
-Part = Head | JobPage | HistoryPage
+Part = Head | InputPage | JobPage | HistoryPage
 _decoder: Decoder[Part | End] = Decoder(Part | End)
 
 
@@ -87,7 +87,7 @@ def _check_version(path: Path, line: bytes) -> None:
     version = line.removeprefix(MAGIC).removesuffix(b"\n")
     if not line.startswith(MAGIC) or not version.isdigit():
         raise Invalid(f"{path} is not a Tallyhouse backup")
-    if int(version) != VERSION:
+    if int(version) not in (1, VERSION):
         raise Invalid(f"{path} has backup format {int(version)}, and this release reads {VERSION}")
 
 

@@ -21,11 +21,12 @@ from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import CATALOG
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.rewind import put_back
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.store import Store
-from tallyhouse.wire.backup import HistoryPage, JobPage
+from tallyhouse.wire.backup import HistoryPage, InputPage, JobPage
 from tallyhouse.wire.history import Record
 
 FLUSH_BYTES = 4 << 20
@@ -45,14 +46,20 @@ class Contents:
 
 def survey(path: Path) -> Contents:
     """Reads the whole file, and so checks it."""
+    inputs: dict[int, bytes] = {}
     for part in file.read(path):
         if isinstance(part, file.Head):
             contents = Contents(part, {shard: Machine() for shard in range(1, part.shards + 1)})
+        elif isinstance(part, InputPage):
+            inputs |= part.inputs
         elif isinstance(part, JobPage):
             snapshot.check_format(part.format)
             machine = contents.machines[part.shard]
             machine.clock, machine.names.keep = part.clock, part.keep_names
-            machine.jobs.update((job.id, job) for job in (decode(data, type=Job) for data in part.jobs))
+            for job in (decode(data, type=Job) for data in part.jobs):
+                machine.jobs[job.id] = job
+                if part.inputs_apart:
+                    put_back(job, inputs)
     newest = {job.name: job for _, job in sorted(contents.jobs, key=lambda pair: pair[1].id)}
     for shard, job in contents.jobs:
         if newest[job.name] is not job:  # deleted and made again while the backup ran

@@ -10,7 +10,15 @@ from msgspec.msgpack import decode
 
 from tallyhouse.backup.file import Head, Part
 from tallyhouse.wire.api import ClusterInfo, DescribeCluster
-from tallyhouse.wire.backup import ExportHistory, ExportJobs, HistoryPage, JobPage, ReadIndex
+from tallyhouse.wire.backup import (
+    ExportHistory,
+    ExportInputs,
+    ExportJobs,
+    HistoryPage,
+    InputPage,
+    JobPage,
+    ReadIndex,
+)
 from tallyhouse.wire.calls import Call
 
 Ask = Callable[[Call, Any], Any]
@@ -19,7 +27,8 @@ Ask = Callable[[Call, Any], Any]
 def parts(ask: Ask) -> Iterator[Part]:
     """Every shard's jobs are read last, close together, and then the history that they have added since.
 
-    So the backup is as of its end, and each job has all its seals.
+    So the backup is as of its end, and each job has all its seals. Inputs can be large, and are read before
+    the jobs, so they lack only rounds that were submitted after the backup began.
     """
     info: ClusterInfo = ask(DescribeCluster(), ClusterInfo)
     shards = range(1, len(info.groups))
@@ -27,6 +36,8 @@ def parts(ask: Ask) -> Iterator[Part]:
     copied, index = {}, {}
     for shard in shards:
         copied[shard] = yield from _history(ask, shard, 0, 0)
+    for shard in shards:
+        yield from _inputs(ask, shard)
     for shard in shards:
         copied[shard] = yield from _history(ask, shard, copied[shard], 0)
     for shard in shards:
@@ -57,6 +68,17 @@ def _history(ask: Ask, shard: int, after: int, index: int) -> Generator[Part, No
         after = page.last
         if page.done:
             return after
+
+
+def _inputs(ask: Ask, shard: int) -> Iterator[Part]:
+    after, until, index = 0, 0, ask(ReadIndex(shard=shard), int)
+    while True:
+        page: InputPage = ask(ExportInputs(shard=shard, after=after, until=until, index=index), InputPage)
+        if page.inputs:
+            yield page
+        after, until = page.last, page.until
+        if page.done:
+            return
 
 
 def _jobs(ask: Ask, shard: int) -> Generator[Part, None, int]:

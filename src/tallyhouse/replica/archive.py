@@ -34,6 +34,7 @@ WRITE_EVERY_S = 1.0
 WRITE_EARLY_BYTES = 4 << 20
 STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves the disk to the log
 RETRY_S = 0.25
+STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
 READ_PATIENCE_S = 0.5
 MAX_GAPS_ASKED = 256
 JOB_BYTES = 4  # a key starts with its job's id
@@ -57,6 +58,7 @@ class Archive:
         self._disk = ThreadPoolExecutor(1, "history")
         self._crowded = asyncio.Event()
         self._write_error = ""
+        self._wrote_at = time.monotonic()
         self._no_peer_helps = False
         self._abandoned: Spans = ()
         self.prefix_bytes = JOB_BYTES  # of the keys that one drop order takes
@@ -86,7 +88,8 @@ class Archive:
 
     def add(self, records: list[Record]) -> None:
         """Take records from the state machine. They can be read at once, and adding one again is harmless."""
-        self._history.add(records)
+        is_stuck = bool(self._write_error) or time.monotonic() - self._wrote_at > STALL_S
+        self._history.add(records, may_shed=is_stuck)
         if self._history.pending_bytes >= WRITE_EARLY_BYTES and not self._write_error:
             self._crowded.set()
 
@@ -118,10 +121,10 @@ class Archive:
             tasks.create_task(self._keep_writing())
             tasks.create_task(self._keep_healing())
 
-    async def answer(self, call: HistoryCall) -> HistoryReply:
+    async def answer(self, call: HistoryCall, patience_s: float | None = None) -> HistoryReply:
         """This replica's own evidence. A failed or stalled disk has none."""
         try:
-            async with asyncio.timeout(READ_PATIENCE_S):
+            async with asyncio.timeout(patience_s or READ_PATIENCE_S):
                 return await self._on_disk(self._history.answer, call)
         except OSError:
             return HistoryReply()
@@ -207,7 +210,7 @@ class Archive:
                     await self._on_disk(self._history.scrub)
                 more_due = await self._on_disk(self._history.write, self.clock())
                 more_due |= await self._on_disk(self._history.sweep, self.prefix_bytes, self.is_orphan)
-                self._write_error = ""
+                self._write_error, self._wrote_at = "", time.monotonic()
             except OSError as error:
                 self._write_error = str(error)
             with contextlib.suppress(TimeoutError):

@@ -9,15 +9,17 @@ from tallyhouse import limits
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated.entry import FORMAT
-from tallyhouse.rounds.replicated.rewind import rewound
+from tallyhouse.rounds.replicated.rewind import rewound, unsealed
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_work import LAST_SEQ
-from tallyhouse.wire.backup import ExportHistory, ExportJobs, HistoryPage, JobPage
+from tallyhouse.wire.backup import ExportHistory, ExportInputs, ExportJobs, HistoryPage, InputPage, JobPage
 from tallyhouse.wire.history import Copy, Record
+from tallyhouse.wire.mesh import round_key
 
 PAGE_JOBS = 256
-PAGE_BYTES = limits.MIB  # passed by at most one job
-JOB_BYTES = limits.LINK_FRAME_BYTES - 2 * PAGE_BYTES
+PAGE_BYTES = limits.MIB  # passed by at most one job or input
+PAGE_INPUTS = 4096
+READ_PATIENCE_S = 30.0  # one record can have all of a round's values
 BEHIND_S = 0.1  # long enough for the leader's next beat
 
 
@@ -25,12 +27,31 @@ class Exports:
     def __init__(self, shard: Shard, archive: Archive, applied: Callable[[], int]) -> None:
         self._shard, self._archive, self._applied = shard, archive, applied
 
-    async def answer(self, call: ExportJobs | ExportHistory) -> JobPage | HistoryPage:
+    async def answer(
+        self, call: ExportInputs | ExportJobs | ExportHistory
+    ) -> InputPage | JobPage | HistoryPage:
         if self._applied() < call.index:
             await asyncio.sleep(BEHIND_S)
         if self._applied() < call.index:
             raise Unavailable("this replica is behind")
-        return self._jobs(call) if isinstance(call, ExportJobs) else await self._history(call)
+        if isinstance(call, ExportHistory):
+            return await self._history(call)
+        return self._jobs(call) if isinstance(call, ExportJobs) else self._inputs(call)
+
+    def _inputs(self, call: ExportInputs) -> InputPage:
+        machine, inputs, size = self._shard.machine, {}, 0
+        for job_id in sorted(job_id for job_id in machine.jobs if round_key(job_id + 1, 0) > call.after):
+            job = machine.jobs[job_id]
+            queue, first = unsealed(machine, job), round_key(job_id, job.sealed + 1)
+            is_resumed = round_key(job_id, 0) < call.until < round_key(job_id + 1, 0)
+            until = call.until if is_resumed else first + len(queue) - 1
+            for key, asked in enumerate(queue, first):
+                if call.after < key <= until:
+                    inputs[key] = asked.input
+                    size += len(asked.input)
+                    if size > PAGE_BYTES or len(inputs) == PAGE_INPUTS:
+                        return InputPage(shard=call.shard, inputs=inputs, last=key, until=until, done=False)
+        return InputPage(shard=call.shard, inputs=inputs, last=call.after, until=call.until, done=True)
 
     def _jobs(self, call: ExportJobs) -> JobPage:
         machine = self._shard.machine
@@ -38,7 +59,6 @@ class Exports:
         jobs, size, last = [], 0, call.after
         for last in ids[:PAGE_JOBS]:
             jobs.append(encode(rewound(machine, machine.jobs[last])))
-            limits.check_size(f"job {machine.jobs[last].name!r} with its inputs", len(jobs[-1]), JOB_BYTES)
             size += len(jobs[-1])
             if size > PAGE_BYTES:
                 break
@@ -51,11 +71,12 @@ class Exports:
             index=self._applied(),
             last=last,
             done=len(jobs) == len(ids),
+            inputs_apart=True,
         )
 
     async def _history(self, call: ExportHistory) -> HistoryPage:
         seq, first = self._shard.machine.seq, call.after + 1
-        reply = await self._archive.answer(Copy(((first, LAST_SEQ),)))
+        reply = await self._archive.answer(Copy(((first, LAST_SEQ),)), READ_PATIENCE_S)
         last = reply.held[0][1] - 1 if reply.held and reply.held[0][0] == first else call.after
         done = last >= max(seq, reply.head)
         if last == call.after and not done:

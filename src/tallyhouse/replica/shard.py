@@ -28,7 +28,7 @@ from tallyhouse.rounds.replicated.entry import Command
 from tallyhouse.rounds.replicated.jobs import changed_spec
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportJobs, ReadIndex
+from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportInputs, ExportJobs, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
@@ -154,7 +154,7 @@ class ShardApp(App):
             case ReadIndex():
                 await self._barrier()
                 return self.replica.host.status().applied
-            case ExportJobs() | ExportHistory():
+            case ExportInputs() | ExportJobs() | ExportHistory():
                 return await self._exports.answer(call)
             case AbandonGaps():
                 return self.archive.abandon_gaps()

@@ -46,12 +46,13 @@ class History:
         self._skips = self._swept_skips = 0  # each skip may pass a drop order, and so calls for a sweep
         self._sweep_from: bytes | None = b""
 
-    def add(self, records: list[Record]) -> None:
+    def add(self, records: list[Record], may_shed: bool = False) -> None:
+        """Only a failing disk may shed records for lack of memory: a burst would do so on every replica."""
         with self._lock:
             queued = []
             for record in records:
                 self.head = max(self.head, record.seq)
-                if self.pending_bytes >= MAX_PENDING_BYTES:
+                if may_shed and self.pending_bytes >= MAX_PENDING_BYTES:
                     self._shed = spans.union(self._shed, _spans_of([record]))
                 else:
                     queued.append(record)

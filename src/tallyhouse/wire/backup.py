@@ -21,6 +21,13 @@ class ExportJobs(ShardRead, kw_only=True):
     after: int
 
 
+class ExportInputs(ShardRead, kw_only=True):
+    """InputPage: the first inputs of unsealed rounds whose keys are above `after`."""
+
+    after: int
+    until: int  # the key of the last round wanted of one job, so that a busy driver cannot keep it going
+
+
 class ExportHistory(ShardRead, kw_only=True):
     """HistoryPage: the first records numbered above `after`."""
 
@@ -36,6 +43,15 @@ class JobPage(Struct, tag=True, kw_only=True):
     index: int  # the place in the log that they were read at
     last: int  # what to ask for `after`, next
     done: bool
+    inputs_apart: bool = False  # the jobs' queues have empty inputs, which InputPages give
+
+
+class InputPage(Struct, tag=True, kw_only=True):
+    shard: int
+    inputs: dict[int, bytes]  # by round key
+    last: int  # what to ask for `after`, next
+    until: int  # and for `until`
+    done: bool
 
 
 class HistoryPage(Struct, tag=True, kw_only=True):
@@ -45,4 +61,4 @@ class HistoryPage(Struct, tag=True, kw_only=True):
     done: bool  # the replica had nothing newer
 
 
-BackupCall = ReadIndex | ExportJobs | ExportHistory
+BackupCall = ReadIndex | ExportInputs | ExportJobs | ExportHistory

@@ -1,20 +1,32 @@
-"""A shard's state as bytes."""
+"""A shard's state as bytes.
+
+Inputs and the values of open rounds can take hundreds of megabytes, and copying those in one go would hold
+the interpreter for long enough to lose an election. They never change, so `capture` only keeps references to
+them, and the snapshot's thread compresses them a few megabytes at a time, letting the loop run meanwhile.
+"""
 
 import io
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import islice
 
 import zstandard
 from msgspec import Raw, Struct
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
+from tallyhouse import limits
 from tallyhouse.errors import Invalid
 from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of
-from tallyhouse.rounds.replicated.state import Job, Round
+from tallyhouse.rounds.replicated.state import Job, Queued, Round
 
 PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
+PIECE_BYTES = 2 * limits.MIB
+PIECE_INPUTS = 4096
+_NO_INPUT = Queued(b"", None, b"")
 
 
 class _Live(Struct, array_like=True):
@@ -27,39 +39,57 @@ class _Live(Struct, array_like=True):
     stood_still: float = 0.0
 
 
+class _Body(Struct, array_like=True):
+    """Each `bytes` is compressed. Format 1 ends at `cells`, and has the rest inside `live` and `images`."""
+
+    live: bytes
+    images: list[Image]  # by round
+    cells: list[bytes]
+    values: list[list[bytes]] = []  # by round: its accepted runs
+    queue_lengths: list[int] = []  # by job
+    inputs: list[bytes] = []  # lists of Queued: each job's standing input and queue, then each open round's
+
+
 def capture(machine: Machine) -> Callable[[], bytes]:
     """Copies the state now. The slow part is in the function returned, which any thread may call."""
-    rounds = list(machine.rounds.values())
-    jobs, names = list(machine.jobs.values()), machine.names
-    live = encode(
-        _Live(machine.clock, machine.seq, jobs, rounds, names, machine.retiring, machine.stood_still)
-    )
-    sheets = [machine.sheets[round_.key] for round_ in rounds]
+    inputs: list[Queued] = []
+    for job in machine.jobs.values():
+        inputs += Queued(job.input or b"", None, b""), *job.queue
+    inputs += [round_.asked for round_ in machine.rounds.values() if not round_.sealed]
+    queue_lengths = [len(job.queue) for job in machine.jobs.values()]
+    live = encode(_without_inputs(machine))
+    sheets = [machine.sheets[key] for key in machine.rounds]
     images, cells = list(map(image_of, sheets)), [sheet.cells for sheet in sheets]
 
-    def compressed(piece: slice) -> bytes:
-        """The result occupies as much as its input, so each is made only when the encoder reaches it."""
-        return zstandard.compress(b"".join(cells[piece]), 1)
-
     def finish() -> bytes:
-        pieces = [slice(at, at + PIECE_ROUNDS) for at in range(0, len(cells), PIECE_ROUNDS)]
-        return encode((FORMAT, (zstandard.compress(live, 1), images, pieces)), enc_hook=compressed)
+        body = (
+            _compress(live),
+            [Image(image.others) for image in images],
+            [partial(b"".join, cells[at : at + PIECE_ROUNDS]) for at in range(0, len(cells), PIECE_ROUNDS)],
+            [[piece.tobytes for piece in _pieces(image.accepted_runs)] for image in images],
+            queue_lengths,
+            [partial(encode, some) for some in _batches(inputs)],
+        )
+        # Each piece is a function, called only when the encoder reaches it, so few are in memory at once.
+        return encode((FORMAT, body), enc_hook=lambda piece: _compress(piece()))
 
     return finish
 
 
 def restore(data: bytes) -> Machine:
-    version, body = decode(data, type=tuple[int, Raw])
+    version, raw = decode(data, type=tuple[int, Raw])
     check_format(version)
-    head, images, pieces = decode(body, type=tuple[bytes, list[Image], list[bytes]])
-    live = decode(zstandard.decompress(head), type=_Live)
+    body = decode(raw, type=_Body)
+    live = decode(zstandard.decompress(body.live), type=_Live)
+    if version > 1:
+        _put_back(live, body)
     machine = Machine()
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring = live.names, live.retiring
     machine.jobs.update((job.id, job) for job in live.jobs)
-    for at, (round_, image) in enumerate(zip(live.rounds, images, strict=True)):
+    for at, (round_, image) in enumerate(zip(live.rounds, body.images, strict=True)):
         if not at % PIECE_ROUNDS:
-            cells = io.BytesIO(zstandard.decompress(pieces[at // PIECE_ROUNDS]))
+            cells = io.BytesIO(zstandard.decompress(body.cells[at // PIECE_ROUNDS]))
         machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
     machine.jobs.recount(machine.open.values())
     return machine
@@ -68,3 +98,40 @@ def restore(data: bytes) -> Machine:
 def check_format(version: int) -> None:
     if version not in (1, FORMAT):
         raise Invalid(f"the shard's data has format {version}, and this release reads {FORMAT}: upgrade it")
+
+
+def _without_inputs(machine: Machine) -> _Live:
+    jobs = [replace(job, input=job.input and b"", queue=[]) for job in machine.jobs.values()]
+    rounds = [each if each.sealed else replace(each, asked=_NO_INPUT) for each in machine.rounds.values()]
+    return _Live(
+        machine.clock, machine.seq, jobs, rounds, machine.names, machine.retiring, machine.stood_still
+    )
+
+
+def _put_back(live: _Live, body: _Body) -> None:
+    inputs = (each for some in body.inputs for each in decode(zstandard.decompress(some), type=list[Queued]))
+    for job, queue_length in zip(live.jobs, body.queue_lengths, strict=True):
+        standing, *job.queue = islice(inputs, 1 + queue_length)
+        if job.input is not None:
+            job.input = standing.input
+    for round_, image, pieces in zip(live.rounds, body.images, body.values, strict=True):
+        if not round_.sealed:
+            round_.asked = next(inputs)
+        image.accepted_runs = memoryview(b"".join(map(zstandard.decompress, pieces)))
+
+
+def _compress(data: bytes) -> bytes:
+    return zstandard.compress(data, 1)
+
+
+def _pieces(data: memoryview) -> list[memoryview]:
+    return [data[at : at + PIECE_BYTES] for at in range(0, len(data), PIECE_BYTES)]
+
+
+def _batches(inputs: list[Queued]) -> Iterator[list[Queued]]:
+    start = size = 0
+    for end, queued in enumerate(inputs, 1):
+        size += len(queued.input)
+        if size >= PIECE_BYTES or end - start == PIECE_INPUTS or end == len(inputs):
+            yield inputs[start:end]
+            start, size = end, 0
