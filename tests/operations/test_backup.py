@@ -112,6 +112,22 @@ def test_open_rounds_are_asked_again_and_a_restored_node_can_be_rebuilt(cluster,
             assert slow.submit(3, key="k3").result(10).round == 3
 
 
+def test_the_open_rounds_of_a_closed_job_are_asked_again(cluster, tmp_path):
+    with th.connect() as client:
+        job = job_of(client, "closed", 2, deadline=60)
+        for number in 1, 2:
+            job.submit(number)
+        eventually(lambda: job.info().opened == 2)
+        job.close()
+        run("backup", tmp_path / "backup")
+    with restored(tmp_path / "backup", tmp_path / "new", names="x") as new:
+        new.start()
+        with fleet(new.profile("worker"), 2), th.connect(new.profile()) as client:
+            assert [seal.value for seal in client.job("closed").seals(timeout=20)] == [2, 4]
+            with pytest.raises(th.JobClosed):
+                client.job("closed").submit(3)
+
+
 def test_followers_are_read_and_a_backup_outlives_a_node(cluster, tmp_path):
     with th.connect(node="a") as client:
         job = job_of(client, "j", 1, every=0.01, deadline=0.01, input=0)

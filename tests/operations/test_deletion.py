@@ -6,7 +6,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.node.local import LocalCluster
-from tests.operations.helpers import fleet, job_of
+from tests.operations.helpers import fleet, job_of, run
 from tests.worker.hosts import eventually
 
 STATED_S = 240  # in docs/operations.md, from the end of the last round's window for late work
@@ -69,8 +69,14 @@ def test_a_deleted_job_leaves_every_disk_and_that_of_a_node_that_was_away(tmp_pa
             client.wait_for_workers(2, timeout=20)
             doomed, seals = fill(client)
         eventually(lambda: {"history.sqlite-wal", "log-0000000000000001"} <= {path.name for path in on("c")})
+        standing = job_of(client, "confidential", 2, every=60, input="confidential standing", paused=True)
+        eventually(lambda: any("group-0" in path.parts for path in on("c")))
         cluster.kill("c")
         doomed.delete()
+        standing.delete()
+        run("backup", tmp_path / "backup", "--profile", cluster.profile("admin"))
+        backup = (tmp_path / "backup").read_bytes().lower()
+        assert b"public" in backup and b"confidential" not in backup
         eventually(lambda: time.sleep(0.2) or not on("a", "b"), 40 if hurried else STATED_S)
         assert on("c")
         cluster.start()

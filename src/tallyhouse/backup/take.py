@@ -35,7 +35,7 @@ def parts(ask: Ask) -> Iterator[Part]:
     yield Head(info.id, len(shards), datetime.now(UTC).isoformat(timespec="seconds"))
     copied, index = {}, {}
     for shard in shards:
-        copied[shard] = yield from _history(ask, shard, 0, 0)
+        copied[shard] = yield from _history(ask, shard, 0, ask(ReadIndex(shard=shard), int))
     for shard in shards:
         yield from _inputs(ask, shard)
     for shard in shards:

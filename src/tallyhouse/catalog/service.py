@@ -10,7 +10,7 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.catalog.commands import FORMAT, Command
+from tallyhouse.catalog.commands import FORMAT, Command, Mark
 from tallyhouse.catalog.state import Catalog, Stored
 from tallyhouse.errors import Invalid, NotLeader, TallyhouseError, Unavailable
 
@@ -25,6 +25,7 @@ class CatalogService:
     def __init__(self) -> None:
         self.catalog = Catalog(Stored())
         self.term: int | None = None  # while it leads
+        self.needs_purge = False  # the log may hold a deleted job's definition and first standing input
         self._queue: deque[tuple[bytes, Done]] = deque()
         self._queued_bytes = 0
         self._proposed: list[Done] = []
@@ -61,6 +62,7 @@ class CatalogService:
 
     def restore(self, data: bytes, now: float) -> None:
         self.catalog = Catalog(_unpack(data, Stored))
+        self.needs_purge = True
 
     def disown(self) -> None:
         """The catalog stores nothing outside its state."""
@@ -78,6 +80,7 @@ class CatalogService:
         return -math.inf if self._queue else math.inf
 
     def _reply(self, command: Command) -> Any:
+        self.needs_purge |= isinstance(command, Mark) and command.event in ("gone", "refused")
         try:
             return self.catalog.apply(command)
         except TallyhouseError as error:
@@ -86,6 +89,6 @@ class CatalogService:
 
 def _unpack(data: bytes, kind: type[T]) -> T:
     version, body = decode(data, type=tuple[int, Raw])
-    if version != FORMAT:
-        raise Invalid(f"the catalog is stored in format {version}, and this version reads only {FORMAT}")
+    if version not in (1, FORMAT):
+        raise Invalid(f"the catalog is stored in format {version}, and this release reads {FORMAT}")
     return decode(body, type=kind)

@@ -26,8 +26,12 @@ class Replica(Protocol):
     def set_view(self, view: View) -> None: ...
 
 
+class PurgingService(Service, Protocol):
+    needs_purge: bool  # the files of the log may hold a job that the state has forgotten
+
+
 class App:
-    service: Service
+    service: PurgingService
     calls: Any  # the union of calls that it answers
     notices: Any  # and of notices that it takes
 

@@ -9,6 +9,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.records import job_of
 from tallyhouse.rounds.replicated.rewind import rewound, unsealed
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_work import LAST_SEQ
@@ -81,5 +82,12 @@ class Exports:
         done = last >= max(seq, reply.head)
         if last == call.after and not done:
             raise Unavailable(f"this replica of shard {call.shard} lacks part of its history")
-        records = [Record(row.seq, row.key, row.body, row.expires) for row in reply.rows if row.seq <= last]
+        rows = [row for row in reply.rows if row.seq <= last and not self._is_deleted(row)]
+        records = [Record(row.seq, row.key, row.body, row.expires) for row in rows]
         return HistoryPage(shard=call.shard, records=records, last=last, done=done)
+
+    def _is_deleted(self, record: Record) -> bool:
+        """A deleted job's records stay in the history for a few minutes, and a backup lasts for longer."""
+        machine = self._shard.machine
+        job = machine.jobs.get(job_of(record.key) or 0)
+        return job.state == "deleted" if job else machine.is_orphan(record)

@@ -92,6 +92,9 @@ class Server(Handler):
             before, now = now, monotonic()
             if now - before > LEAD_SILENT_S / 2:
                 self._listening_since = now
+            if self.app.service.needs_purge:
+                self.app.service.needs_purge = False
+                self.host.purge(now)
             if self.app.leading is not None:
                 self.app.beat()
                 for link in self.links:

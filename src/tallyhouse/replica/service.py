@@ -15,7 +15,7 @@ class StoredShard(Shard):
     anchor: Anchor
     archive: Archive
     recent: RecentSeals
-    needs_purge = False  # the files of the log may hold a job that the state has forgotten
+    needs_purge = False
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()

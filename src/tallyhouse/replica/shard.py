@@ -227,9 +227,6 @@ class ShardApp(App):
     def _survey(self) -> None:
         group, blocked = self.replica.group, self._disk_refusal()
         self.replica.host.set_cramped(bool(blocked))
-        if self.service.needs_purge:
-            self.service.needs_purge = False
-            self.replica.host.purge(monotonic())
         self._surroundings.blocked = blocked
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)

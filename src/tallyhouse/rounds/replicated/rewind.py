@@ -9,7 +9,7 @@ from tallyhouse.wire.mesh import round_key
 
 def unsealed(machine: Machine, job: Job) -> list[Queued]:
     """What each round after its last seal asks, in order."""
-    if job.ended:
+    if job.state == "deleted":
         return []
     return [
         machine.open[round_key(job.id, n)].asked for n in range(job.sealed + 1, job.opened + 1)
@@ -20,7 +20,8 @@ def rewound(machine: Machine, job: Job) -> Job:
     """Its open rounds go back to the head of its queue, so that each key keeps its round's number."""
     queue = [replace(asked, input=b"") for asked in unsealed(machine, job)]
     labels = {asked.label: job.labels[asked.label] for asked in queue if asked.label}
-    return replace(job, queue=queue, labels=labels, serials={}, opened=job.sealed, retired=job.sealed)
+    job = replace(job, queue=queue, labels=labels, serials={}, opened=job.sealed, retired=job.sealed)
+    return replace(job, state="running", closing=True) if job.ended and queue else job
 
 
 def put_back(job: Job, inputs: dict[int, bytes]) -> None:
@@ -33,4 +34,8 @@ def put_back(job: Job, inputs: dict[int, bytes]) -> None:
         count += 1
     for asked in job.queue[count:]:
         job.labels.pop(asked.label, None)
+    if count < len(job.queue) and job.spec.every is None:
+        job.closing = False  # the close came later still
     del job.queue[count:]
+    if job.closing and not job.queue:
+        job.state = "closed"
