@@ -72,3 +72,26 @@ Replicas' memory still rose by 1 to 2% over the last quarter in both. No collect
 found, and the cause is not known.
 
 A reader that stays stuck cannot be sent its reason, which waits behind the unread replies. The node logs it.
+
+## Large states
+
+A job went into one frame with all its inputs, so 90 open rounds of 1 MB could not be backed up. A bound on each job's
+inputs would hide that, but not for a state upgraded from 0.1.0, and a 64 MB reply stalls its replica. Inputs now go in
+pages of their own. They are read before the jobs: read after, one could have sealed and gone, and the job's entry would
+be stale. Each job is read up to the round that it had when first seen, or a fast driver would keep the backup going.
+
+Snapshots had the same flaw. With 256 MB of inputs, on a shared 32-core machine, one run of each:
+
+| Inputs | The loop was held by the capture | And by the snapshot's thread |
+| --- | --- | --- |
+| 1 MB each, encoded in one piece | 161 ms | 171 ms |
+| 6 KB each, in one piece | 252 ms | 246 ms |
+| 1 MB each, by reference and 2 MiB at a time | under 1 ms | 9 ms |
+| 6 KB each, likewise | 49 ms | 8 ms |
+
+Followers stand for election after 130 ms. The guess that work on another thread cannot stall the loop was wrong: the
+encoder holds the interpreter while it copies. Restoring such a snapshot still takes 0.5 s in one piece, but only a replica
+that is starting or far behind does that. Replay applies at most 4 MiB of entries in a step, where it was 16 entries of any size.
+
+History that waited for its disk was shed at 128 MiB, to be copied from a peer. Three large seals at once would do that on
+every replica, leaving no peer with them. Records are now shed only while the disk fails or has stalled for 10 s.
