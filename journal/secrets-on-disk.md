@@ -23,6 +23,10 @@ only inside a checkout, so that a folder of backups gains no stray file. A copy 
 an empty `ca.pem` was the one damaged CA that gave no error. A running node would also have taken it up as a renewal,
 if it had looked while the file was being rewritten. It is now refused like any other.
 
+A profile that names only loopback addresses has no TLS, but clients and workers also dial the nodes that the cluster
+tells them of. Through a tunnel, that sent the token in the clear to other machines. They now refuse such an address unless
+the profile says `tls = false`.
+
 A killed `tallyhouse up` left its link to the admin profile, and later commands sent that token, without TLS, to whatever held
 its ports. `up` now holds a lock on its folder, and the link counts only while the lock is held. A process id in a file
 would have been reused, and a probe of the port cannot tell who listens.

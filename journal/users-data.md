@@ -14,7 +14,7 @@ the hash that `submit` uses as a default key, and ties in `TopK`. A fifth was ea
 row order, and only the encoder's sorting made its result's bytes independent of which seat voted what.
 
 Values now travel in the order sent. Whatever compares them uses `values.canonical`, which gives exactly the bytes that 0.1.0
-sent, so no stored hash changes. It runs on every replica, so its cost matters. Milliseconds, best of three, on one core
+sent, so no stored hash changes. Its cost matters, because a shard compares inputs. Milliseconds, best of three, on one core
 of a shared AMD EPYC machine:
 
 | Input | Decode, sort and encode in Python | msgspec's sorted encoding (chosen) |
@@ -25,9 +25,8 @@ of a shared AMD EPYC machine:
 | 1 MiB of empty dicts | 1,653 | 81 |
 | 1 MiB of `Scored` values | 227 | 134 |
 
-The last two rows are the worst found, and took up to 115 and 207 ms when the machine was busy. The sender could
-compute the hash and carry it beside the input, which would cost replicas nothing. That needs a field in three calls and in the
-stored queue, and was not built.
+The last two rows are the worst found, and took up to 115 and 207 ms when the machine was busy. That is too long for a
+replica's loop, which was where we first meant to compute it. The input's sender hashes it instead, and the hash travels with the input.
 
 ## Tables
 

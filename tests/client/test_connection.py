@@ -14,7 +14,7 @@ from tallyhouse.client import connection
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live
-from tallyhouse.wire.link import Handler, listen
+from tallyhouse.wire.link import Handler, dial, listen
 
 
 class Front(Handler):
@@ -174,6 +174,31 @@ async def test_a_client_learns_nodes_that_its_profile_lacks():
         async with th.aio.connect(profile) as client:
             made["a"].mode = "cut off"
             assert await answerer(client) == "b"
+
+
+def test_a_token_never_goes_in_the_clear_to_another_machine_that_a_node_names(monkeypatch):
+    dialled = []
+
+    async def dial_only_loopback(where, *rest):
+        dialled.append(where[0])
+        if where[0] != "127.0.0.1":
+            raise th.Unavailable("not dialled")
+        return await dial(where, *rest)
+
+    async def run():
+        async with fronts("a") as (profile, made):
+            made["a"].nodes["far"] = "far.test:7000"
+            async with th.aio.connect(profile, timeout=3) as client:
+                while "far" not in client._connection._addresses:
+                    await answerer(client)
+                made["a"].server.close()
+                made["a"].links[0].close()
+                await client.live()
+
+    monkeypatch.setattr(connection, "dial", dial_only_loopback)
+    with pytest.raises(TimeoutError, match=r"far\.test:7000 is another machine"):
+        asyncio.run(run())
+    assert set(dialled) == {"127.0.0.1"}
 
 
 @in_loop

@@ -48,10 +48,14 @@ def test_keys_keep_their_order_there_and_back(shared, echoes, submit):
     assert list(map(repr, seen)) == [repr(ITEM)] * 4
 
 
-def test_a_standing_input_keeps_its_order(crew):
+def test_a_standing_input_keeps_its_order_and_another_order_is_the_same_question(crew):
     crew.hire(lambda task, number: repr(task.input), 1)
     job = crew.job(th.Vote(), fanout=1, every=0.2, deadline=20, input=ITEM)
-    assert job.seal(1).value.winner == repr(ITEM)
+    first = job.seal(1)
+    assert first.value.winner == repr(ITEM)
+    job.set_input(REORDERED)
+    later = next(seal for seal in job.seals(timeout=20) if seal.value.winner == repr(REORDERED))
+    assert later.record.question == first.record.question
     job.close()
 
 

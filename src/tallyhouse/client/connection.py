@@ -84,7 +84,7 @@ class Connection:
         self._addresses = dict(profile.nodes) if node is None else {node: profile.nodes[node]}
         self._given = set(self._addresses)
         self._order = random.sample(list(self._addresses), len(self._addresses))
-        self._token, self._tls = profile.token, profile.tls()
+        self._profile, self._tls = profile, profile.tls()
         self._peers: dict[str, _Peer] = {}
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._failures: dict[str, TallyhouseError] = {}  # why each node's last dial failed
@@ -188,8 +188,11 @@ class Connection:
         """Dial a node, and offer its link to calls for as long as it lasts."""
         began = monotonic()
         try:
-            where = endpoint(self._addresses[node], FRONT_PORT)
-            link = await dial(where, self._tls, Greeting(token=self._token, to=node), Handler())
+            address = self._addresses[node]
+            if not self._profile.may_dial(address):
+                raise Unavailable(f"{address} is another machine, and the profile does not set `tls`")
+            where = endpoint(address, FRONT_PORT)
+            link = await dial(where, self._tls, Greeting(token=self._profile.token, to=node), Handler())
         except TallyhouseError as error:
             self._failures[node] = error
         else:

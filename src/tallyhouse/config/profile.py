@@ -56,6 +56,10 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
             relay_endpoint(where)
         return where or None
 
+    def may_dial(self, address: str) -> bool:
+        """A profile may have no TLS because it names only this machine. A node can tell of any other."""
+        return uses_tls(self.force_tls, self.nodes.values()) or not uses_tls(self.force_tls, [address])
+
     def relay_tls(self, where: str) -> ssl.SSLContext | None:
         return client_context(self.relay_ca or self.ca) if relay_uses_tls(where) else None
 

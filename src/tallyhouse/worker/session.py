@@ -9,7 +9,6 @@ from math import inf
 from random import Random
 from time import monotonic
 
-from tallyhouse.config.addresses import uses_tls
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
@@ -194,11 +193,9 @@ class Session:
         return transport, give_up_at
 
     def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
-        """A profile may have no TLS because it names only this machine. A Welcome can name any other."""
-        tls = self._profile.tls()
-        if tls is None and uses_tls(self._profile.force_tls, [f"[{dial.host}]:{dial.port}"]):
+        if not self._profile.may_dial(f"[{dial.host}]:{dial.port}"):
             raise PermissionError(f"{dial.host} is another machine, and the profile does not set `tls`")
-        return tls
+        return self._profile.tls()
 
     def _welcomed(self, welcome: Welcome) -> None:
         self._dialer.welcomed(welcome)
