@@ -8,12 +8,12 @@ import sysconfig
 import numpy as np
 import pytest
 
-from tallyhouse import limits, values
+from tallyhouse import values
 from tallyhouse.drill import records
-from tallyhouse.gateway import core, dispatch, mail
+from tallyhouse.gateway import core, dispatch, outbox
 from tallyhouse.model import outcome, seal
-from tallyhouse.rounds.leading import seats, verdict_rules
-from tallyhouse.rounds.replicated import run_rules, sheets
+from tallyhouse.rounds.leading import verdict_rules
+from tallyhouse.rounds.replicated import run_rules
 from tallyhouse.wire import frames, mesh, spans, worker
 from tests.test_layers import SOURCE
 
@@ -40,9 +40,7 @@ FACTS = {
     "wire/mesh.h": [
         *equal(values, "FLOAT INT BLOB", "KIND_"),
         *equal(worker, "ERROR ABSTAINED HELD RELEASED", "KIND_"),
-        *equal(mesh, "OWED SILENT VACANT QUEUED LEFT", "CLAIM_"),
         *laid_out("Result", mesh.RESULT, "origin worker word seat kind slot"),
-        *laid_out("Claim", mesh.CLAIM),
     ],
     "wire/worker.h": [
         *equal(worker, "BEAT NUMBERS VALUES DRAIN TASKS OUTCOMES FRAME_ROWS"),
@@ -65,16 +63,9 @@ FACTS = {
         *laid_out("Row", seal.CONTRIBUTOR, "first second worker"),
     ],
     "gateway/_mail.c": [
-        *laid_out("Given", mail.GIVEN),
+        *laid_out("Given", outbox.GIVEN),
         f"MOST_OFFERS >= {dispatch.STACK}",
-        f"1 << 8 * sizeof(((Result *)0)->slot) >= {core.SLOTS}",
-    ],
-    "rounds/leading/_seats.c": [
-        *equal(seats, "UNOFFERED SILENT OWED FRESH FAILED ZONES"),
-        *laid_out("Terms", packed(seats._TERMS), "rests_until floor share spare"),
-        *laid_out("SeatOutcome", sheets.SEAT_OUTCOME),
-        *laid_out("Person", seal.CONTRIBUTOR, "number seat worker"),
-        f"MAX_SEATS >= {limits.FANOUT}",
+        f"1 << 8 * sizeof(((Result *)0)->slot) >= {core.CONNECTIONS}",
     ],
     "drill/_desk.c": [*equal(records, "FAILED WRONG_INPUT"), *laid_out("Row", records.TASK)],
 }

@@ -139,8 +139,9 @@ def test_busy_workers_are_named_as_the_cause(crew):
     crew.hire(lambda task, number: started.append(number) or asyncio.sleep(30), 2, slots=1)
     crew.job(th.Sum(), fanout=2, deadline=20).submit(0)
     eventually(lambda: len(started) == 2)
-    told = crew.job(th.Sum(), fanout=2, deadline=0.3).submit(0).result(timeout=10).explain()
-    assert told.seats["unoffered"] == 2 and "2 of the 2 live workers" in str(told) and "busy" in str(told)
+    seal = crew.job(th.Sum(), fanout=2, deadline=0.3, every=5, input=0).seal(1, timeout=10)
+    assert (seal.status, seal.waiting) == ("short", 2)
+    assert "2 seats still waiting for a free slot" in str(seal.explain())
 
 
 def test_an_explanation_has_zones_and_tracebacks_after_the_workers_are_gone(client, crew):

@@ -8,7 +8,7 @@ import json
 import random
 import sys
 import tempfile
-from itertools import chain
+from itertools import chain, count
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +20,7 @@ from tallyhouse.gateway.core import Gateway
 from tallyhouse.model.job import Need
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import Splitter, frame
-from tallyhouse.wire.mesh import RESULT, Ask, Update, round_key
+from tallyhouse.wire.mesh import RESULT, FillSeats, Terms, Update, round_key
 from tallyhouse.wire.spans import Spans
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
@@ -112,32 +112,36 @@ def gateway(data):
         Need("h", None, ()),
     )
     for slot in 1, 2, 3, 4:
-        core.door.connect(slot, 0)
+        core.connections.connect(slot, 0)
     for read in frame(wire.HELLO, pack(hello())), frame(wire.BEAT):
-        core.receive(Spans.of([(slot, read) for slot in (1, 2, 4)]))
+        core.receive(Spans.of([(slot, read) for slot in (1, 2, 4)]), 0)
         core.step(0)
     core.step(0.05)
-    ask = Ask(round_key(7, 1), np.arange(3, dtype="<u4").tobytes(), need, "j", b"\xc0", 0, 9, 0, 30, None)
-    core.update(1, Update((1, 1), start=[], needs=[need], opened=[ask.key], asks=[ask]), 0.05)
+    fill = FillSeats(round_key(7, 1), b"\x07", Terms(need, "j", None, b"\xc0", 0, 9, 0, 30))
+    core.update(1, Update((1, 1), start=[], needs=[need], opened=[fill.key], fills=[fill]), 0.05)
     core.step(0.1)
     core.send(0.1)
-    for slot, written in chain(*core.mail.writes):
+    for slot, written in chain(*core.outbox.writes):
         tickets.update((slot, body[:22]) for kind, _, body in frames(written) if kind == wire.TASKS)
     assert tickets.keys() == {1, 2, 4}
+    serials = count(2)
     for step, read in enumerate(filter(None, data.split(CUT)[:50])):
         slot, now = read[0] % 3 + 1, 0.11 + step / 50
-        if slot not in core.door.splitters:
-            core.door.connect(slot, now)
+        if slot not in core.connections.splitters:
+            core.connections.connect(slot, now)
         core.receive(
-            Spans.of([(4, frame(wire.BEAT)), (slot, read[1:].replace(b"T" * 22, tickets.get(slot, b"")))])
+            Spans.of([(4, frame(wire.BEAT)), (slot, read[1:].replace(b"T" * 22, tickets.get(slot, b"")))]),
+            now,
         )
         for shard, report in core.step(now):
             pack(report)
             if rows := len(report.results) // RESULT.itemsize:
-                core.update(shard, Update((1, 1), outcomes=[np.ones(rows, "<u4").tobytes()]), now)
+                core.update(
+                    shard, Update((1, 1), next(serials), outcomes=[np.ones(rows, "<u4").tobytes()]), now
+                )
         core.send(now)
         pack(core.census(now))
-    assert 4 not in core.door.drops and core.roster.live[4]
+    assert 4 not in core.connections.drops and core.roster.live[4]
 
 
 def row(kind, ticket=b"T" * 22, word=bytes(8)):

@@ -1,14 +1,15 @@
 """A gateway's core with real worker cores on one side, and a scripted shard on the other."""
 
-from itertools import chain
+from itertools import chain, count
 from random import Random
 
 import numpy as np
 
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.model.job import Need
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.frames import PROTOCOL
-from tallyhouse.wire.mesh import CLAIM, RESULT, Ask, Update, round_key
+from tallyhouse.wire.mesh import RESULT, FillSeats, Terms, Update, round_key
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import results
@@ -20,13 +21,13 @@ TICK_S = 0.01
 
 
 class Bench:
-    """Workers are in slots from 1. `rows` and `claims` gather what the shard was told."""
+    """Connections are numbered from 1. `rows` has the results, and `rounds` each round's last report."""
 
     def __init__(self, workers=3, **hello):
         self.now, self.session = 100.0, (1, 1)
-        self.gateway = Gateway("a", b"secret", lambda token: None, Random(0), slots=64)
+        self.gateway = Gateway("a", b"secret", lambda token: None, Random(0), size=64)
         self.workers, self.frozen, self.dropped = {}, set(), []
-        self.rows, self.claims, self.heard = [], [], {}
+        self.rows, self.rounds, self.heard = [], {}, {}
         self.update(start=[], needs=[NEED])
         for slot in range(1, workers + 1):
             self.join(slot, **hello)
@@ -36,28 +37,39 @@ class Bench:
         hello = Hello(protocol=PROTOCOL, token="", name=f"w{slot}", handlers=[("h", None)], **fields)
         core = self.workers[slot] = core or WorkerCore(hello, lambda welcome: None)
         self.heard[slot] = b""
-        self.gateway.door.connect(slot, self.now)
-        self.gateway.receive(Spans.of([(slot, core.connect(self.now + 1))]))
+        self.gateway.connections.connect(slot, self.now)
+        self.receive(slot, core.connect(self.now + 1))
+
+    def receive(self, slot, data):
+        self.gateway.receive(Spans.of([(slot, data)]), self.now)
 
     def update(self, **fields):
-        self.gateway.update(SHARD, Update(self.session, clock=self.now, **fields), self.now)
+        if "start" in fields:
+            self._serials = count(1)
+        self.gateway.update(
+            SHARD, Update(self.session, next(self._serials), clock=self.now, **fields), self.now
+        )
 
     def ask(self, number, seats, lull_s=2):
         """Open a round. Returns the task of each worker that was given one, by slot."""
-        key, data = round_key(1, number), np.arange(seats, dtype="<u4").tobytes()
-        times = [self.now + later for later in (0, 2, 0, 30)]
-        self.update(
-            opened=[key], asks=[Ask(key, data, NEED, "job", b"\x01", *times, self.now, self.now + lull_s)]
-        )
+        key, times = round_key(1, number), [self.now + later for later in (0, 2, 0, 30, lull_s)]
+        terms = Terms(NEED, "job", None, b"\x01", *times)
+        self.update(opened=[key], fills=[FillSeats(key, bitmaps.pack(bitmaps.every(seats)), terms)])
         self.run(0.05)
         held = ((slot, task) for slot, core in self.workers.items() for task in core.tasks.values())
         return {slot: task for slot, task in held if task.round == number}
 
     def ask_again(self, number, seats):
-        key, data = round_key(1, number), np.arange(seats, dtype="<u4").tobytes()
-        times = [self.now + later for later in (0, 2, 0, 30)]
-        self.update(asks=[Ask(key, data, NEED, "job", b"\x01", *times, None)])
+        self.update(fills=[FillSeats(round_key(1, number), bitmaps.pack(bitmaps.every(seats)))])
         self.run(0.05)
+
+    def seats(self, number, state):
+        return bitmaps.numbers(bitmaps.unpack(getattr(self.rounds[number], state))).tolist()
+
+    def fail_over(self, *numbers):
+        """A new leader, with these rounds open."""
+        self.rounds, self.session = {}, (self.session[0] + 1, 1)
+        self.update(start=[round_key(1, number) for number in numbers], needs=[NEED])
 
     def finish(self, tasks, value=1):
         for slot, task in tasks.items():
@@ -78,15 +90,15 @@ class Bench:
             self.now += TICK_S
             awake = {slot: core for slot, core in self.workers.items() if slot not in self.frozen}
             due = [(slot, core.flush(self.now)) for slot, core in awake.items() if core.wake_at <= self.now]
-            self.gateway.receive(Spans.of([(slot, data) for slot, data in due if data]))
+            self.gateway.receive(Spans.of([(slot, data) for slot, data in due if data]), self.now)
             for _, report in self.gateway.step(self.now):
                 self.rows += [np.frombuffer(report.results, RESULT)] if report.results else []
-                self.claims += np.frombuffer(report.claims, CLAIM)[["seat", "state"]].tolist()
+                self.rounds |= {seats.key & 0xFFFF: seats for seats in report.rounds}
             self._deliver()
 
     def _deliver(self):
         self.gateway.send(self.now)
-        mail, door = self.gateway.mail, self.gateway.door
+        mail, door = self.gateway.outbox, self.gateway.connections
         for slot, data in chain(*mail.writes):
             self.heard[slot] += data
             self.workers[slot].receive(data, self.now)

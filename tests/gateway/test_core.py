@@ -5,14 +5,14 @@ import pytest
 from msgspec.msgpack import encode
 
 from tallyhouse.errors import Overloaded, ProtocolError, Unauthorized
-from tallyhouse.gateway import door
+from tallyhouse.gateway import connections, rebalancer
 from tallyhouse.gateway.roster import REST_S, STRIKES, ZONES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, frame
-from tallyhouse.wire.mesh import LEFT, OWED, QUEUED, SILENT, VACANT, Ask, Sealed, Update, round_key
-from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.mesh import FillSeats, Sealed, Terms, Update, round_key
 from tallyhouse.worker.results import NO_WORD, of_value, pack_row
 from tests.gateway.bench import NEED, SHARD, Bench
 
@@ -30,7 +30,7 @@ def test_workers_take_turns_and_none_gets_two_seats_of_a_round():
     bench = Bench(4)
     assert {*bench.ask(1, 2), *bench.ask(2, 2)} == {1, 2, 3, 4}
     assert len(bench.ask(3, 6)) == 4
-    assert bench.claims[-2:] == [(4, VACANT), (5, VACANT)]
+    assert bench.seats(3, "waiting") == [4, 5]
 
 
 def test_a_worker_gets_no_more_tasks_than_it_has_slots():
@@ -38,20 +38,20 @@ def test_a_worker_gets_no_more_tasks_than_it_has_slots():
     tasks = bench.ask(1, 1)
     assert not bench.ask(2, 1)
     bench.finish(tasks)
-    assert bench.ask(3, 1)
+    assert [task.round for task in bench.workers[1].tasks.values()] == [1, 2]
 
 
-def test_a_new_leader_is_sent_results_and_claims_again_and_the_old_one_is_ignored():
+def test_a_new_leader_is_sent_results_and_seats_again_and_the_old_one_is_ignored():
     bench = Bench()
     tasks = bench.ask(1, 3)
     bench.finish({1: tasks[1]})
     [sent], old = bench.rows, bench.session
-    bench.rows, bench.claims, bench.session = [], [], (2, 1)
-    bench.update(start=[round_key(1, 1)])
+    bench.rows = []
+    bench.fail_over(1)
     bench.gateway.update(SHARD, Update(old, start=[], outcomes=[np.ones(1, "<u4").tobytes()]), bench.now)
     bench.run(0.05)
     assert [rows.tolist() for rows in bench.rows] == [sent.tolist()]
-    assert (sorted(bench.claims), tasks[1].outcome) == ([(0, OWED), (1, OWED), (2, OWED)], 0)
+    assert (bench.seats(1, "running"), tasks[1].outcome) == ([0, 1, 2], 0)
 
 
 def test_a_waiting_result_is_sent_again_when_its_job_opens_a_round():
@@ -70,7 +70,7 @@ def test_no_result_reaches_a_shard_without_its_workers_name():
     tasks = bench.ask(1, 1)
     bench.finish(tasks)
     bench.answer(Code.WAIT)
-    bench.gateway.door.close(1)
+    bench.gateway.connections.close(1)
     bench.frozen.add(1)
     bench.ask(2, 1)
     assert not bench.rows
@@ -81,11 +81,11 @@ def test_a_silent_worker_is_reported_and_loses_nothing_when_it_returns():
     tasks = bench.ask(1, 3)
     bench.frozen.add(2)
     bench.run(1.2)
-    assert (bench.live(), bench.claims[-1]) == (2, (tasks[2].seat, SILENT))
+    assert (bench.live(), tasks[2].seat in bench.seats(1, "running")) == (2, False)
     bench.frozen.clear()
     bench.finish({2: tasks[2]})
     bench.answer(1)
-    assert (bench.live(), bench.claims[-1], tasks[2].outcome) == (3, (tasks[2].seat, OWED), 1)
+    assert (bench.live(), bench.seats(1, "running"), tasks[2].outcome) == (3, [0, 1, 2], 1)
 
 
 def test_a_worker_that_connects_again_is_counted_once_and_keeps_its_seat():
@@ -95,7 +95,7 @@ def test_a_worker_that_connects_again_is_counted_once_and_keeps_its_seat():
     bench.join(2, core)
     bench.workers[1] = type(core)(core.hello, lambda welcome: None)  # takes what the old connection is told
     bench.run(0.1)
-    assert (bench.live(), bench.dropped, bench.claims[-1]) == (1, [1], (tasks[1].seat, OWED))
+    assert (bench.live(), bench.dropped, bench.seats(1, "running")) == (1, [1], [tasks[1].seat])
 
 
 @pytest.mark.parametrize("at", [0, 4, 8, 12, 14, 21])
@@ -103,7 +103,7 @@ def test_a_changed_ticket_never_reaches_a_shard(at):
     bench = Bench()
     ticket = bytearray(bench.ask(1, 3)[1].ticket)
     ticket[at] ^= 1
-    bench.gateway.receive(Spans.of([(1, frame(wire.NUMBERS, pack_row(bytes(ticket), INT, NO_WORD)))]))
+    bench.receive(1, frame(wire.NUMBERS, pack_row(bytes(ticket), INT, NO_WORD)))
     bench.run(0.05)
     assert not bench.rows
     assert ticket[:12] + int(Code.NOT_OFFERED).to_bytes(4, "little") in bench.heard[1]
@@ -112,7 +112,7 @@ def test_a_changed_ticket_never_reaches_a_shard(at):
 def test_a_worker_cannot_answer_for_another():
     bench = Bench()
     ticket = bench.ask(1, 3)[1].ticket
-    bench.gateway.receive(Spans.of([(2, frame(wire.NUMBERS, pack_row(ticket, INT, NO_WORD)))]))
+    bench.receive(2, frame(wire.NUMBERS, pack_row(ticket, INT, NO_WORD)))
     bench.run(0.05)
     assert not bench.rows
 
@@ -139,7 +139,7 @@ BAD_FRAMES = {
 def test_a_bad_frame_harms_only_its_sender(name):
     bench = Bench()
     tasks = bench.ask(1, 3)
-    bench.gateway.receive(Spans.of([(1, BAD_FRAMES[name](tasks.pop(1).ticket))]))
+    bench.receive(1, BAD_FRAMES[name](tasks.pop(1).ticket))
     bench.finish(tasks, "text")
     assert sorted(slot for rows in bench.rows for slot in rows["slot"].tolist()) == [2, 3]
     bench.answer(1)
@@ -157,14 +157,21 @@ def test_random_rows_with_good_tickets_harm_nobody_else(seed):
         frame(wire.VALUES, encode([rows, [b"", b"\xc1"]])),
         frame(wire.DRAIN),
     ]
-    bench.gateway.receive(Spans.of([(1, data) for data in random.choices(frames, k=2)]))
+    bench.receive(1, b"".join(random.choices(frames, k=2)))
     bench.finish({2: tasks[2]}, "text")
     bench.answer(1)
     assert tasks[2].outcome == 1
 
 
 def blame(bench, task, cause):
-    bench.update(sealed=[Sealed(round_key(1, task.round), b"", task.seat.to_bytes(4, "little"), cause)])
+    sealed = Sealed(round_key(1, task.round))
+    if cause == "no_answer":
+        sealed.overdue = bitmaps.pack(1 << task.seat)
+    else:
+        bench.finish({1: task})
+        bench.answer(Code.HANDLER_ERROR)
+        sealed.failure = cause
+    bench.update(sealed=[sealed])
     bench.run(0.05)
 
 
@@ -193,14 +200,17 @@ def test_a_worker_that_keeps_failing_is_benched_at_its_last_strike_and_no_sooner
         assert not bench.gateway.census(bench.now).benched
         task = bench.ask(number, 2)[1]
         blame(bench, task, cause)
-        bench.finish({1: task})
-        bench.answer(Code.HANDLER_ERROR)
+        if not task.row:
+            bench.finish({1: task})
+            bench.answer(Code.HANDLER_ERROR)
     assert_only_probed_until_it_answers(bench, cause)
 
 
 def assert_only_probed_until_it_answers(bench, cause):
+    bench.update(sealed=[Sealed(round_key(1, number)) for number in range(1, 10)])
     assert bench.gateway.census(bench.now).benched == [("w1", cause)]
     assert list(bench.ask(10, 2)) == [2]
+    bench.update(sealed=[Sealed(round_key(1, 10))])
     bench.run(REST_S[0])
     probe = bench.ask(11, 2)[1]
     assert list(bench.ask(12, 2)) == [2]
@@ -213,7 +223,7 @@ def test_a_hurry_reaches_only_the_workers_in_its_seats():
     bench = Bench()
     tasks = bench.ask(1, 3, lull_s=0.5)
     assert all(450 < task.offer.lull_ms <= 500 for task in tasks.values())
-    bench.update(hurry=[(round_key(1, 1), tasks[2].seat.to_bytes(4, "little"), tasks[2].starts)])
+    bench.update(hurry=[(round_key(1, 1), bitmaps.pack(1 << tasks[2].seat), tasks[2].starts)])
     bench.run(0.01)
     assert [slot for slot, core in bench.workers.items() if core.hurried == bench.now] == [2]
 
@@ -222,7 +232,7 @@ def test_a_worker_is_hurried_once_for_all_the_tasks_that_it_has_started():
     bench, starts = Bench(1), {}
 
     def hurry(number):
-        bench.update(hurry=[(round_key(1, number), bytes(4), starts[number])])
+        bench.update(hurry=[(round_key(1, number), b"\x01", starts[number])])
         bench.run(0.01)
         return bench.workers[1].hurried == bench.now
 
@@ -248,7 +258,7 @@ def test_frames_cut_at_any_byte_give_the_same_rows():
         data = frame(wire.NUMBERS, pack_row(first, INT, NO_WORD)) + frame(wire.BEAT)
         data += frame(wire.VALUES, encode([pack_row(second, BLOB, NO_WORD), [b"\xa1x"]]))
         for piece in data[:cut], data[cut:]:
-            bench.gateway.receive(Spans.of([(1, piece)]))
+            bench.receive(1, piece)
         bench.run(0.05)
         return np.concatenate(bench.rows)[["key", "kind"]].tolist()
 
@@ -257,11 +267,11 @@ def test_frames_cut_at_any_byte_give_the_same_rows():
 
 
 def test_the_oldest_unfinished_frame_goes_when_too_much_is_held(monkeypatch):
-    monkeypatch.setattr(door, "PARTIAL_BYTES", 25_000)
+    monkeypatch.setattr(connections, "PARTIAL_BYTES", 25_000)
     bench = Bench(4)
     bench.frozen.update((1, 2, 3))
     for slot in 2, 1, 3:
-        bench.gateway.receive(Spans.of([(slot, HEADER.pack(20_000, wire.VALUES, 0) + bytes(10_000))]))
+        bench.receive(slot, HEADER.pack(20_000, wire.VALUES, 0) + bytes(10_000))
     bench.run(0.05)
     assert bench.dropped == [2]
     assert isinstance(bench.workers[2].hangup, Overloaded)
@@ -300,57 +310,51 @@ def test_a_gateway_that_always_finds_the_next_tick_ahead_still_reports():
 
 def test_a_new_leader_is_told_of_every_seat_that_had_a_worker_here_and_of_no_other():
     bench = Bench(3)
-    bench.ask(1, 3)
-    tasks = bench.ask(2, 4)
-    bench.gateway.door.close(1)
+    tasks = bench.ask(1, 4)
+    bench.gateway.connections.close(1)
     bench.frozen.update((1, 2))
     bench.run(1.2)
-    for term in 2, 3:
-        bench.claims, bench.session = [], (term, 1)
-        bench.update(start=[round_key(1, 2)], needs=[NEED])
+    for _ in range(2):
+        bench.fail_over(1)
         bench.run(0.01)
-        assert sorted(bench.claims) == sorted(
-            (tasks[n].seat, s) for n, s in ((1, LEFT), (2, SILENT), (3, OWED))
-        )
+        told = [bench.seats(1, state) for state in ("offered", "running", "unsure", "waiting")]
+        assert told == [[0, 1, 2], [tasks[3].seat], [], [3]]
 
 
-def test_a_worker_that_keeps_connecting_again_leaves_few_claims():
+def test_a_worker_that_keeps_connecting_again_has_one_hold():
     bench = Bench(1)
     bench.ask(1, 1)
     for _ in range(20):
-        bench.gateway.door.close(1)
+        bench.gateway.connections.close(1)
         bench.run(0.02)
         bench.join(1, bench.workers[1])
         bench.run(0.05)
-    bench.claims, bench.session = [], (2, 1)
-    bench.update(start=[round_key(1, 1)], needs=[NEED])
-    bench.run(0.01)
-    assert bench.claims == [(0, LEFT), (0, OWED)]
+        assert bench.seats(1, "running") == [0]
+    assert len(bench.gateway.sessions[SHARD].assignments.get(round_key(1, 1)).workers) == 1
 
 
 def sent_away(bench):
     """The first worker that a closing gateway drops, which is never heard of again."""
-    bench.gateway.door.close_up("stopping", at_once=True)
+    bench.gateway.rebalancer.close_up("stopping", at_once=True)
     while not bench.dropped:
         bench.run(0.01)
-    bench.gateway.door.close_up("", at_once=True)
+    bench.gateway.rebalancer.close_up("", at_once=True)
     bench.frozen.add(bench.dropped[0])
     return bench.dropped[0]
 
 
 @pytest.mark.parametrize("failover_s", [None, 0, 0.1])
-def test_a_worker_that_is_sent_away_owes_its_seat_for_as_long_as_it_is_counted(failover_s):
+def test_a_worker_that_is_sent_away_is_counted_and_owes_its_seat_while_it_may_be_reconnecting(failover_s):
     bench = Bench(1)
     bench.ask(1, 1)
     sent_away(bench)
     if failover_s is not None:
         bench.run(failover_s)
-        bench.claims, bench.session = [], (2, 1)
-        bench.update(start=[round_key(1, 1)], needs=[NEED])
+        bench.fail_over(1)
     bench.run(0.3)
-    assert (bench.live(), bench.claims[-1]) == (1, (0, OWED))
+    assert (bench.live(), bench.seats(1, "unsure")) == (1, [0])
     bench.run(0.5)
-    assert (bench.live(), bench.claims[-1]) == (0, (0, SILENT))
+    assert (bench.live(), bench.seats(1, "unsure"), bench.seats(1, "running")) == (0, [], [])
 
 
 @pytest.mark.parametrize("frozen", [1, 2])
@@ -358,7 +362,7 @@ def test_a_frozen_worker_that_is_sent_away_is_not_counted_for_as_long_as_a_well_
     bench = Bench(2)
     bench.frozen.add(frozen)
     bench.run(0.6)
-    bench.gateway.door.close_up("stopping", at_once=True)
+    bench.gateway.rebalancer.close_up("stopping", at_once=True)
     while len(bench.dropped) < 2:
         bench.run(0.01)
     bench.frozen.update(bench.dropped)
@@ -373,109 +377,63 @@ def test_a_suspected_worker_that_is_sent_away_owes_nothing():
     bench.run(1.2)
     sent_away(bench)
     bench.run(0.02)
-    bench.claims, bench.session = [], (2, 1)
-    bench.update(start=[round_key(1, 1)], needs=[NEED])
-    bench.run(0.05)
-    assert (bench.live(), bench.claims) == (0, [(0, LEFT)])
-
-
-def test_a_worker_that_is_sent_away_and_comes_back_keeps_its_seat():
-    bench = Bench(1)
-    bench.ask(1, 1)
-    core = bench.workers[sent_away(bench)]
-    core.disconnect()
-    bench.join(2, core)
-    bench.run(1)
-    assert (bench.live(), bench.claims[-1]) == (1, (0, OWED))
+    assert (bench.live(), bench.seats(1, "unsure"), bench.seats(1, "running")) == (0, [], [])
 
 
 def test_a_seat_is_owed_by_a_moving_worker_when_its_other_worker_dies():
     bench = Bench(2)
     bench.ask(1, 1)
     bench.ask_again(1, 1)
-    bench.gateway.door.close(other := 3 - sent_away(bench))
-    bench.frozen.add(other)
+    bench.frozen.add(2)
+    bench.run(1.2)
+    bench.gateway.connections.close(1)
+    bench.frozen.add(1)
     bench.run(0.1)
-    assert bench.claims[-1] == (0, OWED)
-
-
-def test_a_worker_that_brings_a_seat_is_not_called_silent_before_it_is_judged():
-    bench = Bench(1)
-    bench.ask(1, 1)
-    bench.gateway.door.close(1)
-    bench.run(0.02)
-    for ticks in range(1, 5):  # liveness is judged every other tick
-        bench.claims = []
-        bench.join(1, bench.workers[1])
-        bench.run(0.05)
-        assert (0, SILENT) not in bench.claims
-        assert bench.claims[-1] == (0, OWED)
-        bench.gateway.door.close(1)
-        bench.run(0.01 * ticks)
+    assert bench.seats(1, "unsure") == [0]
 
 
 def test_a_seat_with_two_workers_is_owed_while_either_lives():
     bench = Bench(2)
     [first] = bench.ask(1, 1)
     bench.ask_again(1, 1)
-    bench.gateway.door.close(first)
-    bench.run(0.02)
-    bench.join(first, bench.workers[first])
-    bench.run(0.1)
-    for slot, state in (first, OWED), (3 - first, SILENT):
+    for slot, running in (first, [0]), (3 - first, []):
         bench.frozen.add(slot)
         bench.run(1.2)
-        assert bench.claims[-1] == (0, state)
+        assert bench.seats(1, "running") == running
 
 
-def test_a_seat_is_still_owed_by_a_worker_that_moved_here_when_its_first_one_dies():
-    there, here = Bench(3), Bench(1)
-    there.ask(9, 2)
-    [slot], _ = there.ask(1, 1), here.ask(1, 1)
-    here.join(2, there.workers[slot])
-    here.run(0.3)
-    here.gateway.door.close(1)
-    here.frozen.add(1)
-    here.run(0.1)
-    assert (here.live(), here.claims[-1]) == (1, (0, OWED))
-
-
-@pytest.mark.parametrize(("outcome", "state"), [(None, OWED), (Code.SECOND_SEAT, VACANT)])
-def test_a_seat_that_is_asked_for_again_stays_with_a_living_worker_unless_it_was_refused(outcome, state):
-    bench = Bench(1, slots=1)
-    tasks = bench.ask(1, 1)
-    if outcome:
-        bench.finish(tasks)
-        bench.answer(outcome)
-        bench.ask(2, 1)
+def test_a_seat_that_was_refused_as_a_second_is_given_back_and_not_to_the_same_worker():
+    bench = Bench(1)
+    bench.finish(bench.ask(1, 1))
+    bench.answer(Code.SECOND_SEAT)
     bench.ask_again(1, 1)
-    assert bench.claims[-1] == (0, state)
+    told = [bench.seats(1, state) for state in ("offered", "running", "returned", "waiting")]
+    assert told == [[], [], [0], [0]]
 
 
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():
     bench, key = Bench(), round_key(1, 1)
-    times = [bench.now + later for later in (0.15, 2, 0, 30, 0, 2)]
-    bench.update(opened=[key], asks=[Ask(key, np.arange(2, dtype="<u4").tobytes(), NEED, "job", b"", *times)])
-    bench.session = 2, 1
-    bench.update(start=[key], needs=[NEED])
+    terms = Terms(NEED, "job", None, b"", *[bench.now + later for later in (0.15, 2, 0, 30)])
+    bench.update(opened=[key], fills=[FillSeats(key, b"\x03", terms)])
+    bench.fail_over(1)
     bench.run(0.01)
-    assert bench.claims == [(0, QUEUED), (1, QUEUED)]
+    assert bench.seats(1, "waiting") == [0, 1]
 
 
 def test_no_worker_is_moved_to_even_out_while_a_crowd_is_joining():
     bench = Bench(60)
     for moved in False, True:  # nobody joins after the first count
-        bench.gateway.door.balance({"a": [600], "b": [0]})
+        bench.gateway.rebalancer.balance({"a": [600], "b": [0]})
         bench.run(1)
         assert any(core.hangup for core in bench.workers.values()) == moved
 
 
 @pytest.mark.parametrize(("gateways", "moves"), [([60, 0], True), ([60, 55], False), ([60], False)])
 def test_a_gateway_sends_its_excess_back_to_its_own_node(monkeypatch, gateways, moves):
-    monkeypatch.setattr(door, "SIBLINGS_LEAST", 20)
+    monkeypatch.setattr(rebalancer, "SIBLINGS_LEAST", 20)
     bench = Bench(60)
     for _ in range(2):
-        bench.gateway.door.balance({"a": gateways, "b": [sum(gateways)]})
+        bench.gateway.rebalancer.balance({"a": gateways, "b": [sum(gateways)]})
         bench.run(1)
     sent_to = {node for core in bench.workers.values() if core.hangup for node in core.hangup.nodes}
     assert sent_to == ({"a"} if moves else set())
@@ -487,4 +445,4 @@ def test_a_zone_with_no_workers_left_makes_room_for_a_new_one():
         bench.join(2, zone=f"zone-{number}")
         bench.run(0.05)
         assert bench.gateway.census(bench.now).zones == {"kept": (1, 0), f"zone-{number}": (1, 0)}
-        bench.gateway.door.close(2)
+        bench.gateway.connections.close(2)

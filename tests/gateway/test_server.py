@@ -10,7 +10,7 @@ from tests.worker.hosts import eventually
 def test_a_refusal_between_steps_does_not_reach_the_next_owner_of_its_descriptor(tmp_path):
     config = LocalCluster(tmp_path, nodes=1).config("a")
     server, address = Server(config, 0), config.listen(WORKER_PORT)
-    door = server.core.door
+    door = server.core.connections
     with socket.create_connection(address) as old, socket.socket() as new:
         eventually(lambda: server._step() and door.splitters)
         [slot] = door.splitters

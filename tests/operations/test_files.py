@@ -10,7 +10,7 @@ import tallyhouse as th
 from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import load_node
 from tallyhouse.node import sweep
-from tests.operations.helpers import is_ready, job_of, restored, run, status_of
+from tests.operations.helpers import fleet, is_ready, job_of, restored, run, status_of
 from tests.worker.hosts import eventually
 
 
@@ -60,4 +60,5 @@ def test_history_that_every_replica_lost_is_given_up_only_on_command(cluster, tm
         with th.connect(new.profile()) as client:
             with pytest.raises(th.Expired):
                 client.job("j").seal(1)
-            assert client.job("j").submit(0).result(10).round == 2
+            with fleet(new.profile("worker"), 1):  # a restored job waits for its workers
+                assert client.job("j").submit(0).result(10).round == 2

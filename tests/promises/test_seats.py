@@ -144,9 +144,12 @@ def crowd(cluster, client, hire):
 
 
 @failovers
-def test_seats_that_found_no_worker_stay_unoffered(crowd, lose_leaders, failovers):
+def test_seats_that_found_no_free_worker_keep_their_round_open(crowd, lose_leaders, failovers):
     lose_leaders(failovers)
-    assert crowd.seats() == (5, 0, 5)
+    for worker in crowd.five:
+        worker.finish()
+    with pytest.raises(TimeoutError):
+        crowd.job.seal(1, timeout=4)  # longer than any grace
 
 
 @failovers

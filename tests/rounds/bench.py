@@ -1,4 +1,7 @@
-"""A shard's leader and one follower, with every entry committed at once and one scripted gateway."""
+"""A shard's leader and one follower, with every entry committed at once and one scripted gateway.
+
+Its workers are never full, and take every seat at once. tests/seats has the real gateway in its place.
+"""
 
 import itertools
 from random import Random
@@ -14,8 +17,9 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
-from tallyhouse.wire.mesh import CLAIM, OWED, RESULT, Report, round_key
+from tallyhouse.wire.mesh import RESULT, ROOM_DEPTHS, Report, RoundSeats, Supply, round_key
 
 GATEWAY = (0, "a")
 TICK_S = 0.005
@@ -25,17 +29,20 @@ def new_shard(is_gone=lambda name: True):
     return Shard("test", ShardClock(0.0), Surroundings(is_gone), Random(0))
 
 
+def spec_of(**fields):
+    return JobSpec(handler="h", **{"aggregate": Sum(), "fanout": 10, "quorum": 0.8, "deadline": 2} | fields)
+
+
 class Bench:
     """Job 1 has fan-out 10, quorum 0.8, floor 0.5 and a deadline of 2 s, unless told otherwise."""
 
     def __init__(self, input=None, workers=10, **fields):
-        defaults = {"aggregate": Sum(), "fanout": 10, "quorum": 0.8, "deadline": 2}
-        self.spec = JobSpec(handler="h", **defaults | fields)
+        self.spec = spec_of(**fields)
         self.now, self.workers = 0.0, workers
         self.mute = self.gone = False  # the gateway sends no beats; the followers cannot raise it either
         self.shard, self.follower = new_shard(lambda name: self.gone), new_shard()
-        self.entries, self.asks, self._outcomes = [], [], []
-        self.hurries, self._sessions = [], {}
+        self.entries, self.fills, self.hurries, self._outcomes = [], [], [], []
+        self._rounds, self._changed, self._session = {}, {}, None
         self._serials = itertools.count(1)
         self.shard.attach(GATEWAY, self.now)
         self.elect(1)
@@ -55,7 +62,7 @@ class Bench:
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
             if not self.mute:
-                self._report(supply=[(self.spec.need, self.workers, self.workers)])
+                self._report()
             if entry := self.shard.propose(self.now):
                 self.entries.append(entry)
                 self.shard.apply(entry, self.now)
@@ -78,9 +85,11 @@ class Bench:
     def change(self, **fields):
         return self.command(ChangeJob(job=1, client=b"c", serial=next(self._serials), **fields))
 
-    def claim(self, origin, seats, state=OWED, by=GATEWAY):
-        claims = np.array([(round_key(1, origin), seat, 0, state) for seat in seats], CLAIM)
-        self._report(by, claims=claims.tobytes(), zones=[""])
+    def lose(self, origin, seats):
+        """Their workers go silent."""
+        key = round_key(1, origin)
+        state = self._changed[key] = self._rounds[key]
+        state.running = bitmaps.pack(bitmaps.unpack(state.running) & ~sum(1 << seat for seat in seats))
         self.run(0.02)
 
     def send(self, origin, seats, value=1, worker=None):
@@ -104,12 +113,35 @@ class Bench:
         detail, ledger = stored[records.detail_key(1, origin)], stored[records.ledger_key(1, origin)]
         return records.recall(origin, detail, ledger, self.rows(origin, seats, worker=worker)[0])
 
-    def _report(self, name=GATEWAY, **fields):
-        self.shard.report(name, Report(self._sessions[name], self.now, **fields), self.now)
+    def _report(self, **fields):
+        workers, need = self.workers, self.spec.need
+        supply = Supply(workers, workers, workers, room=tuple(workers * depth for depth in ROOM_DEPTHS))
+        fields["supply"] = [(need, supply), (need.at(self.spec.version), supply)]
+        fields["rounds"], self._changed = list(self._changed.values()), {}
+        report = Report(self._session, next(self._reports), self.now, self.now + 60, self._applied, **fields)
+        self.shard.report(GATEWAY, report, self.now)
 
     def _read_updates(self):
         for name, update in self.shard.leader.updates(self.now):
-            self._sessions[name] = update.session
-            self._outcomes += update.outcomes
-            self.asks += update.asks
-            self.hurries += update.hurry
+            if name == GATEWAY:
+                self._obey(update)
+
+    def _obey(self, update):
+        if update.start is not None:
+            self._session, self._reports, self._changed = (
+                update.session,
+                itertools.count(1),
+                dict(self._rounds),
+            )
+            for state in self._rounds.values():
+                state.fills = 0
+        self._applied = update.serial
+        self._outcomes += update.outcomes
+        self.fills += update.fills
+        self.hurries += update.hurry
+        for order in update.fills:
+            state = self._changed[order.key] = self._rounds.setdefault(order.key, RoundSeats(order.key))
+            added = bitmaps.unpack(order.add)
+            state.running = bitmaps.pack(bitmaps.unpack(state.running) | added)
+            state.offered = bitmaps.pack(bitmaps.unpack(state.offered) | added)
+            state.fills, state.seated = state.fills + 1, state.seated + added.bit_count()

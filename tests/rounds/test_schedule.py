@@ -83,6 +83,30 @@ def test_a_submitted_round_opens_in_the_entry_that_takes_it_unless_its_job_has_j
     bench.run(0.2)
     before = len(bench.entries)
     bench.submit()
-    assert (len(bench.entries) - before, len(bench.asks)) == (1, 1)
+    assert (len(bench.entries) - before, len(bench.fills)) == (1, 1)
     bench.shard.leader.command(ChangeJob(job=1, client=b"other", serial=1, state="paused"), lambda _: None)
     assert (bench.submit(), bench.follower.machine.jobs[1].opened) == (2, 1)
+
+
+def test_a_submitted_round_waits_for_a_new_leader_to_hear_the_gateways():
+    bench = Bench(deadline=0.3)
+    bench.mute = True
+    bench.elect(2)
+    bench.submit()
+    bench.run(0.7)
+    bench.mute = False
+    bench.run(0.05)
+    bench.send(1, range(10))
+    assert [(seal.fresh, seal.eligible) for seal in bench.seals] == [(10, 10)]
+
+
+def test_a_round_that_opened_before_any_gateway_was_heard_goes_to_the_first_that_is():
+    bench = Bench(input=1, every=1, deadline=2)
+    bench.run(0.8)
+    bench.mute, bench.fills = True, []
+    bench.elect(2)
+    bench.run(0.6)
+    assert bench.shard.machine.jobs[1].opened == 2
+    bench.mute = False
+    bench.run(0.1)
+    assert [order.key & 0xFF for order in bench.fills] == [2]

@@ -1,7 +1,6 @@
 import pytest
 
 from tallyhouse.aggregates import Vote
-from tallyhouse.wire.mesh import SILENT
 from tests.rounds.bench import Bench
 
 
@@ -33,7 +32,7 @@ def test_the_status_follows_the_fresh_count(fresh, status, closed_by):
 def test_silent_seats_lower_the_quorum():
     bench = asked()
     bench.send(1, range(6))
-    bench.claim(1, [7, 8, 9], SILENT)
+    bench.lose(1, [7, 8, 9])
     [seal] = bench.seals
     assert (seal.status, seal.quorum, seal.owed, seal.silent) == ("complete", 6, 1, 3)
 
@@ -42,7 +41,7 @@ def test_silent_seats_never_lower_the_floor():
     bench = asked()
     bench.workers = 0
     bench.send(1, range(4))
-    bench.claim(1, range(4, 10), SILENT)
+    bench.lose(1, range(4, 10))
     bench.run(2)
     [seal] = bench.seals
     assert (seal.status, seal.quorum, seal.silent) == ("short", 5, 6)
@@ -50,12 +49,12 @@ def test_silent_seats_never_lower_the_floor():
 
 def test_lost_seats_are_offered_again_only_when_the_floor_needs_them():
     bench = asked(workers=20)
-    bench.claim(1, [8, 9], SILENT)
+    bench.lose(1, [8, 9])
     bench.run(0.3)
-    assert len(bench.asks) == 1
-    bench.claim(1, range(3, 8), SILENT)
+    assert len(bench.fills) == 1
+    bench.lose(1, range(3, 8))
     bench.run(0.3)
-    assert len(bench.asks) == 2
+    assert len(bench.fills) == 2
 
 
 def test_a_fan_out_above_the_fleet_leaves_seats_unoffered():
@@ -107,3 +106,40 @@ def test_the_order_of_arrival_changes_neither_result_nor_contributors():
             bench.send(1, [seat], 10.0 ** (5 * seat) * (-1) ** seat)
         seals.append((bench.seals[0].result, bench.seals[0].contributors))
     assert seals[0] == seals[1]
+
+
+@pytest.mark.parametrize(("slow_s", "fresh"), [(0.3, 8), (0.47, 5)])
+def test_an_overdue_round_waits_a_little_for_a_new_leader_to_hear_of_results(slow_s, fresh):
+    bench = asked()
+    bench.send(1, range(5))
+    bench.run(1.85)
+    bench.mute = True
+    bench.elect(2)
+    bench.run(slow_s)
+    bench.mute = False
+    bench.send(1, range(5, 8))
+    assert [seal.fresh for seal in bench.seals] == [fresh]
+
+
+def test_offered_seats_get_an_entry_of_their_own_only_if_no_other_comes():
+    for pause_s, entries in (0, 1), (1, 2):
+        bench = Bench()
+        bench.run(0.2)
+        bench.shard.leader.command(bench.submission(), lambda _: None)
+        bench.run(0.005)
+        before = len(bench.entries)
+        bench.run(0.02 + pause_s)
+        bench.send(1, range(10))
+        assert (len(bench.seals), len(bench.entries) - before) == (1, entries)
+
+
+def test_a_round_that_is_overdue_by_the_time_its_opening_commits_seals_at_once():
+    bench = Bench(deadline=0.01, workers=0)
+    bench.run(0.2)
+    bench.shard.leader.command(bench.submission(), lambda _: None)
+    entry = bench.shard.propose(bench.now)
+    bench.now += 0.02
+    for shard in bench.shard, bench.follower:
+        shard.apply(entry, bench.now)
+    bench.run(0.01)
+    assert [seal.closed_by for seal in bench.seals] == ["deadline"]

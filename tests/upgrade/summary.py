@@ -72,7 +72,7 @@ def _round(round_, sheet):
         "question": round_.question,
         "started": round_.started,
         "sealed": round_.sealed,
-        "offered": round_.offered,
+        "offered": round_.seats if hasattr(round_, "seats") else round_.offered,
         "cells": bytes(sheet.cells),
     }
 

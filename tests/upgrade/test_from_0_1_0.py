@@ -98,7 +98,7 @@ def test_a_snapshot_and_the_log_after_it_give_the_same_state(sample, expected):
     assert summary.state_of(machine) == expected["state"]
 
     entries = [decode(entry.data, type=Entry) for entry in stored.entries if entry.data]
-    assert any(entry.offered for entry in entries) and any(entry.mixed for entry in entries)
+    assert any(entry.seats for entry in entries) and any(entry.mixed for entry in entries)
     refusals = {answer for some in answers for answer in some}
     assert refusals >= {"Conflict", "JobClosed", "Overloaded", "TooLarge"}
 

@@ -1,34 +1,41 @@
-"""A gateway without its sockets: bytes, updates and the time go in; writes and reports come out."""
+"""A gateway without its sockets: bytes, updates and the time go in; writes and reports come out.
+
+A gateway stores nothing and decides no outcome. It knows which of its workers are live (`roster`, `leases`)
+and which seats they hold (`assignments`), and tells each shard's leader so as whole state (`session`).
+"""
 
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from tallyhouse.errors import ProtocolError, TallyhouseError
+from tallyhouse.gateway.connections import Connections
 from tallyhouse.gateway.dispatch import Dispatch
-from tallyhouse.gateway.door import Door
 from tallyhouse.gateway.intake import Intake
-from tallyhouse.gateway.lane import Lane
-from tallyhouse.gateway.mail import Mail
+from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.rebalancer import Rebalancer
 from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.session import ShardSession
+from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.liveness.detector import STALL_S
-from tallyhouse.model.job import Need
+from tallyhouse.liveness.detector import LONG_STALL_S, STALL_S
 from tallyhouse.wire.mesh import Census, Report, Update
 from tallyhouse.wire.spans import Spans
 
-SLOTS = 1 << 16
+CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
-SUPPLY_S = 0.05
 UPKEEP_S = 0.1
+FEW_NEEDS = 8  # whose supply is counted for every report
+RECOUNT_S = 0.0004  # between counts, for each further need
 
 
 class Gateway:
-    """A slot is the owner's number for a connection, from 1 to under `slots`. It may be used again.
+    """The owner numbers its connections from 1 to under `size`, and may use a number again.
 
-    The owner calls `receive`, `step` and `send` in turn, and then takes `mail.writes`, then `door.drops`.
+    It calls `receive`, `step` and `send` in turn, and then takes `outbox.writes`, then `connections.drops`.
     """
 
     def __init__(
@@ -37,127 +44,130 @@ class Gateway:
         secret: bytes,
         authorize: Callable[[str], object],
         rng: random.Random,
-        slots: int = SLOTS,
+        size: int = CONNECTIONS,
     ) -> None:
-        self.roster = Roster(slots)
-        tickets = Tickets(secret, rng, slots)
-        self.mail = Mail(self.roster, tickets)
-        self.door = Door(node, self.roster, self.mail, tickets, authorize, rng)
-        self.lanes: dict[int, Lane] = {}
-        self._dispatch = Dispatch(self.roster, self.mail)
-        self._intake = Intake(self.roster, self.door, self.mail, tickets, self.lane)
-        self._supply: dict[Need, tuple[int, int]] = {}
-        self._judged = self._kept = self._counted = -math.inf
+        roster = self.roster = Roster(size)
+        tickets = Tickets(secret, rng, size)
+        self.leases = Leases(roster)
+        self.outbox = Outbox(roster, tickets)
+        self.connections = Connections(node, roster, self.leases, self.outbox, tickets, authorize)
+        self.rebalancer = Rebalancer(node, roster, self.connections, rng)
+        self.sessions: dict[int, ShardSession] = {}  # by shard
+        self._dispatch = Dispatch(roster, self.leases, self.outbox)
+        self._intake = Intake(roster, self.connections, self.outbox, tickets, self.session)
+        self._supplies: Supplies = {}
+        self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
         """Each step should handle a batch. They are as far apart as the shards afford, and on their ticks."""
-        lanes = self.lanes.values()
-        pace = min((lane.pace for lane in lanes if lane.holdings.open), default=0.0)
+        sessions = self.sessions.values()
+        pace = min((session.pace for session in sessions if session.assignments.open), default=0.0)
         gather = max(pace * 0.6, min(JUDGE_S, 1e-6 * len(self.roster.hellos)))
-        tick = min((lane.tick for lane in lanes if lane.session and lane.tick is not None), default=math.inf)
+        tick = min((each.tick for each in sessions if each.id and each.tick is not None), default=math.inf)
         return tick if tick < last + 1.5 * gather else last + gather
 
     @property
     def wake_at(self) -> float:
         """When to step next if nothing arrives. A time past means as soon as is convenient."""
-        if self.door.gone or any(lane.busy for lane in self.lanes.values()):
+        if self.leases.needs_review or any(session.busy for session in self.sessions.values()):
             return -math.inf
-        reports = (lane.report_by for lane in self.lanes.values())
+        reports = (session.report_by for session in self.sessions.values())
         return min(self._dispatch.wake_at, self._judged + STALL_S * 0.7, *reports)
 
-    def lane(self, shard: int) -> Lane:
-        if shard not in self.lanes:
-            self.lanes[shard] = Lane(self.roster, self.mail)
-        return self.lanes[shard]
+    def session(self, shard: int) -> ShardSession:
+        if shard not in self.sessions:
+            self.sessions[shard] = ShardSession(shard, self.roster, self.leases, self.outbox, self._dispatch)
+        return self.sessions[shard]
 
-    def receive(self, reads: Spans) -> None:
-        """Bytes from workers, with each slot at most once."""
+    def receive(self, reads: Spans, now: float) -> None:
+        """Bytes from workers, with each connection at most once."""
         if reads:
-            self._intake.receive(reads)
+            self._intake.receive(reads, now)
 
     def update(self, shard: int, update: Update, now: float) -> None:
-        lane = self.lane(shard)
-        if lane.update(update, now):
-            if update.needs is not None:
-                self._counted = -math.inf
-            if update.start is not None:
-                self._dispatch.declare(shard)
-            self._dispatch.add(shard, lane.holdings, update.asks, -lane.clock.offset)
+        self.session(shard).update(update, now)
+        if update.needs is not None:
+            self._counted = -math.inf
 
     def lose(self, shard: int) -> None:
         """The link that the shard's session came over has closed."""
-        self.lane(shard).session = None
+        self.session(shard).id = None
 
     def step(self, now: float) -> list[tuple[int, Report]]:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
-        self._hear(now)
-        self._settle_liveness(now)
+        if self.connections.shut or now - self._stepped > LONG_STALL_S:
+            self._opened = now
+        self._stepped = now
+        has_newcomers = self._hear(now)
         self._greet(now)
-        needs = sum(len(lane.needs) for lane in self.lanes.values())
-        if now - self._counted >= min(SUPPLY_S, 4e-6 * (self.roster.top + 20) * needs):
-            self._counted = now
-            every = list(dict.fromkeys(need for lane in self.lanes.values() for need in lane.needs))
-            self._supply = self.roster.supply(every, now)
-        reports = ((s, lane.report(self._supply, not self.door.shut, now)) for s, lane in self.lanes.items())
-        return [(shard, report) for shard, report in reports if report]
+        if has_newcomers or self.leases.needs_review or now - self._judged >= JUDGE_S:
+            self._judge(now)
+        return self._report(now)
 
-    def send(self, now: float) -> None:
+    def send(self, now: float, backlogged: Sequence[int] = ()) -> None:
         """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
         self._upkeep(now)
-        self._dispatch.run(now)
-        self.mail.flush(now)
+        self._dispatch.run(backlogged, now)
+        self.outbox.flush(now)
 
     def census(self, now: float) -> Census:
-        counters = {**self.door.counters, "tasks": self._dispatch.tasks}
-        return self.roster.census(self.door.in_transit(now), counters, now)
+        counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
+        return self.roster.census(self.leases.in_transit(now), counters, now)
+
+    def _hear(self, now: float) -> bool:
+        """Returns whether any worker was heard for the first time on its connection."""
+        if not self._intake.heard:
+            return False
+        roster, heard = self.roster, np.concatenate(self._intake.heard)
+        self._intake.heard = []
+        roster.detector.hear(heard, now)
+        were_ready = roster.ready[heard].all()
+        roster.ready[heard] = roster.worker[heard] != 0
+        return not were_ready
+
+    def _greet(self, now: float) -> None:
+        """After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's."""
+        hellos, self._intake.hellos = self._intake.hellos, []
+        for connection, kind, payload in hellos:
+            try:
+                if connection in self.roster.hellos:
+                    raise ProtocolError("a worker must wait for its welcome")
+                if connection in self.connections.splitters:
+                    self.connections.greet(connection, kind, payload, now)
+                    for session in self.sessions.values():
+                        session.results.joined(connection)
+            except TallyhouseError as error:
+                self.connections.reject(connection, error)
+
+    def _judge(self, now: float) -> None:
+        roster, top = self.roster, slice(self.roster.top)
+        self._judged = now
+        roster.live[top] = roster.detector.judge(roster.ready[top], roster.live[top], now)
+        changed = self.leases.review(now)
+        if changed.any():
+            for session in self.sessions.values():
+                session.assignments.note_workers(changed)
+
+    def _report(self, now: float) -> list[tuple[int, Report]]:
+        ready = [(shard, session) for shard, session in self.sessions.items() if session.may_report(now)]
+        if not ready:
+            return []
+        if now - self._counted >= RECOUNT_S * (len(self._supplies) - FEW_NEEDS):
+            self._counted = now
+            needs = dict.fromkeys(need for session in self.sessions.values() for need in session.needs)
+            self._supplies = count_supply(self.roster, self.leases, needs, now)
+        judged_at = self.roster.detector.current_at
+        open_for = None if self.connections.shut else now - self._opened
+        reports = ((shard, each.report(self._supplies, judged_at, open_for, now)) for shard, each in ready)
+        return [(shard, report) for shard, report in reports if report]
 
     def _upkeep(self, now: float) -> None:
         """After the reports, which rounds are waiting for."""
         if now - self._kept >= UPKEEP_S:
             self._kept = now
-            self.door.upkeep(now)
-            self._intake.held_bytes = sum(lane.blob_bytes for lane in self.lanes.values())
-        for lane in self.lanes.values():
-            lane.upkeep(now)
-
-    def _greet(self, now: float) -> None:
-        """Last in a step, so that nothing of a slot's earlier worker is left when a new one takes it."""
-        hellos, self._intake.hellos = self._intake.hellos, []
-        for slot, kind, payload in hellos:
-            try:
-                if slot in self.roster.hellos:
-                    raise ProtocolError("a worker must wait for its welcome")
-                if slot in self.door.splitters:
-                    self.door.greet(slot, kind, payload, now)
-                    for lane in self.lanes.values():
-                        lane.joined(slot)
-            except TallyhouseError as error:
-                self.door.reject(slot, error)
-        if self.door.gone:
-            self._settle_liveness(now)
-
-    def _hear(self, now: float) -> None:
-        if self._intake.heard:
-            roster, slots = self.roster, np.concatenate(self._intake.heard)
-            self._intake.heard = []
-            roster.detector.hear(slots, now)
-            roster.ready[slots] = roster.worker[slots] != 0
-
-    def _settle_liveness(self, now: float) -> None:
-        """Tell the shards of seats whose workers went silent, came back or left."""
-        roster, top = self.roster, self.roster.top
-        if not self.door.gone and now - self._judged < JUDGE_S:
-            return
-        (changed, gone), awaited = np.zeros((2, top), bool), np.zeros(top)
-        if now - self._judged >= JUDGE_S:
-            self._judged = now
-            live = roster.detector.judge(roster.ready[:top], roster.live[:top], now)
-            changed = live != roster.live[:top]
-            roster.live[:top] = live
-        if self.door.gone:
-            slots = list(self.door.gone)
-            changed[slots] = gone[slots] = True
-            awaited[slots], self.door.gone = list(self.door.gone.values()), {}
-        if changed.any():
-            for lane in self.lanes.values():
-                lane.holdings.changed(changed, gone, awaited)
+            self.rebalancer.upkeep(now)
+            self.connections.upkeep(now)
+            self._dispatch.tidy(now)
+            self._intake.held_bytes = sum(session.results.blob_bytes for session in self.sessions.values())
+        for session in self.sessions.values():
+            session.upkeep(now)

@@ -1,129 +1,252 @@
-"""Turns shards' asks into tasks. Rounds that start together share a stretch of the ring, and so frames."""
+"""Gives waiting seats to workers that have a free slot, and makes their tasks.
 
+A round's seats are tried once as they arrive. Rounds that arrive together share a stretch of the ring, and
+so share frames. Seats that find no worker then join one queue for all shards, in order of priority and
+weighted share. Each of those rounds has been tried on every worker that is free now, so the queue is looked
+at only when another worker comes free, and waiting costs nothing.
+"""
+
+import bisect
 import math
-from dataclasses import dataclass
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.msgpack import encode
+from msgspec.structs import astuple
 
-from tallyhouse.gateway.holdings import Holdings
-from tallyhouse.gateway.mail import GIVEN, Mail
+from tallyhouse import limits
+from tallyhouse.gateway.assignments import Assignment
+from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.outbox import GIVEN, Outbox
 from tallyhouse.gateway.roster import Roster
-from tallyhouse.model.job import Need
+from tallyhouse.model.fairness import FairShares, Rank
+from tallyhouse.model.job import ANY_VERSION, Need
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import HURRY_S, QUEUED, VACANT, Ask
+from tallyhouse.wire.mesh import HURRY_S, Terms, job_of
+from tallyhouse.wire.worker import Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
 EARLY_S = 0.025  # before its start, a task must be on its way
+LATE_SHARE = 0.25  # of the deadline, after which a worker has not had a fair chance
 GAP_S = 0.014  # between dispatches, at most
 FRAME_S = 0.00008  # and for each frame of the last, so that a quiet gateway dispatches at once
-FRAMES = 3000  # in one dispatch, so that results are read in between
-
-
-@dataclass(slots=True)
-class _Asked:
-    shard: int
-    holdings: Holdings
-    ask: Ask
-    zero: float  # the shard's clock began then, on ours
+FRAMES = 3000  # in one dispatch, so that results are read in between,
+SENT_BYTES = 16 * limits.MIB  # and bytes of inputs
 
 
 class Dispatch:
-    def __init__(self, roster: Roster, mail: Mail) -> None:
+    def __init__(self, roster: Roster, leases: Leases, outbox: Outbox) -> None:
         self.tasks = 0
-        self._roster, self._mail = roster, mail
-        self._queue: list[_Asked] = []
+        self._roster, self._leases, self._outbox = roster, leases, outbox
+        self._shares = FairShares()
+        self._arrived: list[Assignment] = []  # not yet tried
+        self._queue: list[Assignment] = []  # tried, and still waiting; in order of rank
+        self._tried = np.zeros(len(roster.worker), bool)  # free workers that no round in the queue can use
+        self._available = np.zeros(0, bool)
+        self._unfinished = False  # the last dispatch left some free workers untried
         self._next = -math.inf
+        self._frames = self._bytes = 0  # of this dispatch
 
     @property
     def wake_at(self) -> float:
         """Tasks that are not yet due wait for enough company to fill a frame."""
-        return self._next if len(self._queue) >= STACK else max(self._next, _due(self._queue))
+        if self._unfinished or len(self._arrived) >= STACK:
+            return self._next
+        return max(self._next, _due(self._arrived))
 
-    def add(self, shard: int, holdings: Holdings, asks: list[Ask], zero: float) -> None:
-        self._queue += [_Asked(shard, holdings, ask, zero) for ask in asks]
+    def add(self, round_: Assignment) -> None:
+        """Call it whenever the leader has changed a round's waiting seats."""
+        if round_.rank is not None or not round_.waiting:
+            round_.note_change()
+            return
+        if not self._queue and not self._arrived:
+            self._shares.idle()
+        terms = _terms(round_)
+        round_.rank = self._shares.rank(
+            job_of(round_.key), terms.priority, terms.weight, round_.waiting.bit_count()
+        )
+        self._arrived.append(round_)
 
-    def declare(self, shard: int) -> None:
-        """Claim the seats that wait here, or a new leader would have them offered a second time."""
-        for item in self._queue:
-            if item.shard == shard:
-                item.holdings.claim_empty(item.ask.key, np.frombuffer(item.ask.seats, "<u4"), QUEUED)
-
-    def run(self, now: float) -> None:
+    def run(self, backlogged: Sequence[int], now: float) -> None:
+        """A worker whose connection has a backlog is given nothing until that has been sent."""
+        if not self._queue and now < self.wake_at:
+            return
+        roster, top = self._roster, slice(self._roster.top)
+        self._available = roster.able(now) & roster.free(top)
+        self._available[[connection for connection in backlogged if connection < roster.top]] = False
+        self._tried[top] &= self._available
+        self._unfinished = bool(self._queue) and bool((self._available & ~self._tried[top]).any())
         if now < self.wake_at:
             return
-        queue, self._queue = self._queue, []
-        stacks: list[list[_Asked]] = []
-        filling: dict[Need, list[_Asked]] = {}
-        for item in queue:
-            if item.ask.key in item.holdings.open:
-                stack = filling.get(item.ask.need)
-                if not stack or len(stack) == STACK or _input_bytes([*stack, item]) > STACK_BYTES:
-                    stacks.append(stack := [])
-                    filling[item.ask.need] = stack
-                stack.append(item)
-        frames = 0
-        for stack in stacks:
-            if frames < FRAMES and (len(stack) == STACK or _due(stack) <= now):
-                frames += self._offer(stack, now)
+        self._frames = self._bytes = 0
+        if self._unfinished:
+            self._serve_queue(now)
+        self._serve_arrivals(now)
+        self._unfinished = self._is_spent and bool(self._queue)
+        self._tried[top] = False if self._is_spent else self._available
+        self._next = now if self._is_spent else now + min(GAP_S, self._frames * FRAME_S)
+
+    def tidy(self, now: float) -> None:
+        """Drop the rounds that have sealed, or need no worker, while none has come free."""
+        self._queue = [round_ for round_ in self._queue if _keeps_waiting(round_, now)]
+
+    @property
+    def _is_spent(self) -> bool:
+        return self._frames >= FRAMES or self._bytes >= SENT_BYTES
+
+    def _serve_queue(self, now: float) -> None:
+        freed = self._available & ~self._tried[: self._roster.top]
+        unmet: set[Need] = set()  # by any worker that has come free
+        still_waiting, served = [], 0
+        for round_ in self._queue:
+            if self._is_spent:
+                break
+            served += 1
+            if not _keeps_waiting(round_, now):
+                continue
+            need = _terms(round_).need
+            if need not in unmet and (freed & self._roster.matches(need)).any():
+                self._offer([round_], now)
+                freed &= self._available
             else:
-                self._queue += stack
-        self._next = now if frames >= FRAMES else now + min(GAP_S, frames * FRAME_S)
+                unmet.add(need)
+            if _keeps_waiting(round_, now):
+                still_waiting.append(round_)
+            if not freed.any():
+                break
+        self._queue[:served] = still_waiting
 
-    def _offer(self, stack: list[_Asked], now: float) -> int:
-        roster, need = self._roster, stack[0].ask.need
-        turns = roster.next_in_ring(need, now)
-        picks, seats, furthest = [], [], -1
-        for item in stack:
-            wanted = np.frombuffer(item.ask.seats, "<u4")
-            places = self._pick(item, wanted, turns)
-            slots = turns[places]
-            roster.give(slots, now)
-            item.holdings.add(np.full(len(slots), item.ask.key, "u8"), wanted[: len(slots)], slots)
-            if len(slots) < len(wanted):
-                item.holdings.claim_empty(item.ask.key, wanted[len(slots) :], VACANT)
-            furthest = max(furthest, int(places[-1])) if len(places) else furthest
-            picks.append(slots)
-            seats.append(wanted[: len(slots)])
-        if furthest < 0:
-            return 0
-        roster.pass_turn(need, turns[furthest])
-        return self._write(stack, picks, seats, now)
+    def _serve_arrivals(self, now: float) -> None:
+        arrived, self._arrived = self._arrived, []
+        for stack in _stacks([round_ for round_ in arrived if _keeps_waiting(round_, now)]):
+            if self._is_spent or (len(stack) < STACK and _due(stack) > now):
+                self._arrived += stack
+                continue
+            self._offer(stack, now)
+            for round_ in stack:
+                round_.note_change()
+                if _keeps_waiting(round_, now):
+                    bisect.insort(self._queue, round_, key=_rank)
 
-    def _pick(self, item: _Asked, seats: Column, turns: Column) -> Column:
-        """The places in `turns` of the first workers that may take these seats."""
-        roster, stamp = self._roster, item.ask.stamp
-        seated = item.holdings.reopen(item.ask.key) if stamp is None else ()
-        for some in turns[: len(seats) + 16], turns:
-            able = roster.free(some)
-            able &= ~np.isin(roster.worker[some], seated) if stamp is None else roster.returned[some] < stamp
-            places = true_at(able)[: len(seats)]
-            if len(places) == len(seats):
+    def _offer(self, stack: list[Assignment], now: float) -> None:
+        roster, need = self._roster, _terms(stack[0]).need
+        turns = roster.next_in_ring(need, self._available)
+        given, furthest = [], -1
+        for index, round_ in enumerate(stack):
+            places = self._pick(round_, turns)
+            if len(places):
+                furthest = max(furthest, int(places[-1]))
+                given.append(self._seat(round_, turns[places], index, now))
+        if given:
+            roster.pass_turn(need, turns[furthest])
+            self._write(stack, np.frombuffer(bytearray().join(given), GIVEN), now)
+
+    def _pick(self, round_: Assignment, turns: Column) -> Column:
+        """The places in `turns` of the first workers that are free, and have had no seat in this round."""
+        affordable = max(1, (SENT_BYTES - self._bytes) // max(1, len(_terms(round_).input)) + 1)
+        wanted = min(round_.waiting.bit_count(), affordable)
+        for some in turns[: wanted + 16], turns:
+            fit = self._available[some]
+            if len(round_.workers):
+                fit &= ~np.isin(self._roster.worker[some].view("i8"), round_.workers)
+            places = true_at(fit)[:wanted]
+            if len(places) == wanted or len(some) == len(turns):
                 break
         return places
 
-    def _write(self, stack: list[_Asked], picks: list[Column], seats: list[Column], now: float) -> int:
-        given = np.empty(sum(map(len, picks)), GIVEN)
-        given["seat"], given["slot"] = np.concatenate(seats), np.concatenate(picks)
-        given["offer"] = np.arange(len(stack)).repeat([len(pick) for pick in picks])
+    def _seat(self, round_: Assignment, connections: Column, index: int, now: float) -> memoryview:
+        """Give each of these workers one of the round's waiting seats. Returns their GIVEN rows."""
+        roster, terms = self._roster, _terms(round_)
+        zones = roster.zone[connections]
+        connections = connections[zones.argsort(kind="stable")]  # so that a zone's seats are one run
+        seats = bitmaps.numbers(round_.waiting)[: len(connections)]
+        for zone, workers in enumerate(np.bincount(zones).tolist()):
+            if workers:
+                round_.mark_offered(bitmaps.lowest(round_.waiting, workers), roster.zones[zone])
+        workers = roster.worker[connections].view("i8")
+        round_.add_holds(workers, self._leases.of_connection[connections], seats)
+        round_.offered_late |= now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
+        round_.note_change()
+        roster.give(connections, round_.zero + terms.due, now)
+        self._available[connections] = roster.free(connections) & (roster.rests_until[connections] <= now)
+        self._shares.served(_rank(round_))
+        self._bytes += len(connections) * len(terms.input)
+        given = np.empty(len(connections), GIVEN)
+        given["seat"], given["offer"], given["slot"] = seats, index, connections
+        return given.data
+
+    def _write(self, stack: list[Assignment], given: Column, now: float) -> None:
         self.tasks += len(given)
-        offers = [(item.shard, item.ask.key, _encode_offer(item, now)) for item in stack]
-        return self._mail.send_tasks(given, offers, now)
+        offers = [astuple(_make_offer(round_, now)) for round_ in stack]
+        parts = [(given, False)]
+        if any(_terms(round_).key is not None for round_ in stack):
+            wants_keys = self._roster.wants_keys[given["slot"]]
+            parts = [(given[wants_keys], True), (given[~wants_keys], False)]
+        for rows, with_key in parts:
+            if len(rows):
+                encoded = [
+                    (round_.shard, round_.key, encode(offer if with_key else offer[:-1]))
+                    for round_, offer in zip(stack, offers, strict=True)
+                ]
+                self._frames += self._outbox.send_tasks(rows, encoded, now)
 
 
-def _due(asked: list[_Asked]) -> float:
-    return min((item.zero + item.ask.start for item in asked), default=math.inf) - EARLY_S
+def _terms(round_: Assignment) -> Terms:
+    assert round_.terms, "a round's terms come with its first seats, and stay while any wait"
+    return round_.terms
 
 
-def _input_bytes(stack: list[_Asked]) -> int:
-    return sum(len(item.ask.input) for item in stack)
+def _rank(round_: Assignment) -> Rank:
+    assert round_.rank
+    return round_.rank
 
 
-def _encode_offer(item: _Asked, now: float) -> bytes:
-    ask = item.ask
-    start_ms = max(0, math.ceil((ask.start + item.zero - now) * 1000))
-    in_time = ask.lull + item.zero - now > HURRY_S  # or else the round's hurry may have passed already
-    moments = ask.due, ask.hold, ask.expires, min(ask.lull, ask.due) if in_time else ask.due
-    times = (max(0, int((t + item.zero - now) * 1000) - start_ms) for t in moments)
-    return encode((ask.job, ask.need.handler, ask.need.version, ask.input, start_ms, *times))
+def _keeps_waiting(round_: Assignment, now: float) -> bool:
+    """A round that does not is no longer the dispatcher's, and the caller must drop it."""
+    if not round_.waiting or round_.zero + _terms(round_).due < now:
+        round_.rank = None
+    return round_.rank is not None
+
+
+def _due(rounds: list[Assignment]) -> float:
+    starts = (round_.zero + round_.terms.start if round_.terms else -math.inf for round_ in rounds)
+    return min(starts, default=math.inf) - EARLY_S
+
+
+def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:
+    """Rounds of one need whose tasks may share a frame, the most deserving first."""
+    stacks: list[list[Assignment]] = []
+    filling: dict[Need, list[Assignment]] = {}
+    for round_ in sorted(rounds, key=_rank):
+        terms = _terms(round_)
+        stack = filling.get(terms.need, [])
+        input_bytes = len(terms.input) + sum(len(_terms(other).input) for other in stack)
+        if not stack or len(stack) == STACK or input_bytes > STACK_BYTES:
+            stack = filling[terms.need] = []
+            stacks.append(stack)
+        stack.append(round_)
+    return stacks
+
+
+def _make_offer(round_: Assignment, now: float) -> Offer:
+    terms, clock = _terms(round_), now - round_.zero
+    start_ms = max(0, math.ceil((terms.start - clock) * 1000))
+
+    def after_start_ms(moment: float) -> int:
+        return max(0, int((moment - clock) * 1000) - start_ms)
+
+    may_be_hurried = terms.lull - clock > HURRY_S  # or else the round's hurry may have passed already
+    return Offer(
+        job=terms.job,
+        handler=terms.need.handler,
+        version=None if terms.need.version == ANY_VERSION else terms.need.version,
+        input=terms.input,
+        start_ms=start_ms,
+        remaining_ms=after_start_ms(terms.due),
+        hold_ms=after_start_ms(terms.hold),
+        expires_ms=after_start_ms(terms.expires),
+        lull_ms=after_start_ms(min(terms.lull, terms.due) if may_be_hurried else terms.due),
+        key=terms.key,
+    )

@@ -1,18 +1,18 @@
-"""A gateway's workers, as columns indexed by slot, and the ring in which they take turns."""
+"""A gateway's workers, as columns indexed by connection number, and the ring in which they take turns."""
 
 import math
+from collections import Counter, defaultdict
+from typing import NamedTuple
 
 import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid
-from tallyhouse.liveness.detector import Detector
-from tallyhouse.model.job import Need, check_name
+from tallyhouse.liveness.detector import CAP_S, Detector
+from tallyhouse.model.job import ANY_VERSION, Need, check_name
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import BENCHED, NO_ANSWER, Census
 from tallyhouse.wire.worker import Hello
-
-Kind = tuple[tuple[tuple[str, str | None], ...], tuple[str, ...]]
 
 STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
 REST_TURNS = 10  # a benched worker gets one task in about this many of its turns,
@@ -21,119 +21,154 @@ ZONES = 200
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
 
-class Roster:
-    """Slot 0 is never a worker, and stands for one that has gone."""
+class Kind(NamedTuple):
+    """Workers of one kind can take the same seats."""
 
-    def __init__(self, slots: int) -> None:
-        self.top = 1  # no slot from here up has been used
+    handlers: tuple[tuple[str, str | None], ...]
+    tags: tuple[str, ...]
+
+    @classmethod
+    def of(cls, hello: Hello) -> "Kind":
+        return cls(tuple(hello.handlers), tuple(hello.tags))
+
+
+class Roster:
+    """Connection 0 is never a worker's, and stands for one that has gone."""
+
+    def __init__(self, size: int) -> None:
+        self.top = 1  # no connection number from here up has been used
         self.hellos: dict[int, Hello] = {}
-        self.slot_of: dict[int, int] = {}  # by worker id
+        self.connection_of: dict[int, int] = {}  # by worker id
         self.zones = [""]
-        self.detector = Detector(slots)
-        self.worker = np.zeros(slots, "u8")  # 0 for an empty slot
-        self.ready = np.zeros(slots, bool)  # it has answered the welcome
-        self.live = np.zeros(slots, bool)
-        self.leaving = np.zeros(slots, bool)  # draining, or told to move
-        self.zone = np.zeros(slots, "u2")
-        self.returned = np.zeros(slots)  # when it connected, if it had been connected before
-        self.capacity = np.zeros(slots, "u2")
-        self.given = np.zeros(slots, "u2")  # tasks, modulo 65,536
-        self.done = np.zeros(slots, "u2")
-        self.unanswered = np.zeros(slots, "i4")  # results without an outcome
-        self.strikes = np.zeros(slots, "i4")
-        self.rests_until = np.zeros(slots)
-        self._struck = np.zeros(slots)
-        self._stuck = np.zeros(slots, bool)
-        self._rest = np.zeros(slots)
-        self.causes: dict[int, str] = {}  # of each slot's last strike
-        self._place = np.zeros(slots)
+        self.versions: dict[str, Counter[str | None]] = defaultdict(Counter)  # workers, by handler
+        self.detector = Detector(size)
+        self.worker = np.zeros(size, "u8")  # 0 for a number that is not in use
+        self.ready = np.zeros(size, bool)  # it has answered the welcome
+        self.live = np.zeros(size, bool)
+        self.unsure = np.zeros(size, bool)  # it cannot be judged, for a cause that is not its own
+        self.leaving = np.zeros(size, bool)  # draining, or told to move
+        self.moving = np.zeros(size, bool)  # told to move
+        self.wants_keys = np.zeros(size, bool)
+        self.zone = np.zeros(size, "u2")
+        self.capacity = np.zeros(size, "u2")
+        self.given = np.zeros(size, "i8")  # tasks, counting those that it brought
+        self.done = np.zeros(size, "u2")  # modulo 65,536
+        self.busy_until = np.zeros(size)  # the last deadline among its tasks
+        self.unanswered = np.zeros(size, "i4")  # results without an outcome
+        self.strikes = np.zeros(size, "i4")
+        self.rests_until = np.zeros(size)
+        self._struck = np.zeros(size)
+        self._stuck = np.zeros(size, bool)
+        self._rest = np.zeros(size)
+        self.causes: dict[int, str] = {}  # of each benched worker's last strike
+        self._place = np.zeros(size)
         self._zone_places = [0.0]
         self._ring: Column | None = None
         self._matches: dict[Need, Column] = {}
         self._cursors: dict[Need, float] = {}
-        self._pool = np.zeros(slots, "i8")  # workers with the same handlers and tags share a number
+        self._pool = np.zeros(size, "i8")  # workers of one kind share a number
         self._pools: dict[Kind, int] = {}
         self._last_pool = 0
 
-    def join(self, slot: int, worker: int, hello: Hello, now: float) -> None:
-        self.top = max(self.top, slot + 1)
-        self.hellos[slot], self.slot_of[worker], self.worker[slot] = hello, slot, worker
-        zone = self.zone[slot] = self._zone_number(hello.zone)
+    def join(self, connection: int, worker: int, hello: Hello, now: float) -> None:
+        self.top = max(self.top, connection + 1)
+        self.hellos[connection], self.worker[connection] = hello, worker
+        self.connection_of[worker] = connection
+        zone = self.zone[connection] = self._zone_number(hello.zone)
         # Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each.
-        self._place[slot] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
+        self._place[connection] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
         self._ring = None
-        self.detector.heard[slot] = now
-        self.returned[slot] = now if hello.identity else -math.inf
-        self.capacity[slot], self.given[slot], self.done[slot] = hello.slots, hello.busy, 0
-        self.leaving[slot] = self.strikes[slot] = self.rests_until[slot] = 0
+        self.detector.heard[connection] = now
+        self.capacity[connection], self.wants_keys[connection] = hello.slots, hello.keys
+        self.given[connection], self.done[connection] = hello.busy, 0
+        self.busy_until[connection] = now + CAP_S  # until it says which tasks it has brought
+        for column in self.leaving, self.moving, self.strikes, self.rests_until:
+            column[connection] = 0
         self._last_pool += 1
-        self._pool[slot] = self._pools.setdefault((tuple(hello.handlers), tuple(hello.tags)), self._last_pool)
+        self._pool[connection] = self._pools.setdefault(Kind.of(hello), self._last_pool)
+        for handler, version in hello.handlers:
+            self.versions[handler][version] += 1
         for need, matches in self._matches.items():
-            matches[slot] = _meets(hello, need)
+            matches[connection] = meets(hello, need)
 
-    def leave(self, slot: int) -> None:
-        del self.hellos[slot], self.slot_of[int(self.worker[slot])]
-        self.causes.pop(slot, None)
-        self.worker[slot] = self.ready[slot] = self.live[slot] = self._stuck[slot] = self.unanswered[slot] = 0
+    def leave(self, connection: int) -> None:
+        for handler, version in self.hellos.pop(connection).handlers:
+            self.versions[handler] -= Counter([version])
+            if not self.versions[handler]:
+                del self.versions[handler]
+        del self.connection_of[int(self.worker[connection])]
+        self.causes.pop(connection, None)
+        for column in self.worker, self.ready, self.live, self.unsure, self._stuck, self.unanswered:
+            column[connection] = 0
 
-    def free(self, slots: Column | slice) -> Column:
-        busy = (self.given[slots] - self.done[slots]).view("i2")
-        free: Column = self.capacity[slots].view("i2") > busy
+    def busy_slots(self, connections: Column | slice) -> Column:
+        busy: Column = (self.given[connections].astype("u2") - self.done[connections]).view("i2")
+        return busy
+
+    def free(self, connections: Column | slice) -> Column:
+        free: Column = self.capacity[connections].view("i2") > self.busy_slots(connections)
         return free
 
-    def available(self, now: float) -> Column:
-        """Who can take a task, up to `top`."""
+    def able(self, now: float) -> Column:
+        """Who could take a seat once free, up to `top`. A benched worker can only when a probe is due."""
         top = slice(self.top)
-        available: Column = (
-            self.live[top] & ~self.leaving[top] & self.free(top) & (self.rests_until[top] <= now)
-        )
-        return available
+        able: Column = self.live[top] & ~(self.leaving[top] | self.unsure[top])
+        if self.causes:
+            probed = (self.rests_until[top] <= now) & self.free(top)
+            able &= (self.strikes[top] < STRIKES) | probed
+        return able
 
-    def supply(self, needs: list[Need], now: float) -> dict[Need, tuple[int, int]]:
-        for need in self._matches.keys() - set(needs):
+    def matches(self, need: Need) -> Column:
+        """Who meets the need, up to `top`."""
+        if need not in self._matches:
+            matches = self._matches[need] = np.zeros(len(self.worker), bool)
+            matches[[connection for connection, hello in self.hellos.items() if meets(hello, need)]] = True
+        return self._matches[need][: self.top]
+
+    def forget_needs_but(self, needs: set[Need]) -> None:
+        for need in self._matches.keys() - needs:
             del self._matches[need]
             self._cursors.pop(need, None)
-        live, available = self.live[: self.top], self.available(now)
-        counts = ((need, self._match(need)[: self.top]) for need in needs)
-        return {n: (int(np.count_nonzero(m & live)), int(np.count_nonzero(m & available))) for n, m in counts}
 
-    def next_in_ring(self, need: Need, now: float) -> Column:
-        """Available workers that meet the need, starting with the one whose turn it is."""
+    def next_in_ring(self, need: Need, available: Column) -> Column:
+        """The available workers that meet the need, starting with the one whose turn it is."""
         if self._ring is None:
             self._ring = np.argsort(self._place[: self.top])
             self._ring_places = self._place[self._ring]
         at = np.searchsorted(self._ring_places, self._cursors.get(need, 0.0), "right")
         ring = np.concatenate((self._ring[at:], self._ring[:at]))
-        turns: Column = ring[(self.available(now) & self._match(need)[: self.top])[ring]]
+        turns: Column = ring[(available & self.matches(need))[ring]]
         return turns
 
     def pass_turn(self, need: Need, last: int) -> None:
         self._cursors[need] = float(self._place[last])
 
-    def give(self, slots: Column, now: float) -> None:
-        if self._stuck[
-            : self.top
-        ].any():  # rounds stop missing a few hung workers, so each further task is a strike
-            self.strike(slots[self._stuck[slots] & (self.given[slots] != self.done[slots])], NO_ANSWER, now)
-        self.given[slots] += 1
+    def give(self, connections: Column, due: float, now: float) -> None:
+        """Count one more task for each of these workers."""
+        # Rounds stop missing a few hung workers, so each further task of one that is still busy is a strike.
+        if self._stuck[: self.top].any():
+            hung = self._stuck[connections] & (self.busy_slots(connections) != 0)
+            self.strike(connections[hung], NO_ANSWER, now)
+        self.given[connections] += 1
+        self.busy_until[connections] = np.maximum(self.busy_until[connections], due)
         if self.causes:
-            benched = slots[self.strikes[slots] >= STRIKES]
+            benched = connections[self.strikes[connections] >= STRIKES]
             self.rests_until[benched] = now + self._rest[benched]
 
-    def strike(self, slots: Column, cause: str, now: float) -> None:
-        self.strikes[slots] += 1
-        self._stuck[slots] = cause == NO_ANSWER
-        self._struck[slots[self.strikes[slots] == 1]] = now
-        benched = slots[self.strikes[slots] == STRIKES]
+    def strike(self, connections: Column, cause: str, now: float) -> None:
+        self.strikes[connections] += 1
+        self._stuck[connections] = cause == NO_ANSWER
+        self._struck[connections[self.strikes[connections] == 1]] = now
+        benched = connections[self.strikes[connections] == STRIKES]
         self._rest[benched] = np.clip((now - self._struck[benched]) / (STRIKES - 1) * REST_TURNS, *REST_S)
         self.rests_until[benched] = now + self._rest[benched]
         self.causes.update(dict.fromkeys(benched.tolist(), cause))
 
-    def forgive(self, slots: Column) -> None:
-        self.strikes[slots] = self._stuck[slots] = 0
+    def forgive(self, connections: Column) -> None:
+        self.strikes[connections] = self._stuck[connections] = 0
         if self.causes:
-            self.rests_until[slots] = 0
-            self.causes = {slot: cause for slot, cause in self.causes.items() if self.strikes[slot]}
+            self.rests_until[connections] = 0
+            self.causes = {number: cause for number, cause in self.causes.items() if self.strikes[number]}
 
     def census(self, moving: list[int], counters: dict[str, float], now: float) -> Census:
         top = slice(self.top)
@@ -143,14 +178,11 @@ class Roster:
             for which in (live, suspect)
         )
         zones = {zone: (up, down) for zone, up, down in zip(self.zones, *counts, strict=True) if up or down}
-        benched = [(self.hellos[slot].name, cause) for slot, cause in self.causes.items() if live[slot]]
+        benched = [(self.hellos[number].name, cause) for number, cause in self.causes.items() if live[number]]
         present = set(np.unique(self._pool[top][self.worker[top] != 0]).tolist())
         self._pools = {kind: number for kind, number in self._pools.items() if number in present}
-        sizes = dict(
-            zip(
-                *(part.tolist() for part in np.unique(self._pool[top][live], return_counts=True)), strict=True
-            )
-        )
+        numbers, populations = np.unique(self._pool[top][live], return_counts=True)
+        sizes = dict(zip(numbers.tolist(), populations.tolist(), strict=True))
         pools = [(list(hs), list(tags), sizes[n]) for (hs, tags), n in self._pools.items() if n in sizes]
         prompt = live & self.detector.prompt(self.top)
         ids = self.worker[top][prompt], self.worker[top][live & ~prompt], np.array(moving, "u8")
@@ -170,16 +202,11 @@ class Roster:
             self.zones[number] = name
         return number
 
-    def _match(self, need: Need) -> Column:
-        if need not in self._matches:
-            self._matches[need] = np.zeros(len(self.worker), bool)
-            self._matches[need][[slot for slot, hello in self.hellos.items() if _meets(hello, need)]] = True
-        return self._matches[need]
 
-
-def _meets(hello: Hello, need: Need) -> bool:
-    offers = any(name == need.handler and need.version in (None, version) for name, version in hello.handlers)
-    return offers and all(tag in hello.tags for tag in need.tags)
+def meets(worker: Hello | Kind, need: Need) -> bool:
+    versions = [version for handler, version in worker.handlers if handler == need.handler]
+    has_handler = bool(versions) if need.version == ANY_VERSION else need.version in versions
+    return has_handler and all(tag in worker.tags for tag in need.tags)
 
 
 def check_hello(hello: Hello) -> None:

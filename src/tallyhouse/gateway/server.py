@@ -11,9 +11,9 @@ from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.cluster.tasks import linger, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
-from tallyhouse.gateway.core import SLOTS, Gateway
-from tallyhouse.gateway.door import EMPTY_S
-from tallyhouse.gateway.lane import Lane
+from tallyhouse.gateway.core import CONNECTIONS, Gateway
+from tallyhouse.gateway.rebalancer import EMPTY_S
+from tallyhouse.gateway.results import ResultQueue
 from tallyhouse.gateway.sockets import Sockets
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
@@ -31,10 +31,12 @@ class Server:
         self.mesh = Mesh(config, "gateway", index)
         self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
         self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
-        door = self.core.door
-        self.sockets = Sockets(config.listen(WORKER_PORT), config.server_tls, SLOTS, door.connect, door.close)
+        connections = self.core.connections
+        self.sockets = Sockets(
+            config.listen(WORKER_PORT), config.server_tls, CONNECTIONS, connections.connect, connections.close
+        )
         self.stopping = False
-        self._sessions: dict[int, Link] = {}  # where each shard's session came from
+        self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks, not seconds: after our own stall, the links have yet to be read
         self._wake = asyncio.Event()
         self._view(self.mesh.view)
@@ -63,23 +65,27 @@ class Server:
             for (group, _), link in self.mesh.links.items():
                 if group == CATALOG:
                     link.send(census)
-            self.mind_door()
+            self.open_or_close()
 
     async def recall(self) -> None:
         """Results too old for a shard's memory get their outcomes from its history."""
         while True:
-            lanes = [(shard, lane) for shard, lane in self.core.lanes.items() if lane.has_retired]
-            await asyncio.gather(*(self._recall(shard, lane) for shard, lane in lanes))
-            await asyncio.sleep(0.01 if lanes else IDLE_BEAT_S)
+            queues = [
+                (shard, each.results)
+                for shard, each in self.core.sessions.items()
+                if each.results.has_retired
+            ]
+            await asyncio.gather(*(self._recall(shard, results) for shard, results in queues))
+            await asyncio.sleep(0.01 if queues else IDLE_BEAT_S)
 
-    def mind_door(self) -> None:
+    def open_or_close(self) -> None:
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
-        name, door = self._config.name, self.core.door
+        name, rebalancer = self._config.name, self.core.rebalancer
         node = self.mesh.view.nodes.get(name)
         if self.stopping or (node and node.leaving):
-            door.close_up(f"node {name} is shutting down", at_once=False)
+            rebalancer.close_up(f"node {name} is shutting down", at_once=False)
         else:
-            door.close_up(
+            rebalancer.close_up(
                 f"node {name} reaches no leader" if self._unled >= ADRIFT_LOOKS else "", at_once=True
             )
 
@@ -89,24 +95,24 @@ class Server:
         self._wake.clear()
         self._write()  # a refusal made between steps must not reach its descriptor's next owner
         reads = sockets.poll(now)
-        core.receive(reads)
+        core.receive(reads, now)
         for shard, report in core.step(now):
-            self._sessions[shard].send(report)
-        core.send(monotonic())
+            self._links[shard].send(report)
+        core.send(monotonic(), sockets.backlogged)
         self._write()
         return now, len(reads)
 
     def _write(self) -> None:
         core, sockets = self.core, self.sockets
-        writes, drops = core.mail.writes, core.door.drops
-        core.mail.writes, core.door.drops = [], []
+        writes, drops = core.outbox.writes, core.connections.drops
+        core.outbox.writes, core.connections.drops = [], []
         for spans in writes:
             sockets.write(spans)
-        for slot in drops:
-            sockets.close(slot)
+        for connection in drops:
+            sockets.close(connection)
 
-    async def _recall(self, shard: int, lane: Lane) -> None:
-        if (batch := lane.take_retired()) and len(batch[0]):
+    async def _recall(self, shard: int, results: ResultQueue) -> None:
+        if (batch := results.take_retired()) and len(batch[0]):
             outcomes = np.full(len(batch[0]), Code.RETIRED, "<u4")
             try:
                 outcomes = np.frombuffer(
@@ -114,27 +120,27 @@ class Server:
                 )
             except TallyhouseError:
                 await asyncio.sleep(0.1)
-            lane.answer(batch, outcomes)
+            results.answer(batch, outcomes)
 
     def _authorize(self, token: str) -> None:
         self._config.authorize(token, self.mesh.view, "worker")
 
     def _view(self, view: View) -> None:
-        self.core.door.set_nodes(
+        self.core.connections.set_nodes(
             {name: node.address for name, node in view.nodes.items() if not node.leaving}
         )
 
     def _notice(self, group: int, link: Link, notice: Any) -> None:
         if isinstance(notice, Update):
             self.core.update(group, notice, monotonic())
-            if self.core.lanes[group].session == notice.session:
-                self._sessions[group] = link
+            if self.core.sessions[group].id == notice.session:
+                self._links[group] = link
             self._wake.set()
         elif isinstance(notice, Crowd):
-            self.core.door.balance(notice.nodes)
+            self.core.rebalancer.balance(notice.nodes)
 
     def _closed(self, group: int, link: Link) -> None:
-        if self._sessions.get(group) is link:
+        if self._links.get(group) is link:
             self.core.lose(group)
 
 
@@ -144,7 +150,7 @@ async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
         await stop.wait()
         server.stopping = True
         server.sockets.stop_listening()
-        server.mind_door()
+        server.open_or_close()
         await linger(
-            lambda: server.core.roster.hellos or server.core.door.in_transit(monotonic()), 2 * EMPTY_S
+            lambda: server.core.roster.hellos or server.core.leases.in_transit(monotonic()), 2 * EMPTY_S
         )

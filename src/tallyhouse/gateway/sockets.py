@@ -89,6 +89,11 @@ class Sockets:
     def busy(self) -> bool:
         return bool(self._backlogs)
 
+    @property
+    def backlogged(self) -> list[int]:
+        """The connections that have unsent bytes."""
+        return list(self._backlogs)
+
     def watch(self, action: Callable[[], object] | None) -> None:
         """Have the running loop call it once, when there is something to poll.
 

@@ -13,13 +13,13 @@ from tallyhouse.model.seal import SERIAL_BITS
 class Tickets:
     """A ticket's MAC is an AES CBC-MAC over two blocks: its worker, then its seat.
 
-    The first step is the same for all of a worker's tickets, and is kept as its slot's seed.
+    The first step is the same for all of a worker's tickets, and is kept as its connection's seed.
     """
 
-    def __init__(self, secret: bytes, rng: random.Random, slots: int) -> None:
+    def __init__(self, secret: bytes, rng: random.Random, size: int) -> None:
         key = hmac.digest(secret, b"tickets", "sha256")
         self.encrypt = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update
-        self.seeds = np.zeros(slots, "V16")
+        self.seeds = np.zeros(size, "V16")
         self._secret, self._rng = secret, rng
         self._next = 0
 
@@ -35,8 +35,8 @@ class Tickets:
             raise Unauthorized("this worker's identity was not given by this cluster")
         return int.from_bytes(identity[:8])
 
-    def seed(self, slot: int, worker: int) -> None:
-        self.seeds[slot] = self.encrypt(worker.to_bytes(16))
+    def seed(self, connection: int, worker: int) -> None:
+        self.seeds[connection] = self.encrypt(worker.to_bytes(16))
 
     def _sign(self, worker: bytes) -> bytes:
         return worker + hmac.digest(self._secret, b"worker" + worker, "sha256")[:16]

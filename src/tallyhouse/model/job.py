@@ -16,11 +16,14 @@ ANY_VERSION = "*"
 
 
 class Need(Struct, frozen=True, array_like=True):
-    """What a worker must have to take a seat. A version of None matches any."""
+    """What a worker must have to take a seat. A version of None is that of a handler that states none."""
 
     handler: str
     version: str | None
     tags: tuple[str, ...]
+
+    def at(self, version: str | None) -> "Need":
+        return Need(self.handler, version, self.tags)
 
 
 class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -63,7 +66,8 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def need(self) -> Need:
-        return Need(self.handler, self.version, tuple(sorted(set(self.needs))))
+        """What the workers of any of its rounds have. A round's own need may name a version."""
+        return Need(self.handler, self.version or ANY_VERSION, tuple(sorted(set(self.needs))))
 
     @property
     def worker_needs(self) -> str:

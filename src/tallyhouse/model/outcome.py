@@ -45,3 +45,4 @@ class Code(IntEnum):
 
 
 LAST_FAILURE = Code.ROUND_FULL.value  # NumPy is slow to compare with an enum, so hot code uses `.value`
+BLAMELESS = Code.ABSTAINED, Code.ROUND_FULL  # failures that earn a worker no strike

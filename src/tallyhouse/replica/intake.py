@@ -163,7 +163,7 @@ class Intake:
 
     def _lack_of_workers(self, job: Job) -> str:
         spec = job.spec
-        live = self._leader().offers.eligible(spec)
+        live = self._leader().fleet.eligible(spec)
         if live >= spec.floor_count:
             return ""
         return (

@@ -180,7 +180,7 @@ class Routes:
                 route.via = None
                 if self._make_majority(len(self._reach)):
                     del self._routes[name]
-                    self._shard.detach(name)
+                    self._shard.detach(name, monotonic())
                     self._replica.host.poke()
 
     def _switch(self, name: Name, via: Link) -> None:

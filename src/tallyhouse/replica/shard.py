@@ -229,6 +229,7 @@ class ShardApp(App):
         self.replica.host.set_cramped(bool(blocked))
         self._surroundings.blocked = blocked
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
+        self._surroundings.nodes = sum(not node.leaving for node in self.replica.mesh.view.nodes.values())
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
 
     def _send_clock(self, leader: Leader) -> None:

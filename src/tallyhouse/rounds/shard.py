@@ -39,10 +39,10 @@ class Shard:
         if self.leader:
             self.leader.sessions.attach([name], self.clock.read(now))
 
-    def detach(self, name: Name) -> None:
+    def detach(self, name: Name, now: float) -> None:
         del self._gateways[name]
         if self.leader:
-            self.leader.sessions.detach(name)
+            self.leader.sessions.detach(name, self.clock.read(now))
 
     def report(self, name: Name, report: Report, now: float) -> bool:
         """Returns whether a step is needed sooner than was last asked for."""

@@ -13,10 +13,6 @@ from tallyhouse.model.view import View
 RESULT = np.dtype(
     [("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u4"), ("kind", "<u2"), ("slot", "<u2")]
 )
-CLAIM = np.dtype([("key", "<u8"), ("seat", "<u4"), ("zone", "<u2"), ("state", "<u2")])
-# A claim's states: the seat's worker is live, or is not; no worker was free for it; its task has yet to go
-# out; it had a worker here, who may hold it still through another gateway.
-OWED, SILENT, VACANT, QUEUED, LEFT = range(5)
 NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 
 LEAD_BEAT_S = 0.04  # how often a front hears a leader, and a leader with open rounds hears a gateway
@@ -29,11 +25,16 @@ TICK_SLACK_S = 0.002  # ticks this close are served together
 HURRY_S = 0.05  # for a leader's hurry to reach the workers
 CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists
+ROOM_DEPTHS = 1, 2, 4, 8, 16, 32, 64, 128, 256  # see Supply
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
 
 
 def round_key(job: int, number: int) -> int:
     return job << 32 | number
+
+
+def job_of(key: int) -> int:
+    return key >> 32
 
 
 class Notice(Struct, tag=True, array_like=True):
@@ -60,39 +61,48 @@ class Clock(Notice):
     now: float
 
 
-class Ask(Struct, array_like=True):
-    """Fill these seats of a round. Times are on the shard's clock."""
+class Terms(Struct, array_like=True, gc=False):
+    """What a gateway needs to make a round's tasks. Times are on the shard's clock."""
 
-    key: int
-    seats: bytes  # 32 bits each
     need: Need
     job: str
+    key: str | None
     input: bytes
     start: float
     due: float
     hold: float
     expires: float
-    # Offer only to workers that cannot hold a seat in this round from an earlier connection: those new to
-    # the cluster, or connected before the Report with this stamp. None lifts the rule.
-    stamp: float | None
     lull: float = math.inf  # from then results may be held again, unless the round is hurried
+    priority: int = 0
+    weight: float = 1.0
 
 
-class Sealed(Struct, array_like=True):
+class FillSeats(Struct, array_like=True, gc=False):
+    """Changes which of a round's seats wait at this gateway for its workers. Seats are wire.bitmaps."""
+
     key: int
-    cancel: bytes  # seats still owed whose results would be refused
-    blame: bytes  # seats that failed, or went unanswered to the deadline, while others were answered
-    cause: str  # the commonest reason among those
+    add: bytes = b""
+    terms: Terms | None = None  # only with a round's first seats in a session, so an input is sent once
+    withdraw: bytes = b""  # seats to give back, unless they have found workers
+    answered: bytes = b""  # 64-bit ids of workers that have had a seat in the round, perhaps elsewhere
+
+
+class Sealed(Struct, array_like=True, gc=False):
+    key: int
+    cancel: bytes = b""  # seats still owed whose results would be refused
+    overdue: bytes = b""  # seats that went unanswered to the deadline, while others were answered
+    failure: str = ""  # the commonest reason of its failed seats, if their workers are to blame
 
 
 class Update(Notice):
     """From a shard's leader to a gateway. A session lasts while neither gives the other up."""
 
     session: tuple[int, int]  # the term, and a number that rises within it
-    start: list[int] | None = None  # starts the session: the open rounds. Resend results, claim seats afresh.
+    serial: int = 1  # counts the session's updates
+    start: list[int] | None = None  # starts the session: the open rounds. Send all results and seats again.
     needs: list[Need] | None = None  # what to report supply for, when that changes
     outcomes: list[bytes] = []  # 32 bits for each result, for each Report that had any, in order
-    asks: list[Ask] = []
+    fills: list[FillSeats] = []
     sealed: list[Sealed] = []
     opened: list[int] = []  # rounds; their jobs' waiting results should be sent again
     ended: list[int] = []  # jobs; likewise
@@ -102,18 +112,51 @@ class Update(Notice):
     tick: float | None = None  # when to send the next report, with news or without; the leader waits for it
 
 
+class RoundSeats(Struct, array_like=True, gc=False):
+    """All that one gateway knows of one round's seats. It replaces what the gateway said of it before."""
+
+    key: int
+    fills: int = 0  # how many of this session's FillSeats for the round it reflects
+    waiting: bytes = b""  # for a worker to come free
+    running: bytes = b""  # held by a live worker, who may have answered already
+    unsure: bytes = b""  # held by a worker that the gateway cannot judge, such as one that is reconnecting
+    offered: bytes = b""  # given to a worker, who has not given it back
+    returned: bytes = b""  # given back by a worker that could not take it, as it has another in the round
+    withdrawn: bytes = b""  # given back to the leader without having found a worker
+    seated: int = 0  # the workers in `Supply.able` that have had a seat in the round
+    zones: dict[str, bytes] = {}  # the seats of each zone's workers
+
+
+class Supply(Struct, array_like=True, frozen=True, gc=False):
+    """A gateway's workers that meet one need."""
+
+    live: int = 0
+    able: int = 0  # the live ones that could take a seat once free: not draining, and not benched
+    free: int = 0  # the able ones that have a free slot
+    unsure: int = 0  # workers that are between two connections, or cannot be judged
+    # For each of ROOM_DEPTHS, the seats that so many new rounds could have at once. A worker that is full of
+    # tasks past their deadlines counts as having one slot, since no round should wait to start for those.
+    room: tuple[int, ...] = (0,) * len(ROOM_DEPTHS)
+    given: int = 0  # tasks that the live ones have had, from any shard
+
+
 class Report(Notice):
     """From a gateway to a shard's leader."""
 
     session: tuple[int, int]  # the term, and a number that rises within it
-    stamp: float  # the gateway's own clock
+    serial: int  # counts the session's reports
+    # The leader has now been told all that the gateway's workers had sent by then, on the shard's clock.
+    known_at: float
+    open_for: float | None  # seconds for which it has taken workers without a break; None while it does not
+    applied: int = 0  # the serial of the last update that it has applied
+    out_of_step: bool = False  # it missed an update, and needs a new session
     results: bytes = b""
     blobs: bytes = b""  # a MessagePack array of them, if any, which the leader reads in place
     names: dict[int, str] = {}  # of workers that the shard may not know
-    claims: bytes = b""
-    zones: list[str] = []  # what the claims' zone numbers mean
-    supply: list[tuple[Need, int, int]] | None = None  # live workers that match, and how many have room
-    open: bool = True  # False asks that no more seats be sent, as the gateway is shutting down
+    rounds: list[RoundSeats] = []  # those that changed
+    more: bool = False  # other rounds have changed too, and come next
+    supply: list[tuple[Need, Supply]] = []  # those that changed
+    dropped: list[Need] = []  # whose supply it no longer counts, such as a version with no workers left
 
 
 class Census(Notice):

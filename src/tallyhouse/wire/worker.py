@@ -23,6 +23,7 @@ HURRY = 21  # empty: a round is slower than usual, so the tasks that you have no
 BEAT_S = 0.25  # a worker sends some frame at least this often
 GATEWAY_BEAT_S = 0.9  # and a gateway this often
 GATEWAY_SILENT_S = 1.5  # after which a worker tries another node
+RECONNECT_S = 0.75  # in which a worker whose connection has closed may be on its way to another node
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
 

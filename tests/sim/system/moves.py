@@ -33,7 +33,7 @@ class Moves(Failovers):
         gateway = process.gateway
         if slots := sorted(slot for slot in gateway.roster.hellos if gateway.roster.live[slot]):
             for slot in self._some(slots):
-                gateway.door._move(slot, process.time())
+                gateway.connections.move(slot, [], process.time())
 
 
 class Moving(Crowded):

@@ -155,7 +155,8 @@ def honest_status(seen):
             "its quorum": seal.closed_by != "quorum" or status == "complete",
             "its deadline": seal.closed_by != "deadline" or seal.elapsed > seal.deadline - 1e-6,
             "its closing rule": seal.closed_by in ("deadline", plan.spec.close)
-            or plan.spec.close == "decided",
+            or plan.spec.close == "decided"
+            or (seal.closed_by == "exhausted" and seal.fresh + seal.failed == seal.fanout),
         }
         for people in seen.contributors.get((job, number), [])[:1]:
             fresh = sum(work.origin == number for work in people)

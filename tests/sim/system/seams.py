@@ -108,14 +108,14 @@ class InlineArchive(Archive):
 
 
 def _gateway(*arguments):
-    here().gateway = Gateway(*arguments, slots=SLOTS)
+    here().gateway = Gateway(*arguments, size=SLOTS)
     return here().gateway
 
 
 class Sockets:
     """A gateway's worker connections. Bytes gather here even while its process is paused."""
 
-    busy = False
+    busy, backlogged = False, ()
 
     def __init__(self, where, tls, slots, opened, closed):
         self._opened, self._closed, self._process = opened, closed, here()

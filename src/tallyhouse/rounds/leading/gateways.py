@@ -1,39 +1,91 @@
-"""The leader's sessions with gateways, and how a round's seats are dealt among them."""
+"""The leader's session with one gateway, and how a round's seats are dealt among them."""
 
 import math
 import random
 from dataclasses import dataclass, field
 
+from tallyhouse import limits
 from tallyhouse.model.job import Need
-from tallyhouse.wire.mesh import Update
+from tallyhouse.wire.mesh import Report, Supply, Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
 SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
+NO_SUPPLY = Supply()
+INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,
+SMALL_INPUT_BYTES = 4096  # not counting those under this size
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Session:
     name: Name
     id: tuple[int, int]
-    number: int  # stands for it in the seats' column, and passes to a session that replaces it
     heard: float
-    update: Update | None  # being filled, to be sent after this step
-    stamp: float | None = None  # of its last report
-    silent: bool = False
-    open: bool = True
-    supply: dict[Need, tuple[int, int]] = field(default_factory=dict)
+    known_at: float  # it has told the leader all that it knew then
+    update: Update | None = None  # being filled, to be sent after this step
+    updated_at: float = -math.inf
+    updates: int = 0  # sent,
+    reports: int = 0  # and heard
+    lost: bool = False
+    is_prompt: bool = True
+    has_told_all: bool = False  # of the seats that it had when the session began
+    opened_at: float | None = None  # since when it has been taking workers
+    supply: dict[Need, Supply] = field(default_factory=dict)
+    promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
+    unread_inputs: list[tuple[int, int]] = field(default_factory=list)  # an update's serial, and bytes
+
+    @property
+    def number(self) -> int:
+        return self.id[1]
+
+    @property
+    def has_workers(self) -> bool:
+        return any(supply.live or supply.unsure for supply in self.supply.values())
 
     @property
     def next_update(self) -> Update:
         if self.update is None:
-            self.update = Update(self.id)
+            self.update = Update(self.id, self.updates + 1)
         return self.update
 
-    def offers(self, need: Need) -> tuple[int, int]:
-        """Its live workers that match, and how many of them have room."""
-        return self.supply.get(need, (0, 0)) if self.open and not self.silent else (0, 0)
+    def take_update(self, clock: float) -> Update:
+        update, self.update = self.next_update, None
+        update.clock, self.updates, self.updated_at = clock, update.serial, clock
+        return update
+
+    def hear(self, report: Report, clock: float) -> None:
+        self.reports, self.heard = report.serial, clock
+        self.known_at = max(self.known_at, min(clock, report.known_at))
+        self.has_told_all |= not report.more
+        self.opened_at = None if report.open_for is None else clock - report.open_for
+        for need, supply in report.supply:
+            self.promised.pop(need, None)
+            self.supply[need] = supply
+        for need in report.dropped:
+            del self.supply[need]
+        if self.unread_inputs:
+            self.unread_inputs = [sent for sent in self.unread_inputs if sent[0] > report.applied]
+
+    def offers(self, need: Need) -> Supply:
+        """The workers of a gateway that is closing are on their way to others."""
+        supply = self.supply.get(need, NO_SUPPLY)
+        return (
+            supply if self.opened_at is not None else Supply(supply.live, unsure=supply.able + supply.unsure)
+        )
+
+    def idle_workers(self, need: Need) -> int:
+        """How many seats of one round it could give out at once, as far as the leader can tell."""
+        supply = self.offers(need)
+        return max(0, min(supply.free, supply.room[-1] - self.promised.get(need, 0))) if self.is_prompt else 0
+
+    def can_take_input(self, size: int) -> bool:
+        return size < SMALL_INPUT_BYTES or sum(sent for _, sent in self.unread_inputs) < INPUT_WINDOW_BYTES
+
+    def count_input(self, size: int) -> None:
+        """For an input that will go in its next update, or in the one after."""
+        if size >= SMALL_INPUT_BYTES:
+            self.unread_inputs.append((self.updates + 1, size))
 
 
 def preferred(sessions: list[Session], need: Need, seats: int, place: tuple[int, int]) -> list[Session]:
@@ -41,7 +93,7 @@ def preferred(sessions: list[Session], need: Need, seats: int, place: tuple[int,
 
     `place` is its index among so many shards. Arcs end where others start, so all gateways lie in as many.
     """
-    able = [session for session in sessions if session.offers(need)[1]]
+    able = [session for session in sessions if session.idle_workers(need)]
     if len(able) <= SMALL_CLUSTER:
         return able
     index, shards = place
@@ -50,7 +102,7 @@ def preferred(sessions: list[Session], need: Need, seats: int, place: tuple[int,
     chosen, supply = [], 0
     for session in able[start:] + able[:start]:
         chosen.append(session)
-        supply += session.offers(need)[1]
+        supply += session.idle_workers(need)
         if len(chosen) >= end - start and supply >= 2 * seats:
             break
     return chosen

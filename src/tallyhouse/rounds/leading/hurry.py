@@ -6,47 +6,34 @@ A round that is still open by then hurries them.
 import math
 import statistics
 
-from tallyhouse.rounds.leading.seats import OWED, SILENT, Seating, Seats
+from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.sessions import Sessions
-from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.columns import true_at
+from tallyhouse.rounds.replicated.state import Job, Round
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import HURRY_S
 
 TRANSIT_S = 0.03  # of a result, from its worker to the log
 
 
-class Hurry:
-    def __init__(self, seats: Seats, sessions: Sessions) -> None:
-        self._seats, self._sessions = seats, sessions
-        self._at: dict[int, float] = {}  # by round: when it counts as slow
+def slow_at(job: Job, round_: Round) -> float:
+    """When a round that is still open should hurry its workers."""
+    at = round_.started + _usual_s(job)
+    return at if at + HURRY_S < round_.due else math.inf
 
-    def lull(self, job: Job, seating: Seating) -> float:
-        """From when a round's results may wait for their workers' next frames."""
-        return min(self._slow_at(job, seating) + HURRY_S, seating.round.due)
 
-    def look(self, job: Job, seating: Seating, clock: float) -> float:
-        """Hurry a slow round's unanswered seats, once. Returns when to look again."""
-        if clock < (at := self._slow_at(job, seating)):
-            return at
-        key, state = seating.round.key, self._seats.state(seating)
-        self._at[key] = math.inf
-        seating.rest_until(math.inf)
-        seats = true_at((state == OWED) | (state == SILENT)).astype("<u4")
-        holders = self._seats.gateway(seating)[seats]
-        for session in self._sessions:
-            if len(theirs := seats[holders == session.number]):
-                session.next_update.hurry.append((key, theirs.tobytes(), seating.round.started))
-        return math.inf
+def lull_at(open_round: OpenRound) -> float:
+    """From when a round's results may wait for their workers' next frames."""
+    return min(open_round.slow_at + HURRY_S, open_round.round.due)
 
-    def _slow_at(self, job: Job, seating: Seating) -> float:
-        round_ = seating.round
-        if round_.key not in self._at:
-            if len(self._at) > 2 * len(self._seats.open):
-                self._at = {key: at for key, at in self._at.items() if key in self._seats.open}
-            at = round_.started + _usual_s(job)
-            self._at[round_.key] = at if at + HURRY_S < round_.due else math.inf
-            seating.rest_until(self._at[round_.key])
-        return self._at[round_.key]
+
+def hurry(open_round: OpenRound, sessions: Sessions) -> None:
+    """Hurry the workers of a slow round's unanswered seats, once."""
+    round_, seats = open_round.round, open_round.seats
+    open_round.slow_at = math.inf
+    for session in sessions:
+        share = seats.shares.get(session.number)
+        if share and (theirs := (share.offered | share.queued) & ~seats.fresh):
+            session.next_update.hurry.append((round_.key, bitmaps.pack(theirs), round_.started))
 
 
 def hold_s(job: Job) -> float:

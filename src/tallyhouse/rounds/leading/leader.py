@@ -11,25 +11,29 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Overloaded
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.leading import capacity, sealing
+from tallyhouse.rounds.leading import capacity
+from tallyhouse.rounds.leading.admission import Admission
+from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Name, Session
-from tallyhouse.rounds.leading.offers import REFILL_S, Deal, Offers
+from tallyhouse.rounds.leading.hurry import slow_at
+from tallyhouse.rounds.leading.offers import Offers, Orders
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.pace import Pacer
 from tallyhouse.rounds.leading.schedule import Schedule, starts
-from tallyhouse.rounds.leading.seats import Seating, Seats
 from tallyhouse.rounds.leading.sessions import TAKEOVER_S, Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.leading.tending import ENTRY_BYTES, Tended, Tending
 from tallyhouse.rounds.leading.verdicts import Routes, decide
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Command, Entry, Open
 from tallyhouse.rounds.replicated.machine import Answer, Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Sealed, Update
+from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Update, job_of
+from tallyhouse.wire.worker import RECONNECT_S
 
-ENTRY_BYTES = 4 * limits.MIB
+RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
 
@@ -42,8 +46,7 @@ class _Pending:
 
     replies: list[Reply] = field(default_factory=list)  # for its commands, then for barriers
     outcomes: list[tuple[Session, bytes]] = field(default_factory=list)
-    sealed: list[Sealed] = field(default_factory=list)
-    refills: list[tuple[Seating, Deal]] = field(default_factory=list)
+    tended: Tended = field(default_factory=Tended)
 
 
 class Leader:
@@ -58,11 +61,16 @@ class Leader:
         rng: random.Random,
     ) -> None:
         self.term = term
-        self.seats = Seats()
-        self.sessions = Sessions(term, self.seats, surroundings, clock)
-        self.offers = Offers(self.seats, self.sessions, surroundings, rng)
-        self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
+        self.rounds = OpenRounds()
+        self.sessions = Sessions(term, self.rounds, surroundings, not machine.clock, clock)
+        self.fleet = Fleet(machine, self.sessions, rng)
+        self._machine, self._surroundings = machine, surroundings
+        offers = Offers(machine, self.sessions, self.fleet, surroundings, rng)
+        self._tending = Tending(
+            cluster, machine, self.rounds, self.sessions, self.fleet, offers, surroundings
+        )
         self._schedule = Schedule(machine.jobs)
+        self._admission = Admission(machine.jobs, self.fleet, self._must_wait)
         self._pacer = Pacer(machine, surroundings, clock)
         self._review_jobs()
         self._reports: deque[tuple[Session, Report]] = deque()
@@ -72,19 +80,25 @@ class Leader:
         self._pending = _Pending()
         self._next_look = 0.0
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
-        for round_ in machine.open.values():
-            self.seats.inherit(round_, machine.sheets[round_.key].cells, clock)
+        for job in machine.jobs.values():
+            self._admission.review(job)
+        for key, round_ in machine.open.items():
+            open_round = self.rounds.inherit(round_, machine.sheets[key], clock)
+            open_round.slow_at = slow_at(machine.jobs[job_of(key)], round_)
         self.sessions.attach(gateways, clock)
 
     def report(self, name: Name, report: Report, clock: float) -> bool:
-        """Returns whether its gateway had been given up, and so is now due an update."""
+        """Returns whether its session has been replaced, so that the gateway is now due an update."""
         session = self.sessions[name]
         if not self.sessions.hear(session, report, clock):
-            return session.silent
+            return session.lost
         self._pacer.heard(session.number, clock)
         if report.results:
             self._reports.append((session, report))
-        if report.results or report.claims or self.sessions.takeover_ends:
+        if report.supply or report.dropped:
+            self.fleet.recount()
+        may_admit = report.supply and self._admission.has_jobs
+        if report.results or report.rounds or may_admit or self.sessions.takeover_ends:
             self._next_look = 0.0
         return False
 
@@ -108,12 +122,14 @@ class Leader:
             reply(NotLeader("the shard's leader changed"))
 
     def updates(self, clock: float) -> list[tuple[Name, Update]]:
-        ready = [(s.name, s.update) for s in self.sessions if s.update is not None]
-        pace = self._pacer.pace(clock) if ready else 0.0
-        for name, update in ready:
-            update.clock, update.pace, update.tick = clock, pace, self._pacer.tick
-            self.sessions[name].update = None
-        return ready
+        """While rounds are open each gateway gets one now and then, since it dates its reports by them."""
+        stale_at = clock - IDLE_BEAT_S if self.rounds.by_key else -math.inf
+        due = [session for session in self.sessions if session.update or session.updated_at < stale_at]
+        updates = [(session.name, session.take_update(clock)) for session in due]
+        pace = self._pacer.pace(clock) if updates else 0.0
+        for _, update in updates:
+            update.pace, update.tick = pace, self._pacer.tick
+        return updates
 
     @property
     def wake_at(self) -> float:
@@ -127,88 +143,102 @@ class Leader:
     def propose(self, clock: float) -> Entry | None:
         if clock < self.wake_at:
             return None
-        self.sessions.judge(clock)
         entry, pending = Entry(FORMAT, clock), _Pending()
-        self._admit(entry, pending)
-        self._next_look = min(clock + LEAD_BEAT_S, self.sessions.takeover_ends or math.inf)
-        self._tend_rounds(entry, pending)
-        self._open_rounds(entry)
+        self._decide_results(entry, pending)
+        self.sessions.judge(bool(self._reports), clock)
+        self.fleet.recount()
+        tended = pending.tended = self._tending.tend(entry)
+        self._start_rounds(entry)
         self._take_commands(entry, pending)
-        busy = pending.outcomes or pending.replies or entry.seals or entry.opens or entry.skips or entry.mixed
-        if not busy and not self._has_chores(clock):
+        self._next_look = min(clock + LEAD_BEAT_S, self.sessions.takeover_ends or math.inf, self._next_timer)
+        has_news = pending.outcomes or pending.replies or tended.orders
+        if not (has_news or entry.seals or entry.opens or entry.skips or self._has_chores(clock)):
             self._pacer.found_nothing(clock)
             return None
-        self._pending, entry.offered = pending, self.seats.take_unlogged()
+        self._pending = pending
+        entry.seats |= self.rounds.take_logs(tended.orders, tended.sealed)
         behind = self._reports or self.sessions.takeover_ends
         self._pacer.proposed([] if behind else [session.number for session, _ in pending.outcomes], clock)
         return entry
 
     def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
         pending, self._pending = self._pending, _Pending()
-        jobs = self._machine.jobs
         for session, outcomes in pending.outcomes:
             session.next_update.outcomes.append(outcomes)
-        for sealed in pending.sealed:
-            self.seats.remove(sealed.key)
-            self._schedule.review(jobs[sealed.key >> 32])
-        new = len(self._machine.open) - len(self.seats.open)
-        keys = list(itertools.islice(reversed(self._machine.open), new))[::-1]
-        opened = {key >> 32 for key in keys}
-        for key in keys:
-            round_ = self._machine.open[key]
-            seating = self.seats.add(round_, max(clock, round_.started) + REFILL_S)
-            self.offers.first(jobs[key >> 32], seating)
-        for seating, dealt in pending.refills:
-            self.offers.ask(jobs[seating.round.key >> 32], seating, dealt, first=False)
-        touched = {*opened, *(skip.job for skip in entry.skips)}
-        touched.update(c.call.job if isinstance(c, CheckedSubmit) else c.job for c in entry.commands)
-        for job_id in touched.union(seal.job_id for seal in entry.seals):
-            self._routes.pop(job_id, None)
-        for job_id in touched & jobs.keys():
-            self._schedule.review(jobs[job_id])
-        changed = any(not isinstance(command, CheckedSubmit) for command in entry.commands)
-        needs = self.sessions.needs
-        if changed:
-            self._review_jobs()
-        if needs != self.sessions.needs:
-            self._supply_due = clock + TAKEOVER_S
-        ended = [job_id for job_id in touched if changed and job_id in jobs and jobs[job_id].ended]
-        for session in self.sessions:
-            if session.silent:
-                continue
-            if pending.sealed:
-                session.next_update.sealed += pending.sealed
-            if opened or ended:
-                session.next_update.opened += keys
-                session.next_update.ended += ended
-            if needs != self.sessions.needs:
-                session.next_update.needs = self.sessions.needs
-        self._next_look = min(
-            self._next_look, self._schedule.next_at, clock + REFILL_S if opened else math.inf
-        )
-        if self._reports or self._commands:
+        for key in pending.tended.sealed:
+            self.rounds.remove(key)
+        for orders in pending.tended.orders.values():
+            _send(orders)
+        opened = self._follow_openings(clock)
+        news = [*opened, *pending.tended.orders]  # late work waits for a round, and for its version
+        self._follow_jobs(entry, {job_of(key) for key in (*news, *pending.tended.sealed)}, clock)
+        if news or pending.tended.sealed:
+            for session in self.sessions:
+                session.next_update.opened += news
+                session.next_update.sealed += pending.tended.sealed.values()
+        self._next_look = min(self._next_look, self._next_timer)
+        if self._reports or self._commands or (self._admission.has_jobs and (entry.opens or entry.commands)):
             self._next_look = 0.0
         for index, reply in enumerate(pending.replies):
             reply(answers[index] if index < len(answers) else None)
 
+    @property
+    def _next_timer(self) -> float:
+        return min(self.rounds.next_look, self._schedule.next_at)
+
+    def _follow_openings(self, clock: float) -> list[int]:
+        """Deals the seats of the rounds that the entry opened, and returns their keys."""
+        machine = self._machine
+        count = len(machine.open) - len(self.rounds.by_key)
+        keys = list(itertools.islice(reversed(machine.open), count))[::-1]
+        for key in keys:
+            open_round = self.rounds.add(machine.open[key])
+            open_round.slow_at = slow_at(machine.jobs[job_of(key)], open_round.round)
+            _send(self._tending.start(open_round, clock))
+        return keys
+
+    def _follow_jobs(self, entry: Entry, with_rounds: set[int], clock: float) -> None:
+        """`with_rounds` are the jobs whose rounds the entry opened, dealt or sealed."""
+        jobs = self._machine.jobs
+        submitted = {command.call.job for command in entry.commands if isinstance(command, CheckedSubmit)}
+        changed = [command.job for command in entry.commands if not isinstance(command, CheckedSubmit)]
+        for job_id in changed:
+            self._admission.withdraw(job_id)
+        for job_id in sorted(with_rounds.union(submitted, changed, (skip.job for skip in entry.skips))):
+            self._routes.pop(job_id, None)
+            if job_id in jobs:
+                self._schedule.review(jobs[job_id])
+                self._admission.review(jobs[job_id])
+        if not changed:
+            return
+        old_needs = self.sessions.needs
+        self._review_jobs()
+        has_new_needs = self.sessions.needs != old_needs
+        if has_new_needs:
+            self._supply_due = clock + TAKEOVER_S
+        ended = [job_id for job_id in changed if job_id in jobs and jobs[job_id].ended]
+        for session in self.sessions if ended or has_new_needs else ():
+            session.next_update.ended += ended
+            session.next_update.needs = self.sessions.needs
+
     def _has_chores(self, clock: float) -> bool:
         """What any entry does, and gets one of its own only when none has come by."""
         machine = self._machine
-        if self.seats.unlogged and machine.clock + LEAD_BEAT_S <= clock:
+        if self.rounds.has_unlogged and machine.clock + LEAD_BEAT_S <= clock:
             return True
         return bool(machine.retiring) and machine.retiring[0][0] + 1 < clock
 
     def _review_jobs(self) -> None:
-        specs = [job.spec for job in self._machine.jobs.values() if not job.ended]
+        specs = [job.spec for job in self._machine.jobs.values() if job.queue or not job.ended]
         specs += [round_.spec for round_ in self._machine.open.values()]
         self.sessions.needs = list(dict.fromkeys(spec.need for spec in specs))
         self._pacer.suit(specs)
 
-    def _admit(self, entry: Entry, pending: _Pending) -> None:
+    def _decide_results(self, entry: Entry, pending: _Pending) -> None:
         taken, size = [], 0
         while self._reports and size < ENTRY_BYTES:
             session, report = self._reports.popleft()
-            if not session.silent:
+            if not session.lost:
                 taken.append((session, report))
                 size += len(report.results) * 8 + len(report.blobs)
                 entry.names |= report.names
@@ -216,60 +246,45 @@ class Leader:
             return
         verdicts = decide(self._machine, [report for _, report in taken], self._routes, entry.clock)
         entry.runs, entry.errors = verdicts.runs, verdicts.errors
-        self.seats.settle(verdicts.runs, verdicts.spares)
+        self.rounds.settle(verdicts.runs)
         pending.outcomes = list(zip([session for session, _ in taken], verdicts.outcomes, strict=True))
 
-    def _tend_rounds(self, entry: Entry, pending: _Pending) -> None:
-        """Rounds are in the order of opening, so a job's next round comes up after its last one closed."""
-        clock, closed, size = entry.clock, set(), 0
-        keys, next_at = self.seats.pressing(clock)
-        self._next_look = min(self._next_look, next_at)
-        for key in keys:
-            seating, job = self.seats.open[key], self._machine.jobs[key >> 32]
-            may_refill = clock >= seating.refill_at and not self.sessions.lacks_claims(seating)
-            if may_refill and (dealt := self.offers.refill(job, seating, clock)):
-                entry.mixed.append(key)
-                pending.refills.append((seating, dealt))
-                continue
-            if key - 1 in self.seats.open and key - 1 not in closed:
-                continue
-            if self.sessions.expects_claims(seating, clock):
-                continue
-            cause = sealing.why_close(self._machine, seating, entry)
-            if cause is None or size > ENTRY_BYTES:
-                self._next_look = min(self._next_look, clock if cause else sealing.closes_by(seating, clock))
-                continue
-            seal = sealing.add_seal(self._cluster, self._machine, self.seats, seating, entry, cause)
-            closed.add(key)
-            size += len(seal.result or b"")
-            last = job.ended and seal.round == job.opened
-            pending.sealed.append(sealing.tell_gateways(seating, seal, last))
-
-    def _open_rounds(self, entry: Entry) -> None:
+    def _start_rounds(self, entry: Entry) -> None:
         clock = entry.clock
         for job in list(self._schedule.due(clock)):
-            if self._awaits_gateways(job, clock):
-                self._schedule.review(job, not_before=clock + REFILL_S / 4)
-                continue
-            skip, times = starts(job, clock, bool(self.refusal))
-            entry.skips += [skip] if skip else []
-            entry.opens += [Open(job.id, started, self.offers.eligible(job.spec)) for started in times]
-            if not skip and not times and self.refusal:
-                self._schedule.review(job, not_before=clock + 0.5)
-        self._next_look = min(self._next_look, self._schedule.next_at)
+            self._start_periodic(job, entry)
+        if self._admission.has_jobs or self._commands:
+            self._admission.begin(self._tending.demand())
+            entry.opens += self._admission.open_queued(clock)
 
-    def _awaits_gateways(self, job: Job, clock: float) -> bool:
-        if self.sessions.expects_gateways(job.next_start if job.spec.every else math.inf, clock):
+    def _start_periodic(self, job: Job, entry: Entry) -> None:
+        clock = entry.clock
+        if self.sessions.expects_gateways(job.next_start, clock) or self._awaits_supply(job.spec, clock):
+            self._schedule.review(job, not_before=clock + RETRY_START_S)
+            return
+        skip, times = starts(job, clock, bool(self.refusal) or self.fleet.lacks_floor(job))
+        if skip:
+            entry.skips.append(skip)
+        for started in times:
+            need = self.fleet.choices(job, job.spec)[0]
+            entry.opens.append(Open(job.id, started, self.fleet.total(need).live, need.version))
+
+    def _awaits_supply(self, spec: JobSpec, clock: float) -> bool:
+        return clock < self._supply_due and self.fleet.is_uncounted(spec)
+
+    def _must_wait(self, spec: JobSpec, clock: float) -> bool:
+        """Whether a submitted input's round would suffer from the coordinator's trouble if it started now."""
+        if (
+            self.refusal
+            or self.sessions.expects_gateways(math.inf, clock)
+            or self._awaits_supply(spec, clock)
+        ):
             return True
-        return clock < self._supply_due and self.offers.awaits_supply(job.spec)
-
-    def _opening(self, job: Job | None, clock: float) -> Open | None:
-        """For a round that may open in the entry that submits it."""
-        if job is None or job.spec.every is not None or job.state != "running":
-            return None
-        if self.refusal or self._awaits_gateways(job, clock):
-            return None
-        return Open(job.id, clock, self.offers.eligible(job.spec))
+        outlook, supply = self.sessions.outlook, self.fleet.total(spec.need)
+        if outlook.outage:
+            return supply.able < spec.fanout
+        may_be_reconnecting = supply.unsure or clock < outlook.lost_at + RECONNECT_S
+        return supply.able < spec.floor_count and bool(may_be_reconnecting)
 
     def _take_commands(self, entry: Entry, pending: _Pending) -> None:
         size, changed = 0, set()
@@ -277,10 +292,15 @@ class Leader:
             command, reply = self._commands.popleft()
             if not isinstance(command, CheckedSubmit):
                 changed.add(command.job)
-            elif command.call.job not in changed:
-                command.opening = self._opening(self._machine.jobs.get(command.call.job), entry.clock)
+            elif command.call.job not in changed and (job := self._machine.jobs.get(command.call.job)):
+                command.opening = self._admission.open_at_once(job, entry.clock)
             entry.commands.append(command)
             pending.replies.append(reply)
             size += len((command.call if isinstance(command, CheckedSubmit) else command).input or b"")
         pending.replies += self._barriers
         self._barriers = []
+
+
+def _send(orders: Orders) -> None:
+    for session, order in orders:
+        session.next_update.fills.append(order)

@@ -1,93 +1,209 @@
-"""Asks gateways to fill seats: all of a new round's, then any that stay vacant or that the floor needs."""
+"""Deals a round's seats among gateways, where they wait for workers to come free.
 
+Seats go first to gateways with idle workers, and then to any that has a worker with no seat in the round.
+A seat is dealt once, and then costs nothing while it waits. It is dealt again only if:
+
+- its gateway was lost, or gave it back because another gateway has an idle worker;
+- it failed, and the quorum's slack cannot cover the round's failures; or
+- it failed or its worker went silent, and the floor needs it.
+"""
+
+import math
 import random
+from typing import NamedTuple
 
 import numpy as np
 
-from tallyhouse.model.job import JobSpec
+from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
+from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session, deal, preferred
-from tallyhouse.rounds.leading.hurry import Hurry, hold_s
-from tallyhouse.rounds.leading.seats import FRESH, OWED, SILENT, UNOFFERED, Seating, Seats, spare_seats
+from tallyhouse.rounds.leading.hurry import hold_s, lull_at
+from tallyhouse.rounds.leading.labels import Labels, label
+from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.seat_table import Share
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import Ask
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
+from tallyhouse.rounds.replicated.state import UNDECIDED
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.columns import Column
+from tallyhouse.wire.mesh import FillSeats, Terms, job_of
 
-REFILL_S = 0.01  # between tries at one round; it doubles while they go on
-REFILL_MAX_S = 0.16
+FLOOR_MARGIN = 1.03
+WITHDRAW_S = 0.05  # in which no idle worker is the reason for more than one seat to be withdrawn
 
-Deal = list[tuple[Session, Column]]
+Orders = list[tuple[Session, FillSeats]]
+
+_NO_SHARE = Share()
+
+
+class Workers(NamedTuple):
+    """Those with no seat in one round."""
+
+    candidates: int  # that could take one
+    absentees: int  # that may be reconnecting
 
 
 class Offers:
     def __init__(
-        self, seats: Seats, sessions: Sessions, surroundings: Surroundings, rng: random.Random
+        self,
+        machine: Machine,
+        sessions: Sessions,
+        fleet: Fleet,
+        surroundings: Surroundings,
+        rng: random.Random,
     ) -> None:
-        self._seats, self._sessions, self._surroundings, self._rng = seats, sessions, surroundings, rng
-        self._hurry = Hurry(seats, sessions)
+        self._machine, self._sessions, self._fleet = machine, sessions, fleet
+        self._surroundings, self._rng = surroundings, rng
+        self._withdrawn: dict[Need, int] = {}  # seats lately, by need
+        self._withdrawn_since = -math.inf
 
-    def eligible(self, spec: JobSpec) -> int:
-        """Live workers that match."""
-        need = spec.need
-        return sum(session.offers(need)[0] for session in self._sessions)
+    def labels(self, open_round: OpenRound) -> Labels:
+        """Workers are counted only if some seat needs one."""
+        evidence = open_round.seats.evidence(self._sessions.outlook, 0, 0)
+        if evidence.queued or evidence.seats & ~evidence.offered:
+            evidence = evidence._replace(**self._unseated(open_round)._asdict())
+        return label(evidence)
 
-    def awaits_supply(self, spec: JobSpec) -> bool:
-        return any(not s.silent and spec.need not in s.supply for s in self._sessions)
+    def decide_version(self, open_round: OpenRound) -> None:
+        """For a round that opened when no worker was live. Dealing its seats logs the choice."""
+        round_ = open_round.round
+        need = self._fleet.choices(self._machine.jobs[job_of(round_.key)], round_.spec)[0]
+        if self._fleet.total(need).able:
+            open_round.need = need
 
-    def first(self, job: Job, seating: Seating) -> None:
-        spec = seating.round.spec
-        need = spec.need
-        sessions = preferred(list(self._sessions), need, spec.fanout, self._surroundings.place)
-        room = [session.offers(need)[1] for session in sessions]
-        self.ask(job, seating, self._deal(seating, np.arange(spec.fanout), sessions, room), True)
+    def second_tries(self, open_round: OpenRound, labels: Labels, clock: float) -> Bitmap:
+        """The failed and silent seats that should go to other workers, if there are any."""
+        round_, seats = open_round.round, open_round.seats
+        spec, failed = round_.spec, labels.failed.bit_count()
+        past_slack = failed - (spec.fanout - spec.quorum_count(spec.fanout)) if failed else 0
+        for_floor = 0
+        if labels.fresh.bit_count() < spec.floor_count:
+            for_floor = failed + labels.silent.bit_count() + labels.unoffered.bit_count() - spare_seats(spec)
+        if past_slack <= 0 and for_floor <= 0:
+            return 0
+        if round_.due - clock < min(hold_s(self._machine.jobs[job_of(round_.key)]), spec.deadline / 4):
+            return 0
+        may_retry = ~(seats.spent | seats.failed_for_good)
+        tries = bitmaps.lowest(labels.failed & may_retry, max(past_slack, for_floor))
+        return tries | bitmaps.lowest(labels.silent & may_retry, for_floor - tries.bit_count())
 
-    def refill(self, job: Job, seating: Seating, clock: float) -> Deal:
-        """Marks seats as owed. Ask for them only once the log says that the round is mixed."""
-        round_, state = seating.round, self._seats.state(seating)
-        spec = round_.spec
-        slow_at = self._hurry.look(job, seating, clock)
-        seating.refill_at = min(slow_at, clock + REFILL_MAX_S / 3)
-        vacant, lacking = seating.count(UNOFFERED), 0
-        if (fresh := seating.count(FRESH)) < spec.floor_count:
-            lost = spec.fanout - fresh - vacant - seating.count(OWED)
-            lacking = min(seating.count(SILENT), lost - spare_seats(spec))
-        if not vacant and lacking <= 0:
-            return []
-        if round_.due - clock < min(hold_s(job), spec.deadline / 4):
-            return []
-        wanted = true_at(state == UNOFFERED)
-        if lacking > 0:
-            wanted = np.concatenate((wanted, true_at(state == SILENT)[:lacking]))
-        need, holders = spec.need, self._seats.gateway(seating)[state >= OWED]
-        sessions = [session for session in self._sessions if session.offers(need)[1]]
-        room = []
-        for session in sessions:
-            matching, free = session.offers(need)
-            room.append(max(0, min(free, matching - int(np.count_nonzero(holders == session.number)))))
-        if not any(room) and len(holders) < spec.floor_count <= self.eligible(spec):
-            room = [1] * len(sessions)  # workers that moved hide a spare one somewhere
-        dealt = self._deal(seating, wanted, sessions, room)
-        seating.refills += bool(dealt)
-        seating.refill_at = min(slow_at, clock + min(REFILL_MAX_S, REFILL_S * 2 ** min(seating.refills, 8)))
-        return dealt
+    def with_workers(self, open_round: OpenRound, labels: Labels, seats: Bitmap) -> Bitmap:
+        """As many of these seats as there are workers for, once the waiting seats have theirs."""
+        return bitmaps.lowest(seats, self._unseated(open_round).candidates - labels.waiting.bit_count())
 
-    def ask(self, job: Job, seating: Seating, dealt: Deal, first: bool) -> None:
-        round_ = seating.round
-        spec = round_.spec
-        times = round_.started, round_.due, round_.started + hold_s(job), round_.expires
-        lull = self._hurry.lull(job, seating) if first else round_.due
-        for session, seats in dealt:
-            stamp = session.stamp if first else None
-            data = seats.astype("<u4").tobytes()
-            ask = Ask(round_.key, data, spec.need, job.name, round_.asked.input, *times, stamp, lull)
-            session.next_update.asks.append(ask)
+    def deal(self, open_round: OpenRound, seats: Bitmap) -> Orders:
+        """Deals as many as gateways can take now."""
+        need, table, size = open_round.need, open_round.seats, len(open_round.round.asked.input)
+        wanted = seats.bit_count()
+        sessions = [
+            session
+            for session in self._sessions
+            if table.shares.get(session.number, _NO_SHARE).has_terms or session.can_take_input(size)
+        ]
+        nearby = set(preferred(sessions, need, wanted, self._surroundings.place))
+        idle = [self._idle(open_round, session) if session in nearby else 0 for session in sessions]
+        counts = deal(idle, wanted, self._rng)
+        if (rest := wanted - sum(counts)) and not self._awaits_window(open_round, sessions):
+            spare = [
+                self._spare(open_round, each) - count for each, count in zip(sessions, counts, strict=True)
+            ]
+            counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
+        orders, answered, all_terms = [], self._answered(open_round), self._terms(open_round)
+        for session, count in zip(sessions, counts, strict=True):
+            if part := bitmaps.lowest(seats, count):
+                seats &= ~part
+                share = table.deal(session.number, part)
+                terms = None if share.has_terms else all_terms
+                if terms:
+                    share.has_terms = True
+                    session.count_input(size)
+                session.promised[need] = session.promised.get(need, 0) + count
+                order = FillSeats(open_round.round.key, bitmaps.pack(part), terms, answered=answered)
+                orders.append((session, order))
+        return orders
 
-    def _deal(self, seating: Seating, seats: Column, sessions: list[Session], room: list[int]) -> Deal:
-        dealt, at = [], 0
-        for session, share in zip(sessions, deal(room, len(seats), self._rng), strict=True):
-            if share:
-                dealt.append((session, seats[at : at + share]))
-                self._seats.give(seating, seats[at : at + share], session.number)
-                at += share
-        return dealt
+    def withdraw(self, open_round: OpenRound, clock: float) -> None:
+        """Ask for the return of waiting seats that another gateway could fill sooner."""
+        need, table = open_round.need, open_round.seats
+        if clock - self._withdrawn_since > WITHDRAW_S:
+            self._withdrawn, self._withdrawn_since = {}, clock
+        spare = sum(self._spare(open_round, session) for session in self._sessions)
+        idle = sum(self._idle(open_round, session) for session in self._sessions) - self._withdrawn.get(
+            need, 0
+        )
+        for session in self._sessions:
+            share = table.shares.get(session.number, _NO_SHARE)
+            if not share.waiting or share.withdrawing:
+                continue
+            hopeless = share.queued.bit_count() - self._candidates(open_round, session)
+            if seats := bitmaps.lowest(share.waiting, min(spare, max(idle, hopeless))):
+                count = seats.bit_count()
+                spare, idle = spare - count, idle - count
+                self._withdrawn[need] = self._withdrawn.get(need, 0) + count
+                table.withdraw(session.number, seats)
+                session.next_update.fills.append(
+                    FillSeats(open_round.round.key, withdraw=bitmaps.pack(seats))
+                )
+
+    def _unseated(self, open_round: OpenRound) -> Workers:
+        spec, need = open_round.round.spec, open_round.need
+        candidates = sum(self._candidates(open_round, session) for session in self._sessions)
+        if self._sessions.outlook.expects_workers(spec.deadline):
+            return Workers(candidates, spec.fanout)
+        unsure = self._fleet.total(need.at(ANY_VERSION) if need.version == UNDECIDED else need).unsure
+        seated = sum(share.unsure.bit_count() for share in open_round.seats.shares.values()) if unsure else 0
+        return Workers(candidates, unsure - seated)
+
+    def _candidates(self, open_round: OpenRound, session: Session) -> int:
+        share = open_round.seats.shares.get(session.number, _NO_SHARE)
+        return max(0, session.offers(open_round.need).able - share.seated)
+
+    def _spare(self, open_round: OpenRound, session: Session) -> int:
+        """Its candidates beyond those that the seats waiting there need."""
+        share = open_round.seats.shares.get(session.number, _NO_SHARE)
+        return max(0, self._candidates(open_round, session) - share.queued.bit_count())
+
+    def _idle(self, open_round: OpenRound, session: Session) -> int:
+        """Where a round's seats have had to wait, the idle workers are those that already have one."""
+        share = open_round.seats.shares.get(session.number, _NO_SHARE)
+        if share.waiting or share.withdrawn:
+            return 0
+        return min(self._spare(open_round, session), session.idle_workers(open_round.need))
+
+    def _awaits_window(self, open_round: OpenRound, able: list[Session]) -> bool:
+        """Whether a gateway with idle workers will be able to take the input in a moment."""
+        return any(session not in able and self._idle(open_round, session) for session in self._sessions)
+
+    def _answered(self, open_round: OpenRound) -> bytes:
+        """A gateway knows of only the seats that it gave out, or that workers still held when they came."""
+        seats = open_round.seats
+        if not seats.fresh and not seats.failed:
+            return b""
+        outcomes = np.frombuffer(self._machine.sheets[open_round.round.key].cells, SEAT_OUTCOME)
+        workers: Column = outcomes["worker"][outcomes["outcome"] != 0]
+        return workers.tobytes()
+
+    def _terms(self, open_round: OpenRound) -> Terms:
+        round_ = open_round.round
+        spec, job = round_.spec, self._machine.jobs[job_of(round_.key)]
+        return Terms(
+            need=open_round.need,
+            job=job.name,
+            key=round_.asked.key,
+            input=round_.asked.input,
+            start=round_.started,
+            due=round_.due,
+            hold=round_.started + hold_s(job),
+            expires=round_.expires,
+            lull=lull_at(open_round),
+            priority=spec.priority,
+            weight=spec.weight,
+        )
+
+
+def spare_seats(spec: JobSpec) -> int:
+    """How many a round can lose before its floor would make it wait for its slowest workers."""
+    return max(0, spec.fanout - math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))

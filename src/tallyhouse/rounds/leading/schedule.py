@@ -1,4 +1,4 @@
-"""Which rounds start when."""
+"""When the rounds of periodic jobs start."""
 
 import heapq
 import math
@@ -27,9 +27,9 @@ class Schedule:
         return self._heap[0][0] if self._heap else math.inf
 
     def review(self, job: Job, not_before: float = 0.0) -> None:
-        if job.state != "running" or not job.has_input:
+        if job.spec.every is None or not may_start(job):
             return
-        at = max(not_before, job.next_start - _ahead(job.spec.every) if job.spec.every else 0.0)
+        at = max(not_before, job.next_start - _ahead(job.spec.every))
         if at < self._at.get(job.id, math.inf):
             self._at[job.id] = at
             heapq.heappush(self._heap, (at, job.id))
@@ -42,12 +42,16 @@ class Schedule:
                 continue
             del self._at[job_id]
             job = self._jobs.get(job_id)
-            if job is None or job.state != "running" or not job.has_input:
+            if job is None or job.spec.every is None or not may_start(job):
                 continue
-            if job.spec.every and job.next_start - _ahead(job.spec.every) > clock:
+            if job.next_start - _ahead(job.spec.every) > clock:
                 self.review(job)
             else:
                 yield job
+
+
+def may_start(job: Job) -> bool:
+    return job.state != "paused" and job.has_input
 
 
 def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[float]]:
@@ -56,8 +60,7 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
     room = 0 if blocked else job.room
     if job.input is None:
         room = min(room, len(job.queue))
-    if spec.every is None:
-        return None, [clock] * room
+    assert spec.every
     count = max(1, math.floor((clock + _ahead(spec.every) - job.next_start) / spec.every) + 1)
     times = range(count)
     if not room:

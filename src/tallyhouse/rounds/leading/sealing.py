@@ -2,68 +2,73 @@
 
 import hashlib
 import math
-from typing import Literal
 
 from msgspec.structs import force_setattr
 
 from tallyhouse.model._packing import pack
-from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.model.seal import SealRecord, Status, digest_of
-from tallyhouse.rounds.leading.seats import FAILED, FRESH, OWED, Seating, Seats
+from tallyhouse.model.outcome import BLAMELESS, Code
+from tallyhouse.model.seal import ClosedBy, SealRecord, Status, digest_of
+from tallyhouse.rounds.leading.labels import Labels
+from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.sheets import Contributions, contributions
-from tallyhouse.wire.mesh import NO_ANSWER, Sealed
-
-Cause = Literal["quorum", "deadline", "decided"]
-_BLAMELESS = (Code.ABSTAINED.reason, Code.ROUND_FULL.reason)
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import Sealed, job_of
 
 
-def why_close(machine: Machine, seating: Seating, entry: Entry) -> Cause | None:
-    round_, clock = seating.round, entry.clock
+def why_close(machine: Machine, open_round: OpenRound, labels: Labels, entry: Entry) -> ClosedBy | None:
+    round_, clock = open_round.round, entry.clock
     spec = round_.spec
     if clock >= round_.due:
         return "deadline"
-    fresh = seating.count(FRESH)
-    if fresh < spec.floor_count or spec.close == "deadline":
+    if spec.close == "deadline":
         return None
-    owed = seating.count(OWED)
+    fresh, owed = labels.fresh.bit_count(), labels.owed.bit_count()
+    if fresh < spec.floor_count:
+        return "exhausted" if labels.fresh | labels.failed == open_round.seats.seats else None
     if spec.close == "decided":
         if spec.aggregate.decided(_held(machine, round_.key, entry).values, spec.fanout - fresh):
             return "decided"
         return None if owed else "quorum"
     if fresh < spec.quorum_count(fresh + owed):
         return None
-    if seating.quorum_at is None:
-        seating.quorum_at = clock
-    return "quorum" if clock >= seating.quorum_at + spec.grace or not owed else None
+    if open_round.quorum_at is None:
+        open_round.quorum_at = clock
+    return "quorum" if clock >= open_round.quorum_at + spec.grace or not owed else None
 
 
-def closes_by(seating: Seating, clock: float) -> float:
+def closes_by(open_round: OpenRound, clock: float) -> float:
     """The next moment at which time alone may close it."""
-    round_ = seating.round
-    graced = math.inf if seating.quorum_at is None else seating.quorum_at + round_.spec.grace
-    return min(round_.due, graced if graced > clock else math.inf)
+    round_ = open_round.round
+    graced = math.inf if open_round.quorum_at is None else open_round.quorum_at + round_.spec.grace
+    return min(at for at in (round_.due, graced, math.inf) if at > clock)
 
 
 def add_seal(
-    cluster: str, machine: Machine, seats: Seats, seating: Seating, entry: Entry, cause: Cause
+    cluster: str,
+    machine: Machine,
+    open_round: OpenRound,
+    labels: Labels,
+    entry: Entry,
+    cause: ClosedBy,
+    wall_time: float,
 ) -> SealRecord:
     """Seal a round in this entry, as it will stand once the entry's own contributions are applied."""
-    round_ = seating.round
+    round_, seats = open_round.round, open_round.seats
     spec = round_.spec
     people, values, arrivals = _held(machine, round_.key, entry)
-    zones, failures = seats.tally(seating)
-    fresh, owed, silent, failed, unoffered = map(sum, zip(*zones.values(), strict=True))
+    fresh, owed = labels.fresh.bit_count(), labels.owed.bit_count()
     assert fresh == sum(arrivals)
     quorum = spec.quorum_count(fresh + owed)
     status: Status = "complete" if fresh >= quorum else "partial" if fresh >= spec.floor_count else "short"
     result = spec.aggregate.combine(values, spec.fanout - fresh) if people else None
     named = spec.aggregate.workers(result) if result else []
+    failures = ((code, failed & labels.failed) for code, failed in sorted(seats.failures.items()))
     seal = SealRecord(
         cluster=cluster,
-        job=machine.jobs[round_.key >> 32].name,
-        job_id=round_.key >> 32,
+        job=machine.jobs[job_of(round_.key)].name,
+        job_id=job_of(round_.key),
         round=round_.number,
         key=round_.asked.key,
         question=round_.question,
@@ -74,9 +79,9 @@ def add_seal(
         quorum=quorum,
         fresh=fresh,
         owed=owed,
-        silent=silent,
-        failed=failed,
-        unoffered=unoffered,
+        silent=labels.silent.bit_count(),
+        failed=labels.failed.bit_count(),
+        unoffered=labels.unoffered.bit_count(),
         late=len(values.kind) - fresh,
         started=round_.started,
         elapsed=entry.clock - round_.started,
@@ -84,12 +89,17 @@ def add_seal(
         skipped=round_.skipped,
         eligible=round_.eligible,
         arrivals=arrivals,
-        zones=zones,
-        failures=failures,
+        zones=_count_by_zone(open_round, labels),
+        failures={Code(code).reason: failed.bit_count() for code, failed in failures if failed},
         errors=round_.errors_with(entry.errors.get(round_.key, [])),
         result=result,
         names={worker: entry.names.get(worker) or machine.names.get(worker)[0] for worker in named},
         contributors=hashlib.sha256(people).digest(),
+        version=round_.version or None,
+        waiting=labels.waiting.bit_count(),
+        unknown=labels.unknown.bit_count(),
+        retried=seats.retried.bit_count(),
+        sealed_at=wall_time,
     )
     force_setattr(seal, "digest", digest_of(seal))
     entry.contributors.append(pack(people))
@@ -97,20 +107,31 @@ def add_seal(
     return seal
 
 
+def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_ended: bool) -> Sealed:
+    """Nobody is blamed for a round that nobody could answer."""
+    round_, sealed = open_round.round, Sealed(open_round.round.key)
+    if job_ended or not round_.carries:
+        sealed.cancel = bitmaps.pack(labels.running | labels.unknown | labels.silent)
+    if seal.fresh and seal.status != "complete" and seal.closed_by == "deadline":
+        sealed.overdue = bitmaps.pack(labels.running)
+    failures = {code: seats for code, seats in open_round.seats.failures.items() if code not in BLAMELESS}
+    if seal.fresh and failures:
+        sealed.failure = Code(max(failures, key=lambda code: failures[code].bit_count())).reason
+    return sealed
+
+
 def _held(machine: Machine, key: int, entry: Entry) -> Contributions:
     return contributions(machine.sheets[key], key, entry.runs)
 
 
-def tell_gateways(seating: Seating, seal: SealRecord, job_ended: bool) -> Sealed:
-    """Nobody is blamed for a round that nobody could answer."""
-    cancel = blame = b""
-    if seal.owed and (job_ended or not seating.round.carries):
-        cancel = seating.seats_in(OWED)
-    causes = {reason: count for reason, count in seal.failures.items() if reason not in _BLAMELESS}
-    guilty = [FAILED + Code[reason.upper()] - FIRST_CODE for reason in causes]
-    if seal.owed and seal.status != "complete" and seal.closed_by == "deadline":
-        causes[NO_ANSWER] = seal.owed
-        guilty.append(OWED)
-    if causes and seal.fresh:
-        blame = seating.seats_in(*guilty)
-    return Sealed(seating.round.key, cancel, blame, max(causes, key=causes.__getitem__, default=""))
+def _count_by_zone(open_round: OpenRound, labels: Labels) -> dict[str, list[int]]:
+    """In the order of model.seal.SEAT_STATES. A seat with no worker is in no zone."""
+    with_worker = ~(labels.waiting | labels.unoffered)
+    zones = {zone: seats & with_worker for zone, seats in open_round.seats.zones().items() if zone}
+    zones[""] = open_round.seats.seats - sum(zones.values())  # no seat is in two
+    states = labels.fresh, labels.owed, labels.silent, labels.failed, labels.unoffered
+    return {
+        zone: [(seats & state).bit_count() for state in states]
+        for zone, seats in sorted(zones.items())
+        if seats
+    }

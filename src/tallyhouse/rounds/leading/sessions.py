@@ -1,34 +1,51 @@
-"""Which gateways a leader believes in: their sessions, its patience with them, and its wait at takeover."""
+"""Which gateways a leader believes in: their sessions, its patience with them, and its wait at takeover.
 
+Slow is not dead. A gateway that is behind is **lagging**: its seats are unknown, and it holds back the
+horizon. It is **lost** only when its link has closed, its whole node is silent to a majority, or it has been
+silent for so long that its workers have left it. Its seats then stay unknown for a grace (see outlook.py).
+"""
+
+import math
 from collections.abc import Iterable, Iterator
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.gateways import Name, Session
-from tallyhouse.rounds.leading.seats import Seating, Seats
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.outlook import LAG_S, OUTAGE_GRACE_S, Outlook
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
+from tallyhouse.wire.worker import GATEWAY_SILENT_S
 
-TAKEOVER_S = 0.12  # how long a new leader waits for gateways to claim the seats of open rounds
-TAKEOVER_STEP_S = 0.01  # and then, at a time, for those that are only slow
+TAKEOVER_S = 0.12  # how long a new leader waits for gateways to report the seats of open rounds,
+TAKEOVER_STEP_S = 0.01  # then, at a time, for those that are only slow,
+MOST_TAKEOVER_S = 1.0  # and in all
 OVERDUE_S = 0.35  # of the second by which a start or seal may be late; another failover needs the rest
-MOST_PATIENCE_S = 1.0  # with a silent gateway; the live count has dropped its workers by then
+MOST_PATIENCE_S = GATEWAY_SILENT_S  # with a silent gateway; its workers have given it up by then
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
+PROMPT_S = 0.1  # a gateway that has been silent for longer is dealt seats only if others have no room
+STEADY_S = 2.0  # for which a gateway must have been taking workers, for their leaving to be their own doing
+FOUNDING_S = 0.5  # gateways of a new cluster that open this close together are not returning from an outage
 
 
 class Sessions:
-    """Iterates over the sessions in order of name."""
+    """Iterates in order of name, over the sessions of gateways that are not lost."""
 
-    def __init__(self, term: int, seats: Seats, surroundings: Surroundings, clock: float) -> None:
+    def __init__(
+        self, term: int, rounds: OpenRounds, surroundings: Surroundings, is_founding: bool, clock: float
+    ) -> None:
         self.needs: list[Need] = []  # what gateways report their supply for
         self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
-        self._term, self._seats, self._surroundings = term, seats, surroundings
+        self.outlook = Outlook(-math.inf, taking_over=True)  # as of the last `judge`
+        self._term, self._rounds, self._surroundings = term, rounds, surroundings
         self._named: dict[Name, Session] = {}
         self._started = 0
         self._looked = self._busy_since = self._led_at = clock
         self._patience = LEAD_SILENT_S
+        self._lost_at = -math.inf if is_founding else clock  # the last leader's gateways may be lost with it
+        self._founded_at = math.inf if is_founding else -math.inf
 
     def __iter__(self) -> Iterator[Session]:
-        return iter(self._named.values())
+        return (session for session in self._named.values() if not session.lost)
 
     def __len__(self) -> int:
         return len(self._named)
@@ -37,85 +54,113 @@ class Sessions:
         return self._named[name]
 
     def attach(self, names: Iterable[Name], clock: float) -> None:
-        """A session that replaces a live one keeps its seats: a new route is no news of any worker."""
+        """Start a session with each, in place of any that it has."""
         for name in names:
             self._started += 1
             session_id = self._term, self._started
-            start = Update(session_id, start=list(self._seats.open), needs=self.needs)
-            session = Session(name, session_id, self._started, clock, start)
-            if (old := self._named.get(name)) and not old.silent:
-                session.number, session.heard, old.silent = old.number, old.heard, True
+            start = Update(session_id, start=list(self._rounds.by_key), needs=self.needs)
+            session = Session(name, session_id, heard=clock, known_at=clock, update=start)
+            if (old := self._named.get(name)) and not old.lost:
+                session.heard, session.known_at = old.heard, old.known_at
+                self._end(old, clock)
             self._named[name] = session
         self._named = dict(sorted(self._named.items()))
 
-    def detach(self, name: Name) -> None:
-        if session := self._named.pop(name, None):
-            self._give_up(session)
+    def detach(self, name: Name, clock: float) -> None:
+        if (session := self._named.pop(name, None)) and not session.lost:
+            self._end(session, clock)
 
     def hear(self, session: Session, report: Report, clock: float) -> bool:
-        """Returns whether the report is of the current session. A gateway given up starts a new one."""
-        if session.silent:
+        """Returns whether this is the session's next report. One that cannot go on is replaced."""
+        if session.lost:
             if clock - session.heard < MOST_PATIENCE_S:  # it was only slow, as others may be
                 self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * (clock - session.heard)))
             self.attach([session.name], clock)
-        if session.silent or report.session != session.id:
+        if session.lost or report.session != session.id or report.serial <= session.reports:
             return False
-        if session.stamp is None and session.number != session.id[1]:
-            self._seats.release(session.number)  # it claims afresh, and an ask may have been lost on the way
-        session.heard, session.stamp, session.open = clock, report.stamp, report.open
-        if report.supply is not None:
-            session.supply = {need: (matching, free) for need, matching, free in report.supply}
-        if report.claims:
-            self._seats.claim(session.number, report.claims, report.zones)
+        if report.serial > session.reports + 1 or report.out_of_step:
+            self.attach([session.name], clock)
+            return False
+        session.hear(report, clock)
+        if report.open_for is None and session.has_workers:
+            self._lost_at = clock
+        is_steady = report.open_for is not None and report.open_for >= STEADY_S
+        self._rounds.hear(session.number, report.rounds, is_steady, clock)
         return True
 
     def expects_gateways(self, start: float, clock: float) -> bool:
         """A round that opened now would go to few gateways, or none. A scheduled start waits little."""
-        return self._may_hold_up(start, clock) and 2 * sum(s.stamp is not None for s in self) <= len(self)
+        return self._may_hold_up(start, clock) and 2 * sum(each.has_told_all for each in self) <= len(self)
 
-    def lacks_claims(self, seating: Seating) -> bool:
-        return bool(self.takeover_ends and self._seats.unclaimed(seating).any())
+    def expects_results(self, due: float, clock: float) -> bool:
+        """An overdue round waits a little for a new leader to hear of the results that gateways hold."""
+        return due <= clock and self._may_hold_up(due, clock)
 
-    def expects_claims(self, seating: Seating, clock: float) -> bool:
-        """Even a round with its quorum, or overdue, waits a little: seats of the long dead count as owed."""
-        due = seating.round.due
-        return self._may_hold_up(due, clock) and (due <= clock or self.lacks_claims(seating))
-
-    def judge(self, clock: float) -> None:
+    def judge(self, has_unread_results: bool, clock: float) -> None:
+        """Give up the gateways that are lost, and bring `outlook` up to date."""
         stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
         self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
         self._looked = clock
-        if not self._seats.open:  # gateways speak less often then
+        if not self._rounds.by_key:  # gateways speak less often then
             self._busy_since = clock
-        busy = self._busy_since + self._patience < clock
-        patience = self._patience if busy else max(self._patience, IDLE_SILENT_S)
+        is_busy = self._busy_since + self._patience < clock
+        patience = self._patience if is_busy else max(self._patience, IDLE_SILENT_S)
         for session in self:
             session.heard = min(clock, session.heard + stalled)
-            if not session.silent and self._is_overdue(session, clock, patience):
-                self._give_up(session)
+            session.is_prompt = clock - max(session.heard, self._busy_since) < PROMPT_S
+            if clock - session.heard >= MOST_PATIENCE_S:
+                self._end(session, clock)
+            elif self._is_gone(session, clock, patience):  # and was, by the time that it missed two reports
+                self._end(session, clock - LEAD_SILENT_S + 2 * LEAD_BEAT_S)
         if self.takeover_ends is not None:
             self._take_over(self.takeover_ends + stalled, clock)
+        horizon = min((session.known_at for session in self), default=-math.inf)
+        self.outlook = Outlook(
+            horizon=-math.inf if has_unread_results else horizon,
+            lagging={session.number for session in self if session.known_at < clock - LAG_S},
+            lost_at=self._lost_at,
+            outage=horizon < self._outage_ends(),
+            taking_over=self.takeover_ends is not None,
+        )
+
+    def _outage_ends(self) -> float:
+        """The grace runs from when most nodes took workers again, or else from when the rest were lost.
+
+        Gateways close when they reach no leader, so this covers restarts and times without a majority alike,
+        and a later leader works out the same time.
+        """
+        opened: dict[str, float] = {}
+        for session in self:
+            if session.opened_at is not None:
+                node = session.name[1]
+                opened[node] = min(session.opened_at, opened.get(node, math.inf))
+        if not opened:
+            return math.inf
+        times, most = sorted(opened.values()), self._surroundings.nodes // 2
+        since = times[most] if len(times) > most else max(times[-1], self._lost_at)
+        if self._founded_at == math.inf and len(times) > most:
+            self._founded_at = since + FOUNDING_S
+        return since + OUTAGE_GRACE_S if since > self._founded_at else -math.inf
 
     def _may_hold_up(self, due: float, clock: float) -> bool:
         return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
 
     def _take_over(self, ends: float, clock: float) -> None:
-        awaited = any(s.stamp is None and not self._is_overdue(s, clock, TAKEOVER_S) for s in self)
-        if clock > self._led_at + MOST_PATIENCE_S:
-            awaited = False  # a gateway that keeps restarting must not hold up deadlines
+        awaited = any(not each.has_told_all and not self._is_gone(each, clock, TAKEOVER_S) for each in self)
+        if clock > self._led_at + MOST_TAKEOVER_S:
+            awaited = False  # a gateway that keeps restarting must not hold up every vacant seat
         if awaited or (not self._named and clock < ends):
             self.takeover_ends = ends if clock < ends else clock + TAKEOVER_STEP_S
-            return
-        self.takeover_ends = None
-        self._seats.release(0)
+        else:
+            self.takeover_ends = None
+            self._rounds.touch(self._rounds.by_key)
 
-    def _is_overdue(self, session: Session, clock: float, patience: float) -> bool:
-        """A gateway that is gone with its whole node is soon given up. Any other may be busy, or cut off."""
-        silence = clock - session.heard
-        return silence >= patience and (
-            silence >= MOST_PATIENCE_S or self._surroundings.is_gone(session.name)
-        )
+    def _is_gone(self, session: Session, clock: float, patience: float) -> bool:
+        """Whether it has gone with its whole node. Any other silent gateway may be busy, or cut off."""
+        return clock - session.heard >= patience and self._surroundings.is_gone(session.name)
 
-    def _give_up(self, session: Session) -> None:
-        session.silent = True
-        self._seats.release(session.number)
+    def _end(self, session: Session, lost_at: float) -> None:
+        if session.has_workers or not session.has_told_all:
+            self._lost_at = max(self._lost_at, lost_at)
+        session.lost = True
+        self._rounds.lose(session.number, lost_at)

@@ -12,4 +12,5 @@ class Surroundings:
     blocked: str = ""  # why no round may open
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
+    nodes: int = 1  # in the cluster, not counting those that are leaving it
     place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards

@@ -11,8 +11,8 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading import _verdicts
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import ERROR_SAMPLES, Round
-from tallyhouse.wire.mesh import Report
+from tallyhouse.rounds.replicated.state import ERROR_SAMPLES, UNDECIDED, Round
+from tallyhouse.wire.mesh import Report, round_key
 
 
 class Verdicts(NamedTuple):
@@ -76,6 +76,9 @@ def destination(machine: Machine, origin: Round) -> int:
         return Code.LATE_REFUSED if spec.late == "refuse" else Code.OTHER_QUESTION
     if job.sealed == job.opened:
         return Code.JOB_CLOSED if job.ended else Code.WAIT
-    if spec.late == "auto" and machine.open[job.id << 32 | job.sealed + 1].question != origin.question:
+    target = machine.open[round_key(job.id, job.sealed + 1)]
+    if spec.late == "auto" and target.version == UNDECIDED:
+        return Code.WAIT
+    if spec.late == "auto" and target.question != origin.question:
         return Code.OTHER_QUESTION
     return job.sealed + 1

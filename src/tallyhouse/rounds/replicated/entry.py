@@ -4,9 +4,10 @@ from msgspec import Struct
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.rounds.replicated.state import SeatLog
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
-FORMAT = 2  # of entries and snapshots. Format 1 lacks only last fields, which have defaults.
+FORMAT = 2  # of entries and snapshots. Format 1 lacks last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
@@ -43,8 +44,8 @@ class Entry(Struct, array_like=True):
     names: dict[int, str] = {}
     runs: bytes = b""  # results with their outcomes: see runs.h
     errors: dict[int, list[str]] = {}  # samples, by round
-    offered: dict[int, bytes] = {}  # by round: a bit for each seat, set once a worker has had its task
-    mixed: list[int] = []  # rounds whose seats are about to be offered again
+    seats: dict[int, SeatLog | bytes] = {}  # by round; format 1 has only a bit for each offered seat
+    mixed: list[int] = []  # used only by format 1
     seals: list[SealRecord] = []
     contributors: list[bytes] = []  # of each seal, packed
     skips: list[Skip] = []

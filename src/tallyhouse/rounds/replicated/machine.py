@@ -15,7 +15,7 @@ from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Op
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
-from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
+from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, UNDECIDED, Job, Queued, Round, SeatLog
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import round_key
@@ -46,8 +46,8 @@ class Machine:
         _sheet.record(self.sheets, entry.runs)
         for key, errors in entry.errors.items():
             self.open[key].errors = self.open[key].errors_with(errors)
-        for key, offered in entry.offered.items():
-            self.open[key].offered = offered
+        for key, seats in entry.seats.items():
+            self._log_seats(self.open[key], seats)
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
             self._seal(seal, contributors)
         for skip in entry.skips:
@@ -77,6 +77,12 @@ class Machine:
         job = records.job_of(record.key)
         return job is not None and record.seq <= self.seq and job not in self.jobs
 
+    def _log_seats(self, round_: Round, seats: SeatLog | bytes) -> None:
+        round_.seats = seats
+        if round_.version == UNDECIDED and isinstance(seats, SeatLog):
+            round_.version = seats.version
+            round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
+
     def _seal(self, seal: SealRecord, contributors: bytes) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
@@ -104,7 +110,7 @@ class Machine:
         round_.sealed = True
         sheet.seal()
         round_.errors.clear()
-        round_.asked, round_.offered = Queued(b"", seal.key, label), b""
+        round_.asked, round_.seats = Queued(b"", seal.key, label), b""
         job.sealed = seal.round
         job.short += seal.status == "short"
         job.partial += seal.status == "partial"

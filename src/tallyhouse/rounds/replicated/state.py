@@ -3,6 +3,7 @@
 import math
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct
 
 from tallyhouse import limits
@@ -11,6 +12,7 @@ from tallyhouse.model.outcome import Code
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
+UNDECIDED = ""  # the version of a round that opened with no worker live, until its seats are dealt
 
 
 class Queued(Struct, array_like=True):
@@ -95,6 +97,18 @@ class Job(Struct, array_like=True):
         )
 
 
+class SeatLog(Struct, array_like=True):
+    """What a new leader must know of an open round's seats, even if their gateways are lost with the old one.
+
+    Seats are wire.bitmaps.
+    """
+
+    zones: dict[str, bytes] = {}  # the seats that have been offered, by their workers' zones
+    retries: list[bytes] = []  # item n has the seats that were dealt again more than n times
+    unsent: bytes = b""  # seats that no worker can have had since their last attempt was counted
+    version: str | None = UNDECIDED
+
+
 class Round(Struct, array_like=True):
     """Kept from its opening until no late work can come from it. Its results are on its sheet."""
 
@@ -107,12 +121,19 @@ class Round(Struct, array_like=True):
     skipped: int
     sealed: bool = False
     errors: list[str] = []  # samples, from failed seats
-    offered: bytes = b""  # as last logged, until the seal
+    seats: SeatLog | bytes = b""  # as last logged, until the seal; see Entry.seats
     version: str | None = ANY_VERSION  # of its workers; None is that of a handler that states no version
 
     @property
     def number(self) -> int:
         return self.key & 0xFFFFFFFF
+
+    @property
+    def seat_log(self) -> SeatLog:
+        if isinstance(self.seats, SeatLog):
+            return self.seats
+        offered = np.unpackbits(np.frombuffer(self.seats, "u1"))  # format 1 has the highest bit first
+        return SeatLog({"": np.packbits(offered, bitorder="little").tobytes()})
 
     @property
     def due(self) -> float:

@@ -17,23 +17,25 @@ DUE_S = GATEWAY_BEAT_S - LOOK_S  # after its last one
 PROMPT_WRITES = 2000  # for outcomes alone, in a burst
 PROMPT_WRITES_PER_S = 250
 
-GIVEN = np.dtype([("seat", "<u4"), ("offer", "<u2"), ("slot", "<u2")])  # as one number, it sorts by slot
+GIVEN = np.dtype(
+    [("seat", "<u4"), ("offer", "<u2"), ("slot", "<u2")]
+)  # as one number, it sorts by connection
 _HURRY = frame(HURRY)
 
 
-class Mail:
+class Outbox:
     def __init__(self, roster: Roster, tickets: Tickets) -> None:
-        slots = len(roster.worker)
+        size = len(roster.worker)
         self.writes: list[Spans] = []  # in order; the owner takes them
         self._roster, self._tickets = roster, tickets
-        self._due = np.zeros(slots)  # when each worker must next get a frame
-        self._hurried = np.full(slots, -np.inf)
-        self._boxes, self._filled = np.zeros(slots * _mail.BOX_BYTES, "u1"), np.zeros(slots, "u1")
+        self._due = np.zeros(size)  # when each worker must next get a frame
+        self._hurried = np.full(size, -np.inf)
+        self._boxes, self._filled = np.zeros(size * _mail.BOX_BYTES, "u1"), np.zeros(size, "u1")
         self._allowance, self._allowed, self._looked = float(PROMPT_WRITES), 0.0, 0.0
 
-    def send(self, slot: int, data: bytes, now: float) -> None:
-        self.writes.append(Spans.of([(slot, data)]))
-        self._due[slot] = now + DUE_S
+    def send(self, connection: int, data: bytes, now: float) -> None:
+        self.writes.append(Spans.of([(connection, data)]))
+        self._due[connection] = now + DUE_S
 
     def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes]], now: float) -> int:
         """Each GIVEN row names one of the offers, each with its shard and key. Returns the frames made."""
@@ -55,24 +57,21 @@ class Mail:
         if redeemed:
             roster.forgive(np.frombuffer(redeemed, np.intp))
 
-    def cancel(self, slots: Column, keys: Column, seats: Column) -> None:
-        rows = np.empty(len(slots), RESULT)
-        rows["key"], rows["seat"], rows["slot"], rows["worker"] = (
-            keys,
-            seats,
-            slots,
-            self._roster.worker[slots],
-        )
+    def cancel(self, connections: Column, key: int, seats: Column) -> None:
+        rows = np.empty(len(connections), RESULT)
+        rows["key"], rows["seat"], rows["slot"] = key, seats, connections
+        rows["worker"] = self._roster.worker[connections]
         self.answer(rows, np.full(len(rows), Code.CANCELLED, "<u4"))
 
-    def hurry(self, slots: Column, starts: Column, now: float) -> None:
+    def hurry(self, connections: Column, start: float, now: float) -> None:
         """One hurry covers all started tasks. A frame for each seat would bury a gateway that is behind."""
-        slots = np.unique(slots[self._hurried[slots] < starts + HURRY_S])
-        self._hurried[slots] = now
-        self.writes.append(Spans.of((slot, _HURRY) for slot in slots.tolist()))
+        connections = np.unique(connections[self._hurried[connections] < start + HURRY_S])
+        self._hurried[connections] = now
+        if len(connections):
+            self.writes.append(Spans.of((connection, _HURRY) for connection in connections.tolist()))
 
-    def discard(self, slot: int) -> None:
-        self._filled[slot], self._hurried[slot] = 0, -np.inf
+    def discard(self, connection: int) -> None:
+        self._filled[connection], self._hurried[connection] = 0, -np.inf
 
     def flush(self, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""
@@ -87,7 +86,7 @@ class Mail:
             due = (self._due[:top] <= now) | (roster.leaving[:top] & (self._filled[:top] != 0))
             self._collect(true_at(due & (roster.worker[:top] != 0)), now)
 
-    def _collect(self, slots: Column, now: float) -> None:
-        if len(slots):
-            self.writes.append(Spans(*_mail.collect(slots, self._boxes, self._filled)))
-            self._due[slots] = now + DUE_S
+    def _collect(self, connections: Column, now: float) -> None:
+        if len(connections):
+            self.writes.append(Spans(*_mail.collect(connections, self._boxes, self._filled)))
+            self._due[connections] = now + DUE_S

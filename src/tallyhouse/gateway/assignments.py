@@ -1,0 +1,228 @@
+"""Which of a gateway's workers hold which seats in one shard's rounds, and which seats wait for a worker.
+
+A **hold** is a worker's id, its lease and a seat. No hold says whether its worker lives: that is read from
+the lease whenever the round is reported, so the report is always the whole truth as this gateway knows it.
+
+- A worker that has had a seat in a round keeps its hold until the round is forgotten, and so is never given
+  another. When it lets the seat go, its hold only loses its lease.
+- A hold does not depend on the gateway having heard of its round. A worker may bring one from elsewhere.
+- A worker and a seat make at most one hold, however often the worker names it.
+"""
+
+import itertools
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tallyhouse.gateway.leases import NO_LEASE, Leases, Standing, connections_of
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.model.fairness import Rank
+from tallyhouse.model.job import DAY
+from tallyhouse.model.outcome import BLAMELESS
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import FillSeats, RoundSeats, Terms
+
+UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
+NO_SEAT = -1  # in the hold of a worker that answered through another gateway
+
+
+def _no_rows() -> Column:
+    return np.zeros(0, "i8")
+
+
+@dataclass(slots=True, eq=False)
+class Assignment:
+    """One round's seats at this gateway."""
+
+    shard: int
+    key: int
+    changed: "dict[int, Assignment]"  # its shard's rounds that are due a report
+    terms: Terms | None = None
+    zero: float = 0.0  # when the shard's clock began, on ours
+    forget_at: float = 0.0  # unless it is known to be open
+    fills: int = 0
+    rank: Rank | None = None  # while the dispatcher has it
+    waiting: Bitmap = 0
+    offered: Bitmap = 0
+    returned: Bitmap = 0
+    withdrawn: Bitmap = 0
+    zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
+    blamed: set[int] = field(default_factory=set)  # the workers that failed their seats by their own fault
+    offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
+    # Its holds.
+    workers: Column = field(default_factory=_no_rows)
+    leases: Column = field(default_factory=_no_rows)
+    seats: Column = field(default_factory=_no_rows)
+
+    def note_change(self) -> None:
+        self.changed[self.key] = self
+
+    def add_holds(self, workers: Column, leases: Column, seats: Column) -> None:
+        self.workers = np.concatenate((self.workers, workers))
+        self.leases = np.concatenate((self.leases, leases))
+        self.seats = np.concatenate((self.seats, seats))
+
+    def mark_offered(self, seats: Bitmap, zone: str) -> None:
+        if self.offered & seats:
+            self.zones = {name: rest for name, held in self.zones.items() if (rest := held & ~seats)}
+        self.zones[zone] = self.zones.get(zone, 0) | seats
+        self.offered |= seats
+        self.waiting &= ~seats
+
+    def hold_of(self, worker: int, seat: int) -> int:
+        """The row of this hold, which is made if there is none."""
+        for row in true_at(self.workers == worker).tolist():
+            if self.seats[row] == seat:
+                return int(row)
+        self.add_holds(np.array([worker]), np.array([NO_LEASE]), np.array([seat]))
+        return len(self.workers) - 1
+
+
+class SeatAssignments:
+    def __init__(self, shard: int, roster: Roster, leases: Leases) -> None:
+        self.open: set[int] = set()  # the rounds that the shard's leader has said are open
+        self.changed: dict[int, Assignment] = {}
+        self._shard, self._roster, self._leases = shard, roster, leases
+        self._rounds: dict[int, Assignment] = {}
+
+    def restart(self, open_rounds: list[int]) -> None:
+        """A new session is told of every round."""
+        self.open = set(open_rounds)
+        for key, round_ in self._rounds.items():
+            round_.fills = round_.withdrawn = 0
+            if key not in self.open:
+                round_.waiting = 0
+            round_.note_change()
+
+    def fill(self, order: FillSeats, zero: float) -> Assignment:
+        round_ = self._round(order.key)
+        round_.fills += 1
+        round_.terms, round_.zero = order.terms or round_.terms, zero
+        added, withdrawn = bitmaps.unpack(order.add), bitmaps.unpack(order.withdraw) & round_.waiting
+        round_.waiting = round_.waiting & ~withdrawn | added
+        round_.withdrawn = (round_.withdrawn | withdrawn) & ~added
+        if order.answered:
+            answered = np.frombuffer(order.answered, "<i8")
+            here = answered[np.isin(answered, self._roster.worker[: self._roster.top].view("i8"))]
+            if len(unknown := np.setdiff1d(here, round_.workers)):
+                round_.add_holds(unknown, np.full(len(unknown), NO_LEASE), np.full(len(unknown), NO_SEAT))
+        return round_
+
+    def adopt(self, rows: Column, now: float) -> None:
+        """Seats that workers say they still hold. Each RESULT row's word is the milliseconds that it has."""
+        roster = self._roster
+        named = zip(*(rows[name].tolist() for name in ("key", "worker", "seat", "slot")), strict=True)
+        distinct = dict(zip(named, rows["word"].tolist(), strict=True))
+        for (key, worker, seat, connection), left_ms in distinct.items():
+            round_, due = self._round(key), now + min(left_ms / 1000, DAY)
+            row = round_.hold_of(worker, seat)
+            round_.leases[row] = self._leases.of_connection[connection]
+            round_.mark_offered(1 << seat, roster.zones[roster.zone[connection]])
+            round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
+            roster.busy_until[connection] = max(roster.busy_until[connection], due)
+            round_.note_change()
+
+    def release(self, rows: Column) -> None:
+        """Seats that workers give up. One that is not draining does so because it has another."""
+        draining = self._roster.leaving[rows["slot"]] & ~self._roster.moving[rows["slot"]]
+        self._end_holds(rows[draining])
+        self.give_back(rows[~draining])
+
+    def give_back(self, rows: Column) -> None:
+        """Seats that their workers could not take, which is no news of any worker's death."""
+        for round_, _, seat in self._end_holds(rows):
+            if not round_.leases[round_.seats == seat].any():
+                round_.offered &= ~(1 << seat)
+                round_.returned |= 1 << seat
+
+    def fail(self, rows: Column, outcomes: Column) -> None:
+        """Results that failed their seats. Another worker may be given each of them."""
+        blameless = np.logical_or.reduce([outcomes == code.value for code in BLAMELESS])
+        self._end_holds(rows[blameless])
+        for round_, worker, _ in self._end_holds(rows[~blameless]):
+            round_.blamed.add(worker)
+
+    def note_workers(self, changed: Column) -> None:
+        """Some workers' standings have changed. The mask is by connection number."""
+        rounds = list(self._rounds.values())
+        if not rounds:
+            return
+        leases = [round_.leases for round_ in rounds]
+        rows = true_at(changed[connections_of(np.concatenate(leases))])
+        ends = np.cumsum([len(some) for some in leases])
+        touched = set(np.searchsorted(ends, rows, "right").tolist())
+        for index, round_ in enumerate(rounds):
+            # A worker that has let its seat go, or has a new connection, still counts as seated.
+            if index in touched or round_.waiting or round_.blamed or round_.returned:
+                round_.note_change()
+
+    def take_changes(self, most: int) -> list[RoundSeats]:
+        keys = list(itertools.islice(self.changed, most))
+        return [self._describe(self.changed.pop(key)) for key in keys]
+
+    def holders(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
+        """The open connections that hold any of these seats, and the seat of each."""
+        rows = true_at(self._leases.is_open(round_.leases))
+        rows = rows[np.isin(round_.seats[rows], bitmaps.numbers(seats), kind="table")]
+        return connections_of(round_.leases[rows]), round_.seats[rows]
+
+    def get(self, key: int) -> Assignment | None:
+        return self._rounds.get(key)
+
+    def forget(self, key: int) -> Assignment | None:
+        self.open.discard(key)
+        self.changed.pop(key, None)
+        if round_ := self._rounds.pop(key, None):
+            round_.waiting, round_.terms = 0, None
+        return round_
+
+    def tidy(self, now: float) -> None:
+        for key in self._rounds.keys() - self.open:
+            if self._rounds[key].forget_at < now:
+                self.forget(key)
+
+    def _round(self, key: int) -> Assignment:
+        if key not in self._rounds:
+            self._rounds[key] = Assignment(self._shard, key, self.changed)
+        return self._rounds[key]
+
+    def _end_holds(self, rows: Column) -> list[tuple[Assignment, int, int]]:
+        ended = []
+        for key, worker, seat in dict.fromkeys(rows[["key", "worker", "seat"]].tolist()):
+            if round_ := self._rounds.get(key):
+                row = round_.hold_of(worker, seat)
+                round_.leases[row] = NO_LEASE
+                round_.note_change()
+                ended.append((round_, worker, seat))
+        return ended
+
+    def _describe(self, round_: Assignment) -> RoundSeats:
+        standing = self._leases.standing(round_.leases)
+        running = bitmaps.of_numbers(round_.seats[standing == Standing.LIVE.value])
+        unsure = bitmaps.of_numbers(round_.seats[standing == Standing.UNSURE.value])
+        return RoundSeats(
+            key=round_.key,
+            fills=round_.fills,
+            waiting=bitmaps.pack(round_.waiting),
+            running=bitmaps.pack(running),
+            unsure=bitmaps.pack(unsure),
+            offered=bitmaps.pack(round_.offered),
+            returned=bitmaps.pack(round_.returned),
+            withdrawn=bitmaps.pack(round_.withdrawn),
+            seated=self._count_seated(round_),
+            zones={zone: bitmaps.pack(seats) for zone, seats in round_.zones.items()},
+        )
+
+    def _count_seated(self, round_: Assignment) -> int:
+        roster = self._roster
+        seated = np.zeros(roster.top, bool)
+        is_open = self._leases.is_open(round_.leases)
+        seated[connections_of(round_.leases[is_open])] = True
+        for worker in round_.workers[~is_open].tolist():
+            seated[roster.connection_of.get(worker, 0)] = True
+        seated &= self._leases.able
+        if round_.terms:  # without them, every worker here brought its seat, and so meets the need
+            seated &= roster.matches(round_.terms.need)
+        return int(np.count_nonzero(seated))

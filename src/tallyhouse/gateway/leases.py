@@ -1,0 +1,131 @@
+"""How far a gateway can vouch for each worker. Seats and the live count both read it from here.
+
+A worker takes out a lease when it connects, and every seat that it holds names that lease. Nothing is done
+to seats when a worker falls silent, returns, moves or leaves: only the lease's standing changes.
+
+    LIVE     its connection is open, and the detector hears it
+    UNSURE   its connection closed under RECONNECT_S ago, or the roster says that it cannot be judged
+    LOST     anything else
+
+A closed connection is not yet evidence of a death, since the worker may be on its way to another gateway.
+A worker that comes back takes out a new lease and says which seats it still has. So a task that was lost
+with the old connection lapses with the old lease.
+"""
+
+from collections import Counter
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+
+from tallyhouse.gateway.roster import Kind, Roster
+from tallyhouse.wire.columns import Column, among
+from tallyhouse.wire.worker import RECONNECT_S
+
+CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
+NO_LEASE = 0  # always LOST
+
+
+class Standing(IntEnum):
+    LOST = 0
+    UNSURE = 1
+    LIVE = 2
+
+
+class _Closed(NamedTuple):
+    worker: int
+    kind: Kind
+    counted_until: float  # in the live count
+
+
+class Leases:
+    def __init__(self, roster: Roster) -> None:
+        size = len(roster.worker)
+        assert size <= 1 << CONNECTION_BITS
+        self.of_connection = np.zeros(size, "i8")
+        self.reconnecting: Counter[Kind] = Counter()
+        self._roster = roster
+        self._serial = 0
+        self._closed: dict[int, _Closed] = {}  # the leases that are UNSURE for that reason
+        self._closed_numbers = np.zeros(0, "i8")  # the same, sorted
+        self._lapses: dict[int, float] = {}  # when each will be LOST, soonest first
+        self._just_closed: list[int] = []
+        self._standing = np.zeros(size, "i1")  # of each open connection, at the last review
+        self._able = np.zeros(size, bool)  # likewise
+
+    @property
+    def needs_review(self) -> bool:
+        return bool(self._just_closed)
+
+    def grant(self, connection: int) -> None:
+        self._serial += 1
+        self.of_connection[connection] = self._serial << CONNECTION_BITS | connection
+
+    def close(self, connection: int, may_return: bool) -> None:
+        """Call it while the worker is still on the roster."""
+        roster, lease = self._roster, int(self.of_connection[connection])
+        self.of_connection[connection] = NO_LEASE
+        self._just_closed.append(lease)
+        if may_return and (roster.live[connection] or roster.unsure[connection]):
+            # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
+            counted_until = roster.detector.heard[connection] + RECONNECT_S * roster.moving[connection]
+            kind = Kind.of(roster.hellos[connection])
+            self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until)
+            self.reconnecting[kind] += 1
+
+    def review(self, now: float) -> Column:
+        """Bring standings up to date with the roster. Returns a mask of connection numbers with a change."""
+        roster, top = self._roster, slice(self._roster.top)
+        standing = np.where(roster.unsure[top], Standing.UNSURE.value, roster.live[top] * Standing.LIVE.value)
+        able = roster.able(now)
+        changed: Column = (standing != self._standing[top]) | (able != self._able[top])
+        self._standing[top], self._able[top] = standing, able
+        if ended := self._time_closed_leases(now):
+            changed[connections_of(np.array(ended))] = True
+            self._closed_numbers = np.array(sorted(self._closed), "i8")
+        return changed
+
+    def is_open(self, leases: Column) -> Column:
+        """Which of them belong to a connection that is still open."""
+        is_open: Column = (self.of_connection[connections_of(leases)] == leases) & (leases != NO_LEASE)
+        return is_open
+
+    def standing(self, leases: Column) -> Column:
+        """As of the last review."""
+        standing: Column = self._standing[connections_of(leases)] * self.is_open(leases)
+        if self._closed:
+            standing[among(leases, self._closed_numbers)] = Standing.UNSURE.value
+        return standing
+
+    @property
+    def able(self) -> Column:
+        """`Roster.able`, as of the last review."""
+        return self._able[: self._roster.top]
+
+    def in_transit(self, now: float) -> list[int]:
+        """Live workers just sent elsewhere, which their next gateway may not have counted yet."""
+        roster = self._roster
+        counted = {closed.worker for closed in self._closed.values() if closed.counted_until >= now}
+        return sorted(worker for worker in counted if not roster.live[roster.connection_of.get(worker, 0)])
+
+    def _time_closed_leases(self, now: float) -> list[int]:
+        """Returns the leases that have closed or lapsed since the last review."""
+        closed, self._just_closed = self._just_closed, []
+        self._lapses.update((lease, now + RECONNECT_S) for lease in closed if lease in self._closed)
+        lapsed = []
+        for lease, lapses_at in self._lapses.items():
+            if lapses_at > now:
+                break
+            lapsed.append(lease)
+        for lease in lapsed:
+            del self._lapses[lease]
+            kind = self._closed.pop(lease).kind
+            self.reconnecting[kind] -= 1
+            if not self.reconnecting[kind]:
+                del self.reconnecting[kind]
+        return closed + lapsed
+
+
+def connections_of(leases: Column) -> Column:
+    connections: Column = leases & (1 << CONNECTION_BITS) - 1
+    return connections

@@ -1,0 +1,74 @@
+"""Sends workers to other gateways: a few at a time to even out the load, or all when this one is closing."""
+
+import random
+from collections.abc import Collection
+from statistics import fmean
+
+import numpy as np
+
+from tallyhouse.gateway.connections import Connections
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.wire.columns import true_at
+
+UNEVEN = 0.1  # of the mean; a node or gateway that leads the emptiest by more gives some workers up
+UNEVEN_LEAST = 20
+SIBLINGS_LEAST = 500  # between a node's gateways, where only their CPU is at stake
+BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
+EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
+RUSH_SHARE = 0.02  # of its workers; while more join between two counts, moves would only lengthen the queue
+
+
+class Rebalancer:
+    def __init__(self, node: str, roster: Roster, connections: Connections, rng: random.Random) -> None:
+        self._node, self._roster, self._connections, self._rng = node, roster, connections, rng
+        self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
+        self._moves_per_s = self._moves_due = self._looked = 0.0
+        self._greeted = 0  # at the last count
+
+    def balance(self, workers: dict[str, list[int]]) -> None:
+        """Move this node's excess to emptier nodes, or else this gateway's to the others on its node."""
+        if self._connections.shut:
+            return
+        totals = {node: sum(counts) for node, counts in workers.items()}
+        mean, live = fmean(totals.values()), int(np.count_nonzero(self._roster.live))
+        self._targets = {node: mean - total for node, total in totals.items() if total < mean}
+        excess = _excess(totals.get(self._node, 0), totals.values(), UNEVEN_LEAST)
+        if not excess and self._node in workers:  # a gateway that has restarted is dealt only new connections
+            self._targets, excess = {self._node: 1.0}, _excess(live, workers[self._node], SIBLINGS_LEAST)
+        joined, self._greeted = self._connections.greeted - self._greeted, self._connections.greeted
+        is_rush = joined > max(UNEVEN_LEAST, RUSH_SHARE * live)
+        self._moves_per_s = 0.0 if is_rush else min(BALANCE_SHARE, excess / 2) * live
+
+    def close_up(self, reason: str, at_once: bool) -> None:
+        """Send every worker elsewhere, and take no more. An empty reason takes them again."""
+        if reason == self._connections.shut:
+            return
+        self._connections.shut, self._targets = reason, {}
+        workers = len(self._roster.hellos)
+        if not reason:
+            self._moves_per_s = 0.0
+        else:
+            self._moves_per_s = 20.0 * workers if at_once else max(200.0, workers / EMPTY_S)
+
+    def upkeep(self, now: float) -> None:
+        roster, rate = self._roster, self._moves_per_s
+        self._moves_due = min(self._moves_due + rate * (now - self._looked), max(1.0, rate / 4))
+        self._looked = now
+        if self._moves_due < 1:
+            return
+        movable = true_at(roster.worker[: roster.top] != 0)
+        if not self._connections.shut:
+            movable = movable[roster.live[movable] & ~roster.leaving[movable]]
+        for connection in self._rng.sample(movable.tolist(), min(len(movable), int(self._moves_due))):
+            self._connections.move(connection, self._pick_target(), now)
+        self._moves_due %= 1
+
+    def _pick_target(self) -> list[str]:
+        """One node, or none to let the worker choose."""
+        return self._rng.choices(list(self._targets), list(self._targets.values())) if self._targets else []
+
+
+def _excess(own: int, counts: Collection[int], least: int) -> float:
+    """The share of its own workers that is over the mean, if that is worth moving."""
+    mean = fmean(counts)
+    return (own - mean) / own if own > mean and own - min(counts) > max(least, UNEVEN * mean) else 0.0

@@ -1,0 +1,191 @@
+"""A gateway's results for one shard, on their way to an outcome.
+
+Each result is in exactly one queue, and leaves the last of them only with a final outcome or with its worker:
+
+    fresh, late   not yet sent. Late work is sent behind fresh work, and may fill only half of the window.
+    in flight     sent in this session, in the order of their reports
+    waiting       for their job's next round
+    retired       too old for the shard's memory, and to be looked up in its history
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.gateway.assignments import SeatAssignments
+from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
+from tallyhouse.values import BLOB
+from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
+from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.mesh import RETELL_S
+
+FRESH_ROWS = 8192  # in one report
+LATE_ROWS = 1536  # in one report, behind those
+REPORT_BYTES = 2 * limits.MIB  # of blobs, for each of the two
+FLIGHT_ROWS = 16_384
+FLIGHT_REPORTS = 24
+WAKE_S = 0.06  # between looks at the waiting results
+RETRY_S = 2.0  # waiting results are sent again this often, so that they can become too old
+RECALL_ROWS = 4096
+
+
+class ResultQueue:
+    def __init__(self, roster: Roster, outbox: Outbox, assignments: SeatAssignments) -> None:
+        self._roster, self._outbox, self._assignments = roster, outbox, assignments
+        self._fresh: list[Batch] = []
+        self._late: list[Batch] = []
+        self._flight: deque[Batch] = deque()
+        self._waiting: list[Batch] = []
+        self._retired: list[Batch] = []
+        self._woken: set[int] = set()  # jobs whose waiting results should be sent again
+        self._told = np.full(len(roster.worker), -math.inf)  # when each worker's name was last sent
+        self._woke = self._retried = -math.inf
+
+    @property
+    def has_fresh(self) -> bool:
+        return bool(self._fresh)
+
+    @property
+    def has_unsent(self) -> bool:
+        return bool(self._fresh or self._late)
+
+    @property
+    def busy(self) -> bool:
+        return self.has_unsent or bool(self._woken)
+
+    @property
+    def has_retired(self) -> bool:
+        return bool(self._retired)
+
+    @property
+    def blob_bytes(self) -> int:
+        queues = self._fresh, self._late, self._flight, self._waiting, self._retired
+        return sum(sum(map(len, blobs)) for queue in queues for _, blobs in queue)
+
+    def joined(self, connection: int) -> None:
+        self._told[connection] = -math.inf
+
+    def add(self, batch: Batch) -> None:
+        self._fresh.append(batch)
+
+    def restart(self) -> None:
+        """A new session is sent everything that has no outcome."""
+        for rows, _ in self._flight:
+            self._told[rows["slot"]] = -math.inf
+        self._fresh = [self._present(batch) for batch in (*self._flight, *self._fresh)]
+        self._late += self._waiting
+        self._flight, self._waiting = deque(), []
+
+    def settle(self, outcomes: list[bytes]) -> None:
+        """The outcomes for the oldest reports in flight."""
+        batch = join_results([self._flight.popleft() for _ in outcomes])
+        self.answer(batch, np.frombuffer(b"".join(outcomes), "<u4"))
+
+    def answer(self, batch: Batch, outcomes: Column) -> None:
+        rows = batch[0]
+        if outcomes.max(initial=0) >= Code.WAIT.value:
+            for code, queue in (
+                (Code.WAIT, self._waiting),
+                (Code.AGAIN, self._fresh),
+                (Code.RETIRED, self._retired),
+            ):
+                if len(picked := true_at(outcomes == code.value)):
+                    queue.append(take_results(batch, picked))
+        if len(second_seats := true_at(outcomes == Code.SECOND_SEAT.value)):
+            self._assignments.give_back(rows[second_seats])
+        if len(failures := true_at((outcomes >= FIRST_CODE) & (outcomes <= LAST_FAILURE))):
+            self._assignments.fail(rows[failures], outcomes[failures])
+        self._outbox.answer(rows, outcomes)
+
+    def wake(self, jobs: Iterable[int]) -> None:
+        """These jobs have opened a round, or ended."""
+        if self._waiting:
+            self._woken.update(jobs)
+
+    def take_retired(self) -> Batch | None:
+        """Results to look up in history. Hand them back to `answer`, as RETIRED if that failed."""
+        return _take(self._retired, RECALL_ROWS) if self._retired else None
+
+    def take_batch(self) -> Batch | None:
+        """The results for the next report, which are then in flight."""
+        room = FLIGHT_ROWS - sum(len(rows) for rows, _ in self._flight)
+        if room <= 0 or len(self._flight) >= FLIGHT_REPORTS:
+            return None
+        if sum(len(rows) for rows, _ in self._fresh) > LATE_ROWS:
+            batch = join_results(self._fresh)
+            is_open = among(batch[0]["key"], np.array(sorted(self._assignments.open), "u8"))
+            fresh, late = split_results(batch, is_open)
+            self._fresh[:] = [fresh]
+            self._late.append(late)
+        parts = [_take(self._fresh, FRESH_ROWS)] if self._fresh else []
+        if self._late and room > FLIGHT_ROWS // 2 and len(self._flight) < FLIGHT_REPORTS // 2:
+            parts.append(_take(self._late, LATE_ROWS))
+        if not parts:
+            return None
+        batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
+        if not len(batch[0]):
+            return None
+        self._flight.append(batch)
+        return batch
+
+    def take_names(self, rows: Column, now: float) -> dict[int, str]:
+        """The names of those among these results' workers that the shard may not know."""
+        connections, roster = rows["slot"], self._roster
+        connections = connections[self._told.take(connections) < now - RETELL_S]
+        if not len(connections):
+            return {}
+        self._told[connections] = now
+        workers = zip(roster.worker[connections].tolist(), connections.tolist(), strict=True)
+        return {worker: roster.hellos[connection].name for worker, connection in workers}
+
+    def upkeep(self, in_session: bool, pace: float, now: float) -> None:
+        if now - self._retried >= RETRY_S:
+            self._retried = now
+            self._late += self._waiting
+            self._waiting.clear()
+            for queue in () if in_session else (self._fresh, self._late, self._retired):
+                queue[:] = [self._present(join_results(queue))] if queue else []
+        if self._woken and now - self._woke >= min(WAKE_S, 3 * pace):
+            if self._waiting:
+                batch = join_results(self._waiting)
+                is_woken = among(batch[0]["key"] >> 32, np.array(sorted(self._woken), "u8"))
+                woken, rest = split_results(batch, is_woken)
+                self._late.append(woken)
+                self._waiting[:] = [rest] if len(rest[0]) else []
+            self._woke, self._woken = now, set()
+
+    def _present(self, batch: Batch) -> Batch:
+        """A worker that has gone took its name with it, and sends its results again by itself."""
+        rows = batch[0]
+        present = self._roster.worker.take(rows["slot"]) == rows["worker"]
+        return batch if present.all() else take_results(batch, true_at(present))
+
+
+def _take(queue: list[Batch], most_rows: int) -> Batch:
+    """The head of a queue: at least one row if it has any, and blobs within REPORT_BYTES.
+
+    A long batch is cut up once, so that working through a flood does not copy it again for each report.
+    """
+    if len(queue[0][0]) > most_rows:
+        every = np.arange(len(queue[0][0]))
+        queue[:1] = [
+            take_results(queue[0], every[at : at + most_rows]) for at in range(0, len(every), most_rows)
+        ]
+    parts, total = 1, len(queue[0][0])
+    while parts < len(queue) and (total := total + len(queue[parts][0])) <= most_rows:
+        parts += 1
+    rows, blobs = batch = queue[0] if parts == 1 else join_results(queue[:parts])
+    del queue[:parts]
+    if sum(map(len, blobs)) <= REPORT_BYTES:
+        return batch
+    sizes = np.zeros(len(rows), int)
+    sizes[rows["kind"] >= BLOB] = list(map(len, blobs))
+    count = max(1, int(np.searchsorted(np.cumsum(sizes), REPORT_BYTES)))
+    head, rest = split_results(batch, np.arange(len(rows)) < count)
+    queue.insert(0, rest)
+    return head

@@ -1,0 +1,173 @@
+"""A gateway's session with one shard's leader: updates come in, and reports go out.
+
+Both are numbered, because outcomes are paired with results by their order. A session that misses a message
+is replaced, and the new one is sent every unanswered result and every round's seats by the usual path.
+
+`Report.known_at` is what lets the leader tell a slow gateway from dead workers. It advances only when the
+detector's verdicts are current and no fresh result or changed round is left behind.
+"""
+
+import math
+
+import numpy as np
+from msgspec.msgpack import encode
+
+from tallyhouse.gateway.assignments import Assignment, SeatAssignments
+from tallyhouse.gateway.dispatch import Dispatch
+from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.results import ResultQueue
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.supply import Supplies
+from tallyhouse.model.clock import ShardClock
+from tallyhouse.model.job import Need
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import (
+    IDLE_BEAT_S,
+    LEAD_BEAT_S,
+    NO_ANSWER,
+    TICK_S,
+    TICK_SLACK_S,
+    Report,
+    Sealed,
+    Supply,
+    Update,
+    job_of,
+)
+
+REPORT_ROUNDS = 1000  # whose seats one report describes
+TIDY_S = 0.3
+
+
+class ShardSession:
+    def __init__(
+        self, shard: int, roster: Roster, leases: Leases, outbox: Outbox, dispatch: Dispatch
+    ) -> None:
+        self.id: tuple[int, int] | None = None
+        self.needs: list[Need] = []
+        self.pace = 0.0
+        self.tick: float | None = None  # the leader wants nothing until then, on our clock
+        self.clock = ShardClock(0.0)
+        self.assignments = SeatAssignments(shard, roster, leases)
+        self.results = ResultQueue(roster, outbox, self.assignments)
+        self._roster, self._outbox, self._dispatch = roster, outbox, dispatch
+        self._sent = self._applied = 0  # the serials of the last report and update
+        self._out_of_step = False
+        self._known_at = -math.inf  # on our clock
+        self._supply: dict[Need, Supply] = {}  # as the leader has it
+        self._reported = self._tidied = -math.inf
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.id and (self.results.busy or self.assignments.changed))
+
+    @property
+    def report_by(self) -> float:
+        """The leader must hear from us by then. A gateway that is behind always finds the next tick ahead."""
+        if self.id is None:
+            return math.inf
+        if self.tick is not None:
+            return min(self.tick - TICK_SLACK_S, self._reported + 2 * LEAD_BEAT_S)
+        return self._reported + (LEAD_BEAT_S if self.assignments.open else IDLE_BEAT_S)
+
+    def may_report(self, now: float) -> bool:
+        return self.id is not None and (self.tick is None or now >= self.report_by)
+
+    def update(self, update: Update, now: float) -> None:
+        """One from a deposed leader, or one that is repeated, is ignored."""
+        if update.start is not None and (self.id is None or update.session > self.id):
+            self._restart(update.session, update.start)
+        if update.session != self.id or update.serial <= self._applied:
+            return
+        if update.serial > self._applied + 1:
+            self._out_of_step, self._reported = True, -math.inf
+            return
+        self._applied, self.pace = update.serial, update.pace
+        self.clock.heard(update.session[0], update.clock, now)
+        self.tick = None if update.tick is None else min(update.tick - self.clock.offset, now + LEAD_BEAT_S)
+        if update.needs is not None:
+            self.needs = update.needs
+        if update.outcomes:
+            self.results.settle(update.outcomes)
+        self.assignments.open.update(update.opened)
+        for order in update.fills:
+            self._dispatch.add(self.assignments.fill(order, -self.clock.offset))
+        for key, seats, started in update.hurry:
+            if round_ := self.assignments.get(key):
+                connections, _ = self.assignments.holders(round_, bitmaps.unpack(seats))
+                self._outbox.hurry(connections, started - self.clock.offset, now)
+        for sealed in update.sealed:
+            if round_ := self.assignments.forget(sealed.key):
+                self._follow_seal(round_, sealed, now)
+        self.results.wake([*update.ended, *map(job_of, update.opened)])
+
+    def report(
+        self, supplies: Supplies, judged_at: float, open_for: float | None, now: float
+    ) -> Report | None:
+        """Call it only if it `may_report`. `judged_at` is how current the workers' standings are."""
+        assert self.id is not None
+        is_due = now >= self.report_by
+        batch = self.results.take_batch()
+        if self.tick is not None and now >= self.tick - TICK_SLACK_S:
+            # The outcomes will name the next, but may come after our next step.
+            self.tick = None if batch is None or self.results.has_unsent else self.tick + TICK_S
+        rounds = self.assignments.take_changes(REPORT_ROUNDS)
+        supply, dropped = self._supply_news(supplies)
+        if not (is_due or batch or rounds or supply or dropped):
+            return None
+        more = bool(self.assignments.changed)
+        if not more and not self.results.has_fresh:
+            self._known_at = judged_at
+        self._sent, self._reported = self._sent + 1, now
+        report = Report(
+            session=self.id,
+            serial=self._sent,
+            known_at=self.clock.read(self._known_at),
+            open_for=open_for,
+            applied=self._applied,
+            out_of_step=self._out_of_step,
+            rounds=rounds,
+            more=more,
+            supply=supply,
+            dropped=dropped,
+        )
+        if batch is not None:
+            rows, blobs = batch
+            report.results, report.names = rows.tobytes(), self.results.take_names(rows, now)
+            report.blobs = encode(blobs) if blobs else b""
+        return report
+
+    def upkeep(self, now: float) -> None:
+        self.results.upkeep(self.id is not None, self.pace, now)
+        if now - self._tidied >= TIDY_S:
+            self._tidied = now
+            self.assignments.tidy(now)
+
+    def _restart(self, session: tuple[int, int], open_rounds: list[int]) -> None:
+        self.id, self._supply, self._out_of_step = session, {}, False
+        self._sent = self._applied = 0
+        self._reported = self._known_at = -math.inf
+        self.results.restart()
+        self.assignments.restart(open_rounds)
+
+    def _supply_news(self, supplies: Supplies) -> tuple[list[tuple[Need, Supply]], list[Need]]:
+        """What has changed since the leader was last told, and what is no longer counted."""
+        told, self._supply = self._supply, {}
+        for need in self.needs:
+            self._supply |= supplies.get(need, {})
+        changed = [(need, supply) for need, supply in self._supply.items() if told.get(need) != supply]
+        return changed, [need for need in told if need not in self._supply]
+
+    def _follow_seal(self, round_: Assignment, sealed: Sealed, now: float) -> None:
+        """Cancel the tasks that no round would take, and note who let the round down."""
+        if sealed.cancel:
+            connections, seats = self.assignments.holders(round_, bitmaps.unpack(sealed.cancel))
+            self._outbox.cancel(connections, sealed.key, seats)
+            self._roster.busy_until[connections] = now  # a task that cannot stop is not worth waiting for
+        if sealed.overdue and not round_.offered_late:
+            connections, _ = self.assignments.holders(round_, bitmaps.unpack(sealed.overdue))
+            self._roster.strike(connections, NO_ANSWER, now)
+        if sealed.failure and round_.blamed:
+            here = self._roster.connection_of
+            connections = np.array([here[worker] for worker in round_.blamed if worker in here], int)
+            self._roster.strike(connections, sealed.failure, now)

@@ -1,0 +1,57 @@
+"""Counts a gateway's workers and free slots for each need that shards have asked about."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.roster import Roster, meets
+from tallyhouse.model.job import ANY_VERSION, Need
+from tallyhouse.wire.mesh import ROOM_DEPTHS, Supply
+
+DEEPEST = ROOM_DEPTHS[-1]
+# A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
+_SEATS_BY_FREE_SLOTS = np.minimum.outer(np.arange(DEEPEST + 1), ROOM_DEPTHS)
+
+Supplies = dict[Need, dict[Need, Supply]]  # for each need: its own, and that of each version that it allows
+
+
+def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: float) -> Supplies:
+    top = slice(roster.top)
+    free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
+    has_slot = free_slots > 0
+    room = np.maximum(np.minimum(free_slots, DEEPEST), roster.busy_until[top] < now)
+    live, able = roster.live[top], roster.able(now)
+    unsure = roster.unsure[top] | (roster.moving[top] & live)
+
+    def count(need: Need) -> Supply:
+        matches = roster.matches(need)
+        matching_able, matching_live = matches & able, matches & live
+        workers_by_room = np.bincount(room[matching_able], minlength=DEEPEST + 1)
+        reconnecting = sum(workers for kind, workers in leases.reconnecting.items() if meets(kind, need))
+        return Supply(
+            live=int(np.count_nonzero(matching_live)),
+            able=int(np.count_nonzero(matching_able)),
+            free=int(np.count_nonzero(matching_able & has_slot)),
+            unsure=int(np.count_nonzero(matches & unsure)) + reconnecting,
+            room=tuple((workers_by_room @ _SEATS_BY_FREE_SLOTS).tolist()),
+            given=int(roster.given[top] @ matching_live),
+        )
+
+    supplies: Supplies = {}
+    for need in needs:
+        whole = count(need)
+        supplies[need] = {need: whole}
+        versions = _versions(roster, leases, need.handler) if need.version == ANY_VERSION else []
+        for version in versions:
+            supplies[need][need.at(version)] = whole if len(versions) == 1 else count(need.at(version))
+    roster.forget_needs_but({need for by_version in supplies.values() for need in by_version})
+    return supplies
+
+
+def _versions(roster: Roster, leases: Leases, handler: str) -> list[str | None]:
+    """The commonest among the workers here, and then those of workers that are reconnecting."""
+    here = roster.versions[handler].most_common() if handler in roster.versions else []
+    away = [version for kind in leases.reconnecting for name, version in kind.handlers if name == handler]
+    return list(dict.fromkeys([version for version, _ in here] + away))[: limits.VERSIONS]

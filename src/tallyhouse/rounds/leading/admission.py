@@ -1,0 +1,174 @@
+"""Promise 3: when a submitted input starts. Its deadline counts from then, so it waits here for busy slots.
+
+Jobs that need the same workers stand in one line, by priority and weighted share. The job at its head starts
+a round as soon as one of these holds:
+
+- The round's quorum of slots is free, besides those for rounds that have just started. Only workers that
+  exist are counted, so with too few alive a round starts, and seals short on time.
+- Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
+  keeps slots from idling between tasks, and is where jobs of different shards get their shares.
+- Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tallyhouse.model.fairness import FairShares, Rank
+from tallyhouse.model.job import JobSpec, Need
+from tallyhouse.rounds.leading.fleet import Fleet
+from tallyhouse.rounds.leading.schedule import may_start
+from tallyhouse.rounds.replicated.entry import Open
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.mesh import ROOM_DEPTHS, Supply
+
+ENTRY_OPENS = 200
+QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
+SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
+TURNOVER_S = 0.25  # over which turnover is measured
+
+
+@dataclass(slots=True)
+class Demand:
+    """This shard's seats that are waiting for workers of one need."""
+
+    rounds: int = 0  # with seats that gateways have yet to try
+    untried: int = 0
+    blocked: int = 0  # seats that no free worker can take
+
+
+@dataclass(slots=True)
+class _Line:
+    jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
+    shares: FairShares = field(default_factory=FairShares)
+    given: float = math.inf  # the last reading of Supply.given, which falls when workers leave
+    taken: float = 0.0  # the sum of its rises
+    turn_at: float = math.inf  # of `taken`, at which the head has waited its turn
+    sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
+    turnover: float = 0.0  # slots a second
+
+    def measure(self, supply: Supply, clock: float) -> None:
+        self.taken, self.given = self.taken + max(0.0, supply.given - self.given), supply.given
+        then, taken_then = self.sample
+        if clock - then >= TURNOVER_S:
+            self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
+
+
+class Admission:
+    """For each entry, call `begin`, then `open_queued`, and then `open_at_once` for each new input."""
+
+    def __init__(self, jobs: Jobs, fleet: Fleet, must_wait: Callable[[JobSpec, float], bool]) -> None:
+        self._jobs, self._fleet, self._must_wait = jobs, fleet, must_wait
+        self._lines: dict[Need, _Line] = {}
+        self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
+        self._serials = itertools.count()
+        self._restored: set[int] = set()  # jobs that stand aside until their workers come
+        self._demand: dict[Need, Demand] = {}
+        self._opened = 0
+
+    @property
+    def has_jobs(self) -> bool:
+        return bool(self._lines or self._restored)
+
+    def review(self, job: Job) -> None:
+        spec = job.spec
+        if job.id in self._places or spec.every is not None or not may_start(job) or job.room <= 0:
+            return
+        if spec.need not in self._lines:
+            self._lines[spec.need] = _Line()
+        self._join(self._lines[spec.need], job)
+
+    def withdraw(self, job_id: int) -> None:
+        """For a job whose definition or state has changed. Review it afterwards."""
+        self._places.pop(job_id, None)
+        self._restored.discard(job_id)
+
+    def begin(self, demand: dict[Need, Demand]) -> None:
+        self._demand, self._opened = demand, 0
+
+    def open_queued(self, clock: float) -> list[Open]:
+        for job in [self._jobs[job_id] for job_id in self._restored]:
+            if not self._fleet.lacks_floor(job):
+                self._restored.remove(job.id)
+                self.review(job)
+        opens: list[Open] = []
+        for need in list(self._lines):
+            line = self._lines.pop(need)
+            line.measure(self._fleet.total(need), clock)
+            opens += self._serve(line, clock)
+            if line.jobs:  # it goes to the back, so that no line takes every entry's opens
+                self._lines[need] = line
+            if self._opened >= ENTRY_OPENS:
+                break
+        return opens
+
+    def open_at_once(self, job: Job, clock: float) -> Open | None:
+        """For a round that can open in the entry that submits it."""
+        spec = job.spec
+        if spec.every is not None or job.state != "running" or spec.need in self._lines:
+            return None
+        return None if self._fleet.lacks_floor(job) else self._open(job, _Line(), clock)
+
+    def _join(self, line: _Line, job: Job) -> None:
+        spec = job.spec
+        rank = line.shares.rank(job.id, spec.priority, spec.weight, spec.fanout)
+        place = self._places[job.id] = next(self._serials)
+        heapq.heappush(line.jobs, (rank, place, job.id))
+
+    def _serve(self, line: _Line, clock: float) -> list[Open]:
+        opens: list[Open] = []
+        counts: dict[int, int] = {}
+        while line.jobs:
+            rank, place, job_id = line.jobs[0]
+            if self._places.get(job_id) != place:
+                heapq.heappop(line.jobs)
+                continue
+            job = self._jobs[job_id]
+            if self._fleet.lacks_floor(job):
+                self._restored.add(job_id)
+            elif opening := self._open(job, line, clock):
+                opens.append(opening)
+                counts[job_id] = counts.get(job_id, 0) + 1
+            else:
+                break
+            heapq.heappop(line.jobs)
+            del self._places[job_id]
+            line.shares.served(rank)
+            line.turn_at = math.inf
+            if counts.get(job_id, math.inf) < min(len(job.queue), job.room):
+                self._join(line, job)
+        return opens
+
+    def _open(self, job: Job, line: _Line, clock: float) -> Open | None:
+        if self._opened >= ENTRY_OPENS or self._must_wait(job.spec, clock):
+            return None
+        for need in self._fleet.choices(job, job.spec):
+            supply, demand = self._fleet.total(need), self._demand.setdefault(need, Demand())
+            seats = min(job.spec.fanout, supply.able)
+            if _may_open(job, seats, supply, demand, line):
+                demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
+                self._opened += 1
+                return Open(job.id, clock, supply.live, need.version)
+        return None
+
+
+def _may_open(job: Job, seats: int, supply: Supply, demand: Demand, line: _Line) -> bool:
+    spec = job.spec
+    needed = min(seats, spec.quorum_count(seats))
+    lacking = demand.untried + needed - float(np.interp(demand.rounds + 1, ROOM_DEPTHS, supply.room))
+    if lacking <= 0 or not seats:
+        return True
+    queue_limit = max(seats, min(supply.able, line.turnover * QUEUE_S))
+    if _has_spare_time(job) and demand.blocked + lacking <= queue_limit:
+        return True
+    line.turn_at = min(line.turn_at, line.taken + demand.blocked + demand.untried + needed)
+    return line.taken >= line.turn_at
+
+
+def _has_spare_time(job: Job) -> bool:
+    return bool(job.recent) and max(took for _, took in job.recent) <= SPARE_TIME_SHARE * job.spec.deadline

@@ -1,0 +1,77 @@
+"""Promise 4: what became of each seat of a round. This is the only place where a seat gets its label.
+
+No label is ever stored. Each is derived, whenever it is needed, from the evidence as it then stands. The
+evidence is made of unions of what gateways last said, so neither the order of their reports nor a repeat of
+one can change a label.
+
+A seat takes the first label that fits:
+
+    fresh       its result is in the round
+    failed      its result failed it, and it has not been offered again
+    running     a gateway that is up to date says that a live worker holds it
+    unknown     the cluster cannot tell whether a live worker holds it
+    waiting     it needs a worker, and a live one with no seat in the round could take it
+    unknown     it needs a worker, and one that could take it may be on its way back
+    failed      it was offered again after failing, and nobody owes it now
+    silent      a worker had it
+    unoffered   no worker had it, and none could
+
+Running, waiting and unknown seats are owed, and so are in the quorum's base. A seat is silent or unoffered
+only when none of the coordinator's own trouble could explain why nobody owes it.
+"""
+
+from typing import NamedTuple
+
+from tallyhouse.wire.bitmaps import Bitmap, lowest
+
+
+class Evidence(NamedTuple):
+    seats: Bitmap  # all of the round's
+    fresh: Bitmap = 0
+    failed: Bitmap = 0  # by any of its workers
+    retried: Bitmap = 0  # dealt again after a worker may have had it
+    running: Bitmap = 0
+    doubted: Bitmap = 0  # its worker, or the gateway that it was dealt to, cannot be judged
+    queued: Bitmap = 0  # dealt to a gateway, which has not said that it found a worker
+    offered: Bitmap = 0
+    spent: Bitmap = 0  # has had all of its attempts
+    candidates: int = 0  # live, matching, unbenched workers with no seat in the round
+    absentees: int = 0  # at most so many more such workers may be reconnecting
+
+
+class Labels(NamedTuple):
+    """Each seat is in exactly one."""
+
+    fresh: Bitmap
+    running: Bitmap
+    waiting: Bitmap
+    unknown: Bitmap
+    silent: Bitmap
+    failed: Bitmap
+    unoffered: Bitmap
+
+    @property
+    def owed(self) -> Bitmap:
+        return self.running | self.waiting | self.unknown
+
+
+def label(evidence: Evidence) -> Labels:
+    failed_once = evidence.failed & ~evidence.retried
+    rest = evidence.seats & ~(evidence.fresh | failed_once)
+    running = rest & evidence.running
+    rest &= ~running
+
+    # A seat that is out of attempts, though no worker is known to have had it, was lost by the coordinator.
+    vacant = rest & ~(evidence.offered | evidence.failed | evidence.queued)
+    unknown = rest & evidence.doubted | vacant & evidence.spent
+    rest &= ~unknown
+
+    needs_worker = rest & (vacant | evidence.queued)
+    waiting = lowest(needs_worker & evidence.queued, evidence.candidates)
+    waiting |= lowest(needs_worker & vacant, evidence.candidates - waiting.bit_count())
+    unknown |= lowest(needs_worker & ~waiting, evidence.absentees)
+    rest &= ~(waiting | unknown)
+
+    failed = (failed_once | rest & evidence.failed) & ~evidence.fresh
+    silent = rest & evidence.offered & ~failed
+    return Labels(evidence.fresh, running, waiting, unknown, silent, failed, rest & ~(failed | silent))

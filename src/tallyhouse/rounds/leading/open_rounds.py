@@ -1,0 +1,119 @@
+"""A leader's open rounds, and which of them need a look.
+
+A round is looked at when something has been heard of it, or when its timer runs out. So the work for an
+entry follows what has happened, and not how many rounds are open.
+"""
+
+import heapq
+import itertools
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from tallyhouse.model.job import Need
+from tallyhouse.rounds.leading.outlook import HORIZON_SLACK_S, loss_grace_s
+from tallyhouse.rounds.leading.seat_table import SeatTable
+from tallyhouse.rounds.replicated import _sheet
+from tallyhouse.rounds.replicated.state import Round, SeatLog
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import RoundSeats
+from tallyhouse.wire.worker import RECONNECT_S
+
+LOOKS = 1000  # for one entry, besides those at rounds whose timers have run out
+
+
+@dataclass(slots=True, eq=False)
+class OpenRound:
+    round: Round
+    seats: SeatTable
+    need: Need  # its version is UNDECIDED until some worker is live
+    slow_at: float = math.inf  # when to hurry its workers
+    quorum_at: float | None = None  # when it first had its quorum
+    look_at: float = math.inf
+    lacks: Need | None = None  # the workers of which it could last have used more
+
+
+class OpenRounds:
+    def __init__(self) -> None:
+        self.by_key: dict[int, OpenRound] = {}  # in the order of opening
+        self._changed: dict[int, None] = {}
+        self._unlogged: dict[int, None] = {}
+        self._timers: list[tuple[float, int]] = []  # a heap
+
+    @property
+    def next_look(self) -> float:
+        return -math.inf if self._changed else self._timers[0][0] if self._timers else math.inf
+
+    @property
+    def has_unlogged(self) -> bool:
+        return bool(self._unlogged)
+
+    def add(self, round_: Round) -> OpenRound:
+        spec = round_.spec
+        seats = SeatTable(spec.fanout, spec.attempts)
+        open_round = self.by_key[round_.key] = OpenRound(round_, seats, spec.need.at(round_.version))
+        return open_round
+
+    def inherit(self, round_: Round, results: _sheet.RoundResults, clock: float) -> OpenRound:
+        open_round = self.add(round_)
+        open_round.seats.inherit(round_.seat_log, results, clock + loss_grace_s(round_.spec.deadline))
+        self.touch([round_.key])
+        return open_round
+
+    def remove(self, key: int) -> None:
+        del self.by_key[key]
+        self._changed.pop(key, None)
+        self._unlogged.pop(key, None)
+        if len(self._timers) > 2 * len(self.by_key) + LOOKS:
+            self._timers = [(at, key) for at, key in self._timers if key in self.by_key]
+            heapq.heapify(self._timers)
+
+    def touch(self, keys: Iterable[int]) -> None:
+        self._changed.update(dict.fromkeys(keys))
+
+    def note_unlogged(self, key: int) -> None:
+        self._unlogged[key] = None
+
+    def look_again(self, open_round: OpenRound, at: float) -> None:
+        if at < open_round.look_at:
+            open_round.look_at = at
+            heapq.heappush(self._timers, (at, open_round.round.key))
+
+    def take_due(self, clock: float) -> list[OpenRound]:
+        keys: dict[int, None] = {}
+        while self._timers and self._timers[0][0] <= clock:
+            at, key = heapq.heappop(self._timers)
+            if key in self.by_key and self.by_key[key].look_at == at:
+                self.by_key[key].look_at, keys[key] = math.inf, None
+        keys.update(dict.fromkeys(itertools.islice(self._changed, LOOKS)))
+        for key in keys:
+            self._changed.pop(key, None)
+        return [self.by_key[key] for key in keys]
+
+    def hear(self, session: int, reports: list[RoundSeats], is_steady: bool, clock: float) -> None:
+        """A gateway that is not steady has just stalled or closed, and its workers left for that reason."""
+        for report in reports:
+            if open_round := self.by_key.get(report.key):
+                doubt_until = clock - HORIZON_SLACK_S
+                if not is_steady:  # their leases have given them part of the grace
+                    doubt_until = clock + max(0.0, loss_grace_s(open_round.round.spec.deadline) - RECONNECT_S)
+                if open_round.seats.hear(session, report, doubt_until):
+                    self._unlogged[report.key] = None
+                self._changed[report.key] = None
+
+    def lose(self, session: int, lost_at: float) -> None:
+        for key, open_round in self.by_key.items():
+            if open_round.seats.lose(session, lost_at + loss_grace_s(open_round.round.spec.deadline)):
+                self._changed[key] = None
+
+    def settle(self, runs: bytes) -> None:
+        for key, outcome, seats in _sheet.seats_by_outcome(runs, self.by_key):
+            self.by_key[key].seats.settle(outcome, bitmaps.unpack(seats))
+            self._changed[key] = None
+
+    def take_logs(self, dealt: Iterable[int], sealed: Iterable[int]) -> dict[int, SeatLog]:
+        """For the rounds with news that a later leader would need, and those whose seats are being dealt."""
+        keys, self._unlogged = self._unlogged | dict.fromkeys(dealt), {}
+        for key in sealed:
+            keys.pop(key, None)
+        return {key: self.by_key[key].seats.take_log(self.by_key[key].need.version) for key in keys}

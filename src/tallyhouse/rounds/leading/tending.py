@@ -1,0 +1,173 @@
+"""Looks at each open round that needs it: labels its seats, then seals it or deals the seats that wait."""
+
+import math
+from dataclasses import dataclass, field
+
+from tallyhouse import limits
+from tallyhouse.model.job import Need
+from tallyhouse.rounds.leading import sealing
+from tallyhouse.rounds.leading.admission import Demand
+from tallyhouse.rounds.leading.fleet import Fleet
+from tallyhouse.rounds.leading.hurry import hurry
+from tallyhouse.rounds.leading.labels import Labels
+from tallyhouse.rounds.leading.offers import Offers, Orders
+from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
+from tallyhouse.rounds.leading.sessions import TAKEOVER_STEP_S, Sessions
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import UNDECIDED
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import Sealed, job_of
+
+ENTRY_BYTES = 4 * limits.MIB
+ENTRY_SEALS = 500
+RELOOK_S = 0.02  # at a round whose labels may change with no news of its own,
+RELOOK_ROUNDS = 200  # and as long again for each so many open rounds, which bounds the work
+
+
+@dataclass(slots=True)
+class Tended:
+    """What gateways are to be told once the entry has committed."""
+
+    sealed: dict[int, Sealed] = field(default_factory=dict)
+    orders: dict[int, Orders] = field(default_factory=dict)
+    result_bytes: int = 0
+
+
+class Tending:
+    def __init__(
+        self,
+        cluster: str,
+        machine: Machine,
+        rounds: OpenRounds,
+        sessions: Sessions,
+        fleet: Fleet,
+        offers: Offers,
+        surroundings: Surroundings,
+    ) -> None:
+        self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
+        self._rounds, self._sessions, self._fleet, self._offers = rounds, sessions, fleet, offers
+        self._waiting: dict[int, tuple[Need, int, int]] = {}  # by round: its untried and its blocked seats
+        self._lacking: dict[
+            Need, dict[int, None]
+        ] = {}  # the rounds that could use more workers than there are
+        self._able: dict[Need, int] = {}  # how many there were for those
+
+    def start(self, open_round: OpenRound, clock: float) -> Orders:
+        """A new round's seats are dealt at once. Its opening stands for that deal in the log."""
+        labels = self._offers.labels(open_round)
+        orders = self._offers.deal(open_round, labels.waiting) if labels.waiting else []
+        if open_round.seats.queued != open_round.seats.seats:
+            self._rounds.note_unlogged(open_round.round.key)
+        self._follow(open_round, labels, 0, clock)
+        self._rounds.look_again(open_round, open_round.round.due)  # which may have passed already
+        return orders
+
+    def tend(self, entry: Entry) -> Tended:
+        """Adds seals to the entry, and what the log must know of seats."""
+        self._notice_new_workers()
+        tended = Tended()
+        for open_round in self._rounds.take_due(entry.clock):
+            key = open_round.round.key
+            while key in self._rounds.by_key and key not in tended.sealed and key not in tended.orders:
+                if not self._look(self._rounds.by_key[key], entry, tended):
+                    break
+                key += 1  # the job's next round may have been waiting only for this one
+        return tended
+
+    def demand(self) -> dict[Need, Demand]:
+        demands: dict[Need, Demand] = {}
+        for need, untried, blocked in self._waiting.values():
+            demand = demands.setdefault(need, Demand())
+            demand.rounds += bool(untried)
+            demand.untried += untried
+            demand.blocked += blocked
+        return demands
+
+    def _notice_new_workers(self) -> None:
+        for need, keys in list(self._lacking.items()):
+            able = self._fleet.total(need).able
+            if able > self._able.get(need, 0) or not keys:
+                self._rounds.touch(self._lacking.pop(need))
+                self._able.pop(need, None)
+            else:
+                self._able[need] = able
+
+    def _look(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
+        """Returns whether it sealed the round."""
+        round_, offers, clock = open_round.round, self._offers, entry.clock
+        is_in_time = clock < round_.due
+        if open_round.need.version == UNDECIDED and is_in_time:
+            offers.decide_version(open_round)
+        labels = offers.labels(open_round)
+        wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
+        tries = offers.with_workers(open_round, labels, wanted_again) if wanted_again else 0
+        if self._try_to_seal(open_round, labels, tries, entry, tended):
+            self._forget(open_round)
+            return True
+        if is_in_time:
+            undealt = (labels.waiting | tries) & ~open_round.seats.queued
+            if undealt and (orders := offers.deal(open_round, undealt)):
+                tended.orders[round_.key] = orders
+            elif open_round.seats.blocked:
+                offers.withdraw(open_round, clock)
+        if clock >= open_round.slow_at:
+            hurry(open_round, self._sessions)
+        self._follow(
+            open_round, labels._replace(waiting=labels.waiting | tries), wanted_again & ~tries, clock
+        )
+        return False
+
+    def _try_to_seal(
+        self, open_round: OpenRound, labels: Labels, tries: Bitmap, entry: Entry, tended: Tended
+    ) -> bool:
+        """Seats that are about to be tried again count as owed, unless the round can do without them."""
+        round_, clock = open_round.round, entry.clock
+        if round_.key - 1 in self._rounds.by_key and round_.key - 1 not in tended.sealed:
+            return False
+        hoped = (
+            labels._replace(waiting=labels.waiting | tries, failed=labels.failed & ~tries)
+            if tries
+            else labels
+        )
+        cause = sealing.why_close(self._machine, open_round, hoped, entry)
+        if cause is None:
+            return False
+        if self._sessions.expects_results(round_.due, clock):
+            self._rounds.look_again(open_round, clock + TAKEOVER_STEP_S)
+            return False
+        if len(entry.seals) >= ENTRY_SEALS or tended.result_bytes > ENTRY_BYTES:
+            self._rounds.look_again(open_round, clock)
+            return False
+        wall_time = clock - self._surroundings.phase
+        seal = sealing.add_seal(self._cluster, self._machine, open_round, labels, entry, cause, wall_time)
+        job = self._machine.jobs[job_of(round_.key)]
+        is_last = job.ended and seal.round == job.opened and not job.queue
+        tended.sealed[round_.key] = sealing.tell_gateways(open_round, labels, seal, is_last)
+        tended.result_bytes += len(seal.result or b"")
+        return True
+
+    def _follow(self, open_round: OpenRound, labels: Labels, unmet: Bitmap, clock: float) -> None:
+        """Note what an open round is waiting for, so that it is looked at again when that may have come."""
+        key, need = open_round.round.key, open_round.need
+        self._forget(open_round)
+        look_at = min(sealing.closes_by(open_round, clock), open_round.slow_at)
+        if labels.waiting:
+            blocked = (labels.waiting & open_round.seats.blocked).bit_count()
+            self._waiting[key] = need, labels.waiting.bit_count() - blocked, blocked
+        if labels.waiting or labels.unknown or open_round.seats.blocked:
+            look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
+        if labels.unoffered or unmet:
+            open_round.lacks = open_round.round.spec.need if need.version == UNDECIDED else need
+            self._lacking.setdefault(open_round.lacks, {})[key] = None
+            able = self._fleet.total(open_round.lacks).able
+            self._able[open_round.lacks] = min(able, self._able.get(open_round.lacks, able))
+        if look_at < math.inf:
+            self._rounds.look_again(open_round, look_at)
+
+    def _forget(self, open_round: OpenRound) -> None:
+        key = open_round.round.key
+        self._waiting.pop(key, None)
+        if open_round.lacks and open_round.lacks in self._lacking:
+            self._lacking[open_round.lacks].pop(key, None)

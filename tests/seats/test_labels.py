@@ -1,0 +1,97 @@
+"""Properties of the one function that labels seats, and of the table that gives it evidence."""
+
+from random import Random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tallyhouse.rounds.leading.labels import Evidence, label
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.state import Queued, Round
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import Report, RoundSeats
+from tests.rounds.bench import spec_of
+
+FANOUT = 12
+ALL = bitmaps.every(FANOUT)
+seats = st.integers(0, ALL)
+evidence = st.builds(Evidence, st.just(ALL), *[seats] * 8, st.integers(0, 14), st.integers(-2, 14))
+quick = settings(max_examples=300, derandomize=True, deadline=None)
+
+
+@quick
+@given(evidence)
+def test_each_seat_has_exactly_one_label(evidence):
+    labels = label(evidence)
+    assert sum(labels) == ALL and sum(seats.bit_count() for seats in labels) == FANOUT
+
+
+@quick
+@given(evidence)
+def test_a_seat_leaves_the_base_only_on_evidence(evidence):
+    labels = label(evidence)
+    assert not (labels.silent | labels.unoffered) & (evidence.running | evidence.doubted | evidence.failed)
+    assert not labels.silent & ~evidence.offered and not labels.failed & ~evidence.failed
+    assert labels.waiting.bit_count() <= evidence.candidates
+    assert not labels.unoffered or labels.waiting.bit_count() == evidence.candidates
+
+
+@quick
+@given(st.integers(0, 1 << 300), st.integers(-1, 200))
+def test_the_lowest_seats_are_the_first_in_order(seats, count):
+    numbers = bitmaps.numbers(seats)
+    assert bitmaps.of_numbers(numbers) == bitmaps.unpack(bitmaps.pack(seats)) == seats
+    assert bitmaps.numbers(bitmaps.lowest(seats, count)).tolist() == numbers[: max(0, count)].tolist()
+
+
+def random_states(random):
+    """What one gateway says of a round in turn. The seats that it has offered only grow."""
+    offered, zone = 0, random.choice("xy")
+    for _ in range(random.randint(1, 5)):
+        offered |= random.randint(0, ALL) & random.randint(0, ALL)
+        running, unsure, waiting = (random.randint(0, ALL) & random.randint(0, ALL) for _ in range(3))
+        parts = waiting & ~offered, running & offered, unsure & offered, offered
+        yield RoundSeats(1, 0, *map(bitmaps.pack, parts), zones={zone: bitmaps.pack(offered)})
+
+
+def labels_after(deliveries, states, known_at):
+    """Reports arrive in this order. A gateway whose session is replaced says its last state again."""
+    rounds = OpenRounds()
+    table = rounds.add(Round(1, spec_of(fanout=FANOUT), Queued(b"", None, b""), b"", 0.0, 0, 0)).seats
+    sessions = Sessions(1, rounds, Surroundings(lambda name: False, nodes=3), False, 10.0)
+    sessions.attach(states, 10.0)
+    first = {name: sessions[name].id for name in states}
+    for name, index in deliveries:
+        report = Report(first[name], index + 1, known_at[name], 100.0, rounds=[states[name][index]])
+        sessions.hear(sessions[name], report, 10.5)
+    for name in states:
+        if sessions[name].id != first[name]:
+            report = Report(sessions[name].id, 1, known_at[name], 100.0, rounds=states[name][-1:])
+            sessions.hear(sessions[name], report, 10.5)
+    sessions.judge(False, 10.5)
+    at_once = label(table.evidence(sessions.outlook, 3, 0))
+    return at_once, label(table.evidence(sessions.outlook._replace(horizon=20), 3, 0)), table.zones()
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_any_order_or_repeat_of_the_same_reports_gives_the_same_labels_and_zones(seed):
+    random = Random(seed)
+    states = {(0, node): list(random_states(random)) for node in "abc"}
+    known_at = {name: random.choice([10.1, 10.3, 10.5]) for name in states}
+    in_order = [(name, index) for name in states for index in range(len(states[name]))]
+    at_once, settled, zones = labels_after(in_order, states, known_at)
+
+    # Gateways' reports interleave in any way, and any may come again at any later time.
+    turns = random.sample([name for name, _ in in_order], len(in_order))
+    interleaved = [(name, turns[:at].count(name)) for at, name in enumerate(turns)]
+    for _ in range(5):
+        at = random.randrange(len(interleaved))
+        interleaved.insert(random.randint(at + 1, len(interleaved)), interleaved[at])
+    assert labels_after(interleaved, states, known_at) == (at_once, settled, zones)
+
+    # A report out of its turn costs a new session, and so a grace, but the labels end the same.
+    shuffled = random.sample(interleaved, len(interleaved))
+    assert labels_after(shuffled, states, known_at)[1:] == (settled, zones)

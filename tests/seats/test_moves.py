@@ -1,0 +1,252 @@
+"""Seats keep true labels while their workers move and the coordinator is in trouble."""
+
+import pytest
+
+from tallyhouse.wire.frames import frame
+from tallyhouse.wire.worker import HELD, NUMBERS
+from tallyhouse.worker.results import pack_row
+from tests.seats.bench import Bench, counts
+
+
+def waiting_for_one(**spec):
+    """Three seats, all needed. Two have answered, and the worker on gateway a is still at work."""
+    bench = Bench(**spec)
+    [slow] = bench.hire("a", zone="east")
+    bench.hire("bc", work_s=0, zone="west")
+    bench.submit()
+    assert bench.labels() == {"fresh": 2, "running": 1}
+    return bench, slow
+
+
+def assert_it_counts_the_slow_worker(bench, slow):
+    assert not bench.seals
+    slow.answer()
+    bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
+def test_a_frozen_worker_s_seat_is_silent_within_a_second_and_a_bit():
+    bench, slow = waiting_for_one()
+    slow.freeze()
+    bench.run(1.1)
+    assert [(seal.status, counts(seal)) for seal in bench.seals] == [("complete", {"fresh": 2, "silent": 1})]
+
+
+def test_a_closed_connection_is_unknown_until_its_worker_has_had_time_to_return():
+    bench, slow = waiting_for_one()
+    slow.hang_up()
+    bench.run(0.7)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_worker_that_connects_again_keeps_its_seat(node):
+    bench, slow = waiting_for_one()
+    slow.hang_up()
+    bench.run(0.3)
+    slow.connect(node)
+    bench.run(2)
+    assert bench.labels() == {"fresh": 2, "running": 1}
+    assert_it_counts_the_slow_worker(bench, slow)
+
+
+def test_a_task_that_was_lost_with_a_connection_is_not_owed_for_ever():
+    bench, slow = waiting_for_one()
+    slow.hang_up()
+    slow.core.tasks.clear()
+    slow.core.running = 0
+    slow.connect("a")
+    bench.run(1)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
+
+
+def test_a_seat_that_is_brought_to_a_gateway_before_its_first_session_is_owed():
+    bench, slow = waiting_for_one()
+    bench.nodes["a"].kill()
+    bench.restart("a")
+    slow.connect("a")
+    bench.run(0.5, leaders=False)
+    bench.run(3)
+    assert bench.labels() == {"fresh": 2, "running": 1}
+    assert_it_counts_the_slow_worker(bench, slow)
+
+
+def test_a_half_open_connection_is_not_believed_before_the_new_gateway_has_reported():
+    bench, slow = waiting_for_one()
+    bench.nodes["b"].lag()
+    slow.connect("b")
+    bench.run(1.3)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.nodes["b"].recover()
+    bench.run(0.1)
+    assert_it_counts_the_slow_worker(bench, slow)
+
+
+@pytest.mark.parametrize("trouble", ["lag", "freeze"])
+def test_a_lagging_gateway_s_seats_are_unknown_and_stay_in_the_base(trouble):
+    bench, slow = waiting_for_one(deadline=3)
+    getattr(bench.nodes["a"], trouble)()
+    bench.run(1.3)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.nodes["a"].recover()
+    bench.run(0.5)
+    assert bench.labels() == {"fresh": 2, "running": 1}
+    assert_it_counts_the_slow_worker(bench, slow)
+
+
+def test_a_worker_that_was_known_dead_stays_silent_while_another_gateway_lags():
+    bench = Bench()
+    [dead], _ = bench.hire("a"), bench.hire("bc")
+    bench.submit()
+    dead.freeze()
+    bench.run(1.2)
+    bench.nodes["b"].lag()
+    bench.run(0.5)
+    assert bench.labels() == {"running": 1, "unknown": 1, "silent": 1}
+
+
+@pytest.mark.parametrize(("deadline", "grace_s"), [(2, 0.2), (10, 1), (60, 3)])
+@pytest.mark.parametrize("with_leader", [False, True])
+def test_a_lost_gateway_s_workers_get_a_tenth_of_the_deadline_up_to_three_seconds(
+    deadline, grace_s, with_leader
+):
+    bench, _ = waiting_for_one(deadline=deadline)
+    bench.nodes["a"].kill()
+    if with_leader:
+        bench.elect()
+    bench.run(grace_s - 0.01)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.run(0.15)
+    [seal] = bench.seals
+    assert counts(seal) == {"fresh": 2, "silent": 1}
+    assert seal.zones == {"east": [0, 0, 1, 0, 0], "west": [2, 0, 0, 0, 0]}
+
+
+def test_a_gateway_that_is_silent_with_its_whole_node_is_lost_sooner_than_one_that_is_silent_alone():
+    took = {}
+    for gone in True, False:
+        bench, _ = waiting_for_one(deadline=3)
+        bench.nodes["a"].freeze(gone)
+        bench.run(2.5)
+        took[gone] = bench.seals[0].elapsed
+    assert 0.3 < took[True] < 0.6 and 1.8 < took[False] < 2.1
+
+
+@pytest.mark.parametrize("elections", [1, 2])
+def test_after_most_nodes_restart_workers_get_three_seconds_from_when_they_can_be_heard(elections):
+    bench, slow = waiting_for_one()
+    for name in "ab":
+        bench.nodes[name].kill()
+    bench.run(1, leaders=False)
+    for name in "ab":
+        bench.restart(name)
+    for _ in range(elections):
+        bench.elect()
+        bench.run(2.9 / elections)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    slow.connect("c")
+    bench.run(1)
+    assert_it_counts_the_slow_worker(bench, slow)
+
+
+def test_only_the_deadline_cuts_a_grace_short_and_the_round_is_then_not_complete():
+    bench, _ = waiting_for_one(deadline=2)
+    for name in "ab":
+        bench.nodes[name].kill()
+    bench.run(2)
+    assert [(seal.status, counts(seal)) for seal in bench.seals] == [("partial", {"fresh": 2, "unknown": 1})]
+
+
+def test_a_leader_that_was_frozen_does_not_say_that_a_long_dead_worker_is_running():
+    bench, slow = waiting_for_one(deadline=2)
+    slow.freeze()
+    for node in bench.nodes.values():
+        node.lag()
+    bench.run(3, leaders=False)
+    bench.run(0.01)
+    assert [(seal.status, counts(seal)) for seal in bench.seals] == [("partial", {"fresh": 2, "unknown": 1})]
+
+
+def test_a_seat_that_would_wait_for_a_lost_gateway_s_workers_is_unknown_for_their_grace():
+    bench = Bench(floor=0.3)
+    [away], _ = bench.hire("a", work_s=0), bench.hire("bc", work_s=0)
+    bench.nodes["a"].kill()
+    bench.submit()
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    away.connect("b")
+    bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
+def test_a_second_seat_that_is_refused_stays_owed_by_the_other_worker_that_holds_it():
+    bench = Bench(fanout=2, floor=1.0)
+    [mover], [sleeper] = bench.hire("a"), bench.hire("b")
+    bench.submit()
+    sleeper.freeze()
+    bench.nodes["c"].lag()
+    mover.answer()
+    bench.run(0.05)
+    bench.nodes["c"].recover()
+    mover.hang_up()
+    mover.connect("c")
+    bench.run(0.05)
+    ticket = mover.tasks[0].ticket
+    bench.shards[1].leader._tending._offers._answered = lambda open_round: b""  # as if it moved just after
+    bench.run(1.5)
+    assert [task.ticket != ticket for task in mover.tasks] == [False, True]
+    sleeper.frozen = False
+    bench.run(0.1)
+    mover.answer()
+    bench.run(1)
+    assert bench.labels() == {"fresh": 1, "running": 1}
+
+
+def test_a_worker_that_has_answered_and_moved_is_not_offered_a_second_seat():
+    bench = Bench(floor=1.0)
+    mover, _ = bench.hire("ab", work_s=0)
+    bench.submit()
+    mover.hang_up()
+    mover.connect("c")
+    bench.run(1)
+    assert (len(mover.tasks), bench.labels()) == (1, {"fresh": 2, "unoffered": 1})
+
+
+def test_one_seat_that_is_claimed_400_000_times_is_held_once():
+    bench, slow = waiting_for_one()
+    rows = frame(NUMBERS, pack_row(slow.tasks[0].ticket, HELD, (5000).to_bytes(8, "little")) * 4000)
+    for _ in range(100):
+        slow.send(rows)
+        bench.run(0.005)
+    [round_] = bench.nodes["a"].gateway.sessions[1].assignments._rounds.values()
+    assert len(round_.workers) == 1
+    assert_it_counts_the_slow_worker(bench, slow)
+
+
+@pytest.mark.parametrize("queue", ["reports", "updates"])
+def test_a_session_that_misses_a_message_is_replaced_and_no_outcome_goes_to_the_wrong_result(queue):
+    bench = Bench(fanout=1, floor=1.0)
+    [worker] = bench.hire("a")
+    bench.submit(2)
+    node, (first, second) = bench.nodes["a"], worker.tasks
+    node.lagging = queue == "reports"
+    worker.answer(first)
+    worker.send(worker.core.flush(bench.now))
+    while not any(m.results if queue == "reports" else m.outcomes for _, m in getattr(node, queue)):
+        bench.run(0.005)
+    getattr(node, queue).clear()
+    node.recover()
+    worker.answer(second)
+    bench.run(0.5)
+    assert (first.outcome, second.outcome, len(bench.seals)) == (1, 2, 2)
+
+
+def test_a_leader_names_zones_however_many_have_come_and_gone():
+    bench = Bench(fanout=1, floor=1.0)
+    for number in range(70):
+        [worker] = bench.hire("a", work_s=0, zone=f"zone-{number}")
+        bench.submit()
+        worker.hang_up()
+        bench.run(0.02)
+    assert [list(seal.zones) for seal in bench.seals] == [[f"zone-{number}"] for number in range(70)]

@@ -1,0 +1,203 @@
+"""Seats wait for busy workers, and inputs for busy slots."""
+
+from collections import Counter
+
+import pytest
+
+from tests.seats.bench import FAIL, Bench, counts
+
+
+def test_a_seat_waits_for_a_busy_worker_and_stays_in_the_base():
+    bench = Bench(input=0, every=0.5, floor=0.3)
+    bench.hire("ab", work_s=0)
+    [judge] = bench.hire("c", slots=1)
+    bench.run(2)
+    number = judge.tasks[0].round + 1
+    assert bench.labels(number) == {"fresh": 2, "waiting": 1}
+    judge.answer()
+    bench.run(0.05)
+    assert bench.labels(number) == {"fresh": 2, "running": 1}
+
+
+def test_a_seat_that_no_worker_could_take_is_unoffered_until_one_comes():
+    bench = Bench(floor=1.0)
+    bench.hire("ab", work_s=0)
+    bench.submit()
+    assert bench.labels() == {"fresh": 2, "unoffered": 1}
+    bench.hire("a", work_s=0)
+    bench.run(0.1)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
+def test_waiting_sends_nothing_and_an_input_crosses_each_link_once(capsys):
+    bench = Bench(input=0, every=1, deadline=60, fanout=6, floor=1.0)
+    bench.hire("abc", slots=1)
+    bench.run(5)
+    bench.hire("abc", slots=1)
+    bench.run(0.1)
+    assert max(bench.inputs_sent.values()) == 1
+    capsys.readouterr()
+    bench.run(0.4)
+    assert not capsys.readouterr().out
+
+
+def test_inputs_wait_for_slots_with_their_deadlines_not_yet_running():
+    bench = Bench(deadline=1)
+    bench.hire("abcabc", work_s=0.8, slots=1)
+    bench.submit(12)
+    bench.run(5.4)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}] * 12
+
+
+def test_an_input_does_not_wait_for_workers_that_do_not_exist():
+    bench = Bench(deadline=1)
+    bench.submit(3)
+    bench.run(1)
+    assert [(seal.status, counts(seal)) for seal in bench.seals] == [("short", {"unoffered": 3})] * 3
+
+
+def test_an_input_does_not_wait_for_slots_that_hung_tasks_hold():
+    bench = Bench(deadline=1)
+    bench.hire("abc", slots=1)
+    bench.submit(2)
+    bench.run(2.2)
+    assert [counts(seal) for seal in bench.seals] == [{"running": 3}, {"waiting": 3}]
+
+
+def test_a_waiting_seat_moves_to_a_gateway_that_has_an_idle_worker():
+    bench = Bench(input=0, every=1, fanout=1, floor=1.0)
+    [hung] = bench.hire("a", slots=1)
+    bench.run(2)
+    number = hung.tasks[0].round + 1
+    assert bench.labels(number) == {"waiting": 1}
+    bench.hire("b", work_s=0)
+    bench.run(0.3)
+    assert bench.labels(number) == {"fresh": 1}
+
+
+def tasks_by_job(workers):
+    return Counter(task.offer.job for worker in workers for task in worker.tasks)
+
+
+@pytest.mark.parametrize("shard", [1, 2])
+def test_jobs_share_busy_workers_by_weight(shard):
+    bench = Bench(shards=2, weight=3, fanout=2)
+    bench.job(2, shard=shard, fanout=2)
+    workers = [worker for n in range(4) for worker in bench.hire("abc", work_s=0.2 + n / 30, slots=1)]
+    bench.submit(200, job=1)
+    bench.submit(200, job=2)
+    bench.run(1)
+    before = tasks_by_job(workers)
+    bench.run(6)
+    given = tasks_by_job(workers) - before
+    assert given["j1"] / given["j2"] == pytest.approx(3, rel=0.1 if shard == 1 else 0.7)
+    assert {seal.fresh for seal in bench.seals} == {2}
+
+
+@pytest.mark.parametrize("shard", [1, 2])
+def test_a_higher_priority_does_not_wait_for_another_job_s_backlog(shard):
+    bench = Bench(shards=2)
+    bench.job(2, shard=shard, priority=1)
+    bench.hire("abcabc", work_s=0.3, slots=1)
+    bench.submit(100, job=1)
+    bench.run(1)
+    bench.submit(job=2)
+    bench.run(1)
+    assert [counts(seal) for seal in bench.seals if seal.job_id == 2] == [{"fresh": 3}]
+
+
+def test_a_wide_job_is_not_starved_by_narrow_ones_on_another_shard():
+    bench = Bench(shards=2, fanout=1, floor=1.0)
+    bench.job(2, shard=2, fanout=6)
+    for n in range(2):
+        bench.hire("abc", work_s=0.2 + n / 7, slots=1)
+    bench.submit(200, job=1)
+    bench.submit(job=2)
+    bench.run(2)
+    assert [counts(seal) for seal in bench.seals if seal.job_id == 2] == [{"fresh": 6}]
+
+
+def test_a_failed_seat_goes_to_another_worker_when_the_slack_cannot_cover_it():
+    bench = Bench()
+    bench.hire("a", work_s=0.2, value=FAIL)
+    bench.hire("bc", work_s=0)
+    bench.submit()
+    bench.hire("a", work_s=0)
+    bench.run(0.4)
+    assert [(counts(seal), seal.retried) for seal in bench.seals] == [({"fresh": 3}, 1)]
+
+
+def test_a_failed_seat_that_the_slack_covers_is_not_tried_again():
+    bench = Bench(quorum=0.6, floor=0.3)
+    bench.hire("a", work_s=0.2, value=FAIL)
+    bench.hire("bc", work_s=0.5)
+    bench.submit()
+    [spare] = bench.hire("a", work_s=0)
+    bench.run(0.6)
+    assert ([counts(seal) for seal in bench.seals], spare.tasks) == ([{"fresh": 2, "failed": 1}], [])
+
+
+@pytest.mark.parametrize("attempts", [1, 3])
+def test_a_round_whose_seats_have_all_failed_for_good_seals_at_once(attempts):
+    bench = Bench(attempts=attempts)
+    workers = bench.hire("abc" * 4, work_s=0, value=FAIL)
+    bench.submit()
+    bench.run(0.3)
+    assert [(seal.closed_by, counts(seal)) for seal in bench.seals] == [("exhausted", {"failed": 3})]
+    assert sum(len(worker.tasks) for worker in workers) == 3 * attempts
+
+
+@pytest.mark.parametrize("failovers", [False, True])
+def test_an_input_that_kills_its_workers_gets_only_its_attempts(failovers):
+    bench = Bench(fanout=1, floor=1.0, deadline=8)
+    workers = bench.hire("abc" * 3)
+    bench.submit()
+    for step in range(80):
+        for worker in workers:
+            if worker.tasks and worker.node:
+                worker.hang_up()
+        if failovers and step % 20 == 15:
+            bench.elect()
+        bench.run(0.1)
+    assert sum(len(worker.tasks) for worker in workers) == 3
+    assert [(seal.status, seal.retried) for seal in bench.seals] == [("short", 1)]
+
+
+def test_each_round_uses_workers_of_one_version_and_names_it():
+    bench = Bench()
+    for version, value in (None, 1), ("2", 10):
+        bench.hire("abc", work_s=0.1, value=value, version=version, slots=2)
+    bench.submit(12)
+    bench.run(1)
+    totals = {
+        (seal.version, bench.shards[1].machine.jobs[1].spec.aggregate.read(seal.result, {}))
+        for seal in bench.seals
+    }
+    assert (len(bench.seals), totals) == (12, {(None, 3), ("2", 30)})
+
+
+def test_a_job_that_allows_any_version_mixes_them():
+    bench = Bench(version="*")
+    bench.hire("ab", work_s=0, version="1")
+    bench.hire("c", work_s=0, version="2")
+    bench.submit()
+    assert [(seal.version, seal.fresh) for seal in bench.seals] == [("*", 3)]
+
+
+def test_a_round_that_opened_before_its_workers_came_keeps_to_the_first_version_through_a_failover():
+    bench = Bench(floor=1.0)
+    bench.submit()
+    bench.hire("a", work_s=0, version="1")
+    bench.elect()
+    newer = bench.hire("abc", work_s=0, version="2")
+    bench.hire("bc", work_s=0, version="1")
+    bench.run(0.2)
+    assert [(seal.version, seal.fresh) for seal in bench.seals] == [("1", 3)]
+    assert not any(worker.tasks for worker in newer)
+
+
+def test_a_round_s_key_goes_only_to_workers_that_ask_for_it():
+    bench = Bench(fanout=2)
+    [asks], [does_not] = bench.hire("a", keys=True), bench.hire("a")
+    bench.submit(key="k")
+    assert (asks.tasks[0].key, does_not.tasks[0].key) == ("k", None)
