@@ -42,8 +42,10 @@ def test_owed_seats_are_told_apart_and_the_largest_group_comes_first():
     assert all(cause.startswith(start) for cause, start in zip(told.causes, starts, strict=True))
 
 
-@pytest.mark.parametrize("owed", [{"waiting": 10}, {"unknown": 10}, {"waiting": 8}, {"unknown": 8}, {}])
-def test_the_handler_is_blamed_only_when_every_owed_seat_was_running(owed):
+@pytest.mark.parametrize(
+    "owed", [{"waiting": 10}, {"unknown": 10}, {"waiting": 8}, {"unknown": 8}, {"retried": 8}, {}]
+)
+def test_the_handler_is_blamed_only_when_every_owed_seat_ran_from_the_start(owed):
     causes = " ".join(explain(sealed(owed=10, **owed), SPEC).causes)
     assert ("handler" in causes) == ("slower" in causes) == (not owed)
 
@@ -51,8 +53,7 @@ def test_the_handler_is_blamed_only_when_every_owed_seat_was_running(owed):
 @pytest.mark.parametrize(
     ("fields", "told"),
     [
-        ({"silent": 10, "retried": 10, "closed_by": "exhausted"}, "kept dying, and 10 seats went to more"),
-        ({"silent": 10, "closed_by": "exhausted"}, "kept dying."),
+        ({"silent": 10, "retried": 10}, "kept dying, and 10 seats went to more"),
         ({"silent": 4, "owed": 6, "unknown": 6, "retried": 7}, "kept dying"),
         ({"silent": 3, "unoffered": 7, "eligible": 3}, "kept dying."),
         ({"failed": 10, "failures": {"handler_error": 10}, "retried": 10}, "kept failing"),

@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -38,6 +39,30 @@ def test_it_shows_nothing_without_a_readers_token(shared, tab):
     sign_in(tab, Api(shared, "worker"))
     until(lambda: "needs the role reader" in tab.text("#refusal"))
     assert not tab.text("#board")
+
+
+def test_it_tells_waiting_seats_from_running_ones(shared, crew, tab, tmp_path):
+    started = []
+
+    def answer(task, number):
+        started.append(number)
+        return 1 if task.input == task.seat else asyncio.sleep(60)
+
+    crew.hire(answer, count=6, slots=1)
+    hog = crew.job(th.Sum(), fanout=3, deadline=60)
+    hog.submit(None)
+    until(lambda: len(started) == 3)
+    job = crew.job(th.Sum(), fanout=6, every=60, deadline=1, input=0, version="*")
+    told = job.seal(1).explain()
+
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: "3 seats still waiting for a free slot" in tab.text("#round"))
+    legend = f"{told.seats['fresh']} fresh {told.running} running 3 waiting 0 unknown"
+    assert " ".join(tab.text("#round .legend").split()).startswith(legend)
+    assert "Sealed " in tab.text("#round") and "Versions may mix" in tab.text("#round")
+    tab.screenshot(tmp_path / "waiting.png")
+    hog.delete()
+    job.delete()
 
 
 def test_it_explains_the_worst_of_500_jobs_and_keeps_users_text_as_text(shared, client, crew, tab, tmp_path):

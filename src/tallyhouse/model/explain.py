@@ -70,6 +70,8 @@ class Explanation(Struct, frozen=True, kw_only=True):
             lines.append("Its job lets versions of the handler mix.")
         elif self.version:
             lines.append(f"It used version {self.version!r} of the handler.")
+        if self.retried:
+            lines.append(f"It offered {counted(self.retried, 'seat')} to more than one worker.")
         if self.late:
             lines.append(f"It also holds {counted(self.late, 'late result')} from earlier rounds.")
         if self.skipped:
@@ -112,7 +114,7 @@ def _suspect_input(seal: SealRecord) -> Iterator[str]:
     lost_everyone = seal.silent and not seal.fresh and not _running(seal)
     tried = f", and {counted(seal.retried, 'seat')} went to more than one worker" if seal.retried else ""
     the_input = "this input" if seal.key is None else f"this input (key {seal.key!r})"
-    if seal.silent and (retried_in_vain or lost_everyone or seal.closed_by == "exhausted"):
+    if seal.silent and (retried_in_vain or lost_everyone):
         yield (
             f"The workers that took {the_input} kept dying{tried}. Unless other rounds lost workers at the "
             "same time, the input kills its worker: try it alone, on a handler with isolate=True."
@@ -133,13 +135,13 @@ def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
         yield seal.waiting, f"still waiting for a free slot: {unneeded}"
         yield seal.unknown, f"unknown, as the cluster could not judge the workers: {unneeded}"
         return
-    if seal.waiting or seal.unknown:
+    if seal.waiting or seal.unknown or seal.retried:
         yield running, f"still running at {deadline}, perhaps after a late start."
     else:
         advice = "Raise the deadline, or speed up the handler."
         yield running, f"still running: the workers were slower than {deadline}. {advice}"
     busy = "the matching workers were busy with other rounds. Add workers or slots, or raise the priority."
-    yield seal.waiting, f"still waiting for a free slot, and never started: {busy}"
+    yield seal.waiting, f"still waiting for a free slot: {busy}"
     unjudged = "a node or link lagged, the leader was new, or workers were reconnecting"
     yield seal.unknown, f"unknown: {unjudged}, so the cluster could not judge them. See `tallyhouse status`."
 
@@ -166,8 +168,8 @@ def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
 
 
 def _need(seal: SealRecord, spec: JobSpec) -> str:
-    """The job's version may have changed since the round, so the seal's comes first."""
-    version = seal.version or spec.version
+    """The job's version may have changed since the round, so it is used only for a seal that has none."""
+    version = spec.version if _is_format_1(seal) else seal.version
     need = f"handler {spec.handler!r}"
     need += f" at version {version!r}" if version and version != ANY_VERSION else ""
     return need + (f" and tags {', '.join(map(repr, spec.needs))}" if spec.needs else "")

@@ -1,0 +1,77 @@
+"""A running cluster's explanations name the right cause: the fleet, the cluster, the handler or the input."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import time
+
+import tallyhouse as th
+from tallyhouse.model.export import verify
+from tests.web.api import ROUND, Api
+from tests.worker.hosts import eventually, script
+
+
+def exported(cluster, job):
+    line = Api(cluster)("GET", ROUND + "/export", job=job.name, round=1)
+    assert "digest" in verify(line)
+    return line
+
+
+def test_seats_that_waited_for_a_slot_do_not_blame_the_handler(shared, crew):
+    started = []
+    crew.hire(lambda task, number: started.append(number) or asyncio.sleep(60), 2, slots=1)
+    crew.job(th.Sum(), fanout=1, deadline=60).submit(0)
+    eventually(lambda: started)
+    job = crew.job(th.Sum(), fanout=2, every=60, deadline=1, input=0)
+    told = job.seal(1).explain()
+    assert (told.running, told.waiting, told.unknown) == (1, 1, 0)
+    causes = " ".join(told.causes)
+    assert "1 seat still waiting for a free slot" in causes and "1 seat still running" in causes
+    assert "handler" not in causes and exported(shared, job)["waiting"] == 1
+
+
+def test_seats_that_the_cluster_could_not_judge_do_not_blame_the_handler(shared, crew):
+    started = []
+    crew.hire(lambda task, number: started.append(number) or asyncio.sleep(60), 4)
+    job = crew.job(th.Sum(), fanout=4, deadline=2)
+    asked = job.submit(0)
+    eventually(lambda: len(started) == 4)
+    gateways = [shared.pids(name)["gateway-0"] for name in shared.names]
+    with contextlib.ExitStack() as thaw:
+        for pid in gateways:
+            os.kill(pid, signal.SIGSTOP)
+            thaw.callback(os.kill, pid, signal.SIGCONT)
+        told = asked.result(20).explain()
+    assert (told.running, told.waiting, told.unknown) == (0, 0, 4)
+    assert "4 seats unknown" in told.causes[0] and "handler" not in " ".join(told.causes)
+    assert exported(shared, job)["unknown"] == 4
+
+
+def test_an_input_that_kills_its_workers_is_named_with_their_version(shared, client):
+    body = """
+        @worker.handler("fragile", version="7")
+        def grade(task):
+            return os._exit(1) if task.input == "poison" else 1
+    """
+    with contextlib.ExitStack() as fleet:
+        for _ in range(4):
+            fleet.enter_context(script(shared.profile("worker"), body))
+        client.wait_for_workers(4, handler="fragile", timeout=60)
+        job = client.job("fragile", handler="fragile", aggregate=th.Sum(), fanout=1, deadline=5)
+        told = job.submit("poison", key="essay-13").result(30).explain()
+        assert "input" not in str(job.submit("fine").result(30).explain())
+    assert told.causes[0].startswith("The workers that took this input (key 'essay-13') kept dying")
+    assert (told.seats["silent"], told.retried, told.version) == (1, 1, "7")
+    assert "version '7'" in str(told) and exported(shared, job)["version"] == "7"
+
+
+def test_a_round_that_no_seat_can_add_to_says_so_and_when(shared, crew):
+    def abstain(task, number):
+        raise th.Abstain("not my subject")
+
+    crew.hire(abstain, 2)
+    job, began = crew.job(th.Sum(), fanout=2, deadline=60), time.time()
+    assert "once no seat could add to it" in str(job.submit(0).result(30).explain())
+    line = exported(shared, job)
+    assert line["closed_by"] == "exhausted" and began <= line["sealed_at"] <= time.time()
