@@ -76,7 +76,10 @@ def test_a_wrong_wall_clock_expires_nothing_and_is_logged(start, ahead_s, reboot
         assert kept.submit(1, key="key").round == 1
         assert waiting.info().sealed == 0
     for name, seconds in zip(cluster.names, ahead_s, strict=True):
-        if seconds:
+        said = "down for 1728" if rebooted == "abc" and min(ahead_s) > 0 else None
+        if said:
+            assert any(said in cluster.log(other).read_text() for other in cluster.names)
+        elif seconds:
             eventually(lambda name=name: "wall clock has moved 172" in cluster.log(name).read_text(), WAIT_S)
 
 
@@ -85,6 +88,7 @@ def test_a_wrong_wall_clock_expires_nothing_and_is_logged(start, ahead_s, reboot
     [
         ((-DAY, -DAY, -DAY), ""),
         ((DAY, -DAY, 0), "ab"),
+        ((DAY, 0, 0), "abc"),
     ],
 )
 def test_an_outage_is_counted_as_far_as_it_is_known(start, ahead_s, rebooted):

@@ -56,6 +56,7 @@ def survey(path: Path) -> Contents:
             snapshot.check_format(part.format)
             machine = contents.machines[part.shard]
             machine.clock, machine.names.keep = part.clock, part.keep_names
+            machine.stood_still = part.stood_still
             for job in (decode(data, type=Job) for data in part.jobs):
                 machine.jobs[job.id] = job
                 if part.inputs_apart:

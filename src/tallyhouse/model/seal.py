@@ -35,7 +35,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     failed: int
     unoffered: int
     late: int
-    started: float  # the scheduled start, on the shard's clock
+    started: float  # the scheduled start, on the shard's clock plus any time for which that stood still
     elapsed: float  # seconds from then until the leader sealed it
     deadline: float
     skipped: int  # starts missed just before this round

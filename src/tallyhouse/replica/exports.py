@@ -68,6 +68,7 @@ class Exports:
             jobs=jobs,
             format=FORMAT,
             clock=machine.clock,
+            stood_still=machine.stood_still,
             keep_names=machine.names.keep,
             index=self._applied(),
             last=last,

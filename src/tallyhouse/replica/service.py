@@ -1,21 +1,32 @@
 """The pure shard, joined to what a replica stores beside its log: the history and the clock."""
 
+import logging
+import math
 from collections.abc import Callable
+
+from msgspec.msgpack import encode
 
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
+from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.history import DROP
 
+log = logging.getLogger(__name__)
+
 
 class StoredShard(Shard):
-    """The log may be cut only once the history that it led to is on disk."""
+    """The log may be cut only once the history that it led to is on disk.
+
+    The first leader after every machine was down logs that outage, and only then starts its term.
+    """
 
     anchor: Anchor
     archive: Archive
     recent: RecentSeals
     needs_purge = False
+    _term_after_outage: int | None = None
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()
@@ -44,3 +55,33 @@ class StoredShard(Shard):
             self.archive.add(self.machine.records)
             self.recent.add(self.machine.records)
             self.machine.records = []
+
+    def lead(self, term: int, now: float) -> None:
+        if self.anchor.outage(now):
+            self._term_after_outage = term
+        else:
+            super().lead(term, now)
+
+    def follow(self, now: float) -> None:
+        self._term_after_outage = None
+        super().follow(now)
+
+    def propose(self, now: float) -> bytes | None:
+        if self._term_after_outage is None:
+            return super().propose(now)
+        outage = self.anchor.outage(now)
+        log.warning(
+            "by their wall clocks, all of the shard's machines were down for %.0f s; periodic jobs skip "
+            "the starts of that time, but it counts toward no deadline or retention",
+            outage,
+        )
+        return encode(Entry(FORMAT, max(self.clock.read(now), self.machine.clock), outage=outage))
+
+    def apply(self, entry: bytes, now: float) -> None:
+        super().apply(entry, now)
+        if (term := self._term_after_outage) is not None:
+            self._term_after_outage = None
+            super().lead(term, now)
+
+    def wake_at(self) -> float:
+        return super().wake_at() if self._term_after_outage is None else -math.inf

@@ -43,6 +43,7 @@ class JobPage(Struct, tag=True, kw_only=True):
     index: int  # the place in the log that they were read at
     last: int  # what to ask for `after`, next
     done: bool
+    stood_still: float = 0.0
     inputs_apart: bool = False  # the jobs' queues have empty inputs, which InputPages give
 
 

@@ -83,7 +83,7 @@ def add_seal(
         failed=labels.failed.bit_count(),
         unoffered=labels.unoffered.bit_count(),
         late=len(values.kind) - fresh,
-        started=round_.started,
+        started=round_.started + round_.stood_still,
         elapsed=entry.clock - round_.started,
         deadline=float(spec.deadline),
         skipped=round_.skipped,

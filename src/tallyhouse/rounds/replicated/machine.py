@@ -158,7 +158,7 @@ class Machine:
             question = question_of(asked.input_hash, asked.key, version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
-        round_.version, job.awaits_workers = version, False
+        round_.version, round_.stood_still, job.awaits_workers = version, self.stood_still, False
         self.admit(round_, Image(), bytes(job.spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
 
