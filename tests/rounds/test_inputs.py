@@ -10,7 +10,7 @@ from tallyhouse import limits
 from tallyhouse.aggregates import Sum
 from tallyhouse.errors import Overloaded, TooLarge
 from tallyhouse.model.job import JobSpec
-from tallyhouse.replica.exports import JOB_BYTES
+from tallyhouse.replica.exports import PAGE_BYTES
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Open
 from tallyhouse.rounds.replicated.machine import Machine
@@ -56,7 +56,7 @@ def test_the_fullest_job_fits_in_a_page_of_a_backup():
         log.fill(1, bytes(1500), opens, lambda count, opens=opens: f"{opens}{count}".ljust(200, "\U0001f600"))
     job = log.machine.jobs[1]
     assert job.opened > limits.QUEUED_INPUTS
-    assert len(encode(rewound(log.machine, job))) < JOB_BYTES
+    assert len(encode(rewound(log.machine, job))) < limits.LINK_FRAME_BYTES - 2 * PAGE_BYTES
 
 
 def test_a_hundred_backlogs_leave_room_for_a_job_that_holds_little():
