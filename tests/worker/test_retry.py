@@ -7,6 +7,7 @@ import time
 import pytest
 
 import tallyhouse as th
+from tallyhouse import limits
 from tallyhouse.wire import worker as wire
 from tests.worker.hosts import job_for, serving
 from tests.worker.scripted import tasks
@@ -83,3 +84,12 @@ def test_a_drain_does_not_wait_for_a_retry_that_comes_after_it(gateway, tmp_path
 def test_a_bad_wait_is_refused(make):
     with pytest.raises(th.Invalid):
         make()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_task_has_its_rounds_key(cluster, client, tmp_path, kind):
+    order = {"runs": str(tmp_path / "runs"), "failures": 0, "after": 0}
+    with serving(worker_of(cluster.profile("worker"), kind)):
+        job = job_for(client, 1, aggregate=th.Collect(), deadline=10)
+        keys = ["essay 7", None, "é" * limits.NAME_CHARS]
+        assert [job.submit(order, key=key).result(20).value[0].item for key in keys] == keys
