@@ -9,8 +9,8 @@ SOURCE = ROOT / "src/tallyhouse"
 MODULES = [path for path in SOURCE.rglob("*.py") if path.parent != SOURCE or not path.stem.startswith("__")]
 FILES = [*MODULES, *SOURCE.rglob("*.[ch]")]
 
-PURE = {"aggregates", "catalog", "consensus", "gateway", "liveness", "model", "rounds", "values"}
-SHELLS = {SOURCE / "gateway/server.py", SOURCE / "gateway/sockets.py"}
+PURE = {"aggregates", "catalog", "consensus", "gateway", "liveness", "model", "relay", "rounds", "values"}
+SHELLS = {SOURCE / "gateway/server.py", SOURCE / "relay/server.py"}
 CORES = {SOURCE / "worker/core.py", SOURCE / "worker/dialer.py"}
 IMPURE = {"asyncio", "datetime", "logging", "os", "pathlib", "secrets", "socket", "threading", "time"}
 

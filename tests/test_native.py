@@ -8,13 +8,14 @@ import sysconfig
 import numpy as np
 import pytest
 
-from tallyhouse import values
+from tallyhouse import limits, values
 from tallyhouse.drill import records
-from tallyhouse.gateway import core, dispatch, outbox
+from tallyhouse.gateway import core, dispatch, outbox, relays
 from tallyhouse.model import outcome, seal
+from tallyhouse.relay import workers
 from tallyhouse.rounds.leading import verdict_rules
 from tallyhouse.rounds.replicated import run_rules
-from tallyhouse.wire import frames, mesh, spans, worker
+from tallyhouse.wire import frames, mesh, relay, spans, worker
 from tests.test_layers import SOURCE
 
 
@@ -47,6 +48,23 @@ FACTS = {
         *laid_out("Header", packed(frames.HEADER), "size kind count"),
         f"sizeof(Ticket) == {worker.TICKET_BYTES} && sizeof(Row) == {worker.ROW_BYTES}",
     ],
+    "wire/relay.h": [
+        *equal(relay, "LINK JOIN LEAVE STATE ROWS PING TELL OFFERS ANSWERS PULSE"),
+        *equal(relay, "WELCOMED READY LIVE DRAINING LONGEST_PROMISE_S"),
+        f"SILENCE_UNITS_PER_S == {round(1 / relay.SILENCE_UNIT_S)} && LINK_OFFERS >= {dispatch.STACK}",
+        *laid_out("StateHead", packed(relay.STATE_HEAD), "stamp within busy"),
+        *laid_out("WorkerState", packed(relay.WORKER_STATE), "done silence flags"),
+        *laid_out("OfferHead", packed(relay.OFFER_HEAD), "size due_ms"),
+        *laid_out("Pulse", packed(relay.PULSE_BODY), "clock tick gather within"),
+        f"sizeof(Sent) == {relay.SENT.size} && sizeof(LinkTask) == {relay.TASK.size}",
+        f"sizeof(Answer) == {relay.ANSWER.size}",
+    ],
+    "gateway/_relays.c": [
+        *laid_out("Link", relays.LINK),
+        *laid_out("Route", relays.ROUTE),
+        f"LINK_WORKERS == {limits.RELAY_WORKERS + 1} && FRAME_BYTES == {limits.WORKER_FRAME_BYTES}",
+    ],
+    "relay/_tasks.c": laid_out("Worker", workers.WORKER),
     "wire/spans.h": laid_out("Span", packed(spans.SPAN), "slot start stop"),
     "model/outcome.h": [
         f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES

@@ -29,6 +29,9 @@ WAIT_S = 30.0  # that one read may wait for a seal
 HELLO_BYTES = 64 << 10  # the first frame, read before the token is checked
 STRANGERS = 2048  # connections to one process that have shown no token; one more pushes out the oldest
 WORKER_FRAME_BYTES = 4 * MIB
+RELAY_WORKERS = 4095  # connections to one relay
+RELAY_KEPT_BYTES = 256 * MIB  # of the tasks and results that one relay holds until their outcomes
+RELAY_LINKS = 2047  # links, standbys included, to one gateway
 LINK_FRAME_BYTES = 80 * MIB  # between nodes, and from a node to a client
 CALL_BYTES = 2 * MIB  # from a client to a node
 

@@ -18,12 +18,14 @@ from tallyhouse import values
 from tallyhouse.aggregates import Values, coerce
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.model.job import Need
+from tallyhouse.wire import relay as link_wire
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.mesh import RESULT, FillSeats, Terms, Update, round_key
 from tallyhouse.wire.spans import Spans
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
+from tests.relay.bench import LINK_HELLO, Machine
 from tests.worker.scripted import frames, outcomes, pack, tasks, welcome
 
 CUT = b"~~"  # parts an input into separate reads
@@ -127,7 +129,7 @@ def gateway(data):
     serials = count(2)
     for step, read in enumerate(filter(None, data.split(CUT)[:50])):
         slot, now = read[0] % 3 + 1, 0.11 + step / 50
-        if slot not in core.connections.splitters:
+        if slot not in core.connections.streams:
             core.connections.connect(slot, now)
         core.receive(
             Spans.of([(4, frame(wire.BEAT)), (slot, read[1:].replace(b"T" * 22, tickets.get(slot, b"")))]),
@@ -142,6 +144,34 @@ def gateway(data):
         core.send(now)
         pack(core.census(now))
     assert 4 not in core.connections.drops and core.roster.live[4]
+
+
+def relay(data):
+    """Each read starts with its source: worker 1, a stranger or the gateway. Only it may harm worker 2."""
+    machine, harmed = Machine(workers=2), False
+    core, ticket = machine.relay, machine.ask(1, 2)[1].ticket
+    for read in filter(None, data.split(CUT)[:20]):
+        source, read = read[0] % 3, read[1:].replace(b"T" * 22, ticket)
+        if source == 2 and core.links.active:
+            core.receive(core.links.active, read, machine.now)
+            harmed = True
+        else:
+            machine.send(1 if source == 0 and 1 in machine.workers else machine.join(), read)
+        machine.run(0.01)
+    assert harmed or (machine.active.live() and core.workers.live[2])
+
+
+def link(data):
+    """Reads from a second relay. The first one's workers must come to no harm."""
+    machine = Machine(workers=2)
+    ticket, node = machine.ask(1, 2)[1].ticket, machine.active
+    connection = node.gateway.numbers.take()
+    node.gateway.connections.connect(connection, machine.now)
+    for read in [frame(link_wire.LINK, pack(LINK_HELLO)), *filter(None, data.split(CUT)[:20])]:
+        node.unread[connection] = read.replace(b"T" * 22, ticket)
+        machine.run(0.01)
+        pack(node.gateway.census(machine.now))
+    assert node.seats(1, "running") == [0, 1]
 
 
 def row(kind, ticket=b"T" * 22, word=bytes(8)):
@@ -159,7 +189,35 @@ _TOLD = [
     frame(wire.MOVE, pack(["b"])),
     frame(wire.REJECT, pack(wire.Reject(error="Overloaded", message="m"))),
 ]
+_JOIN = frame(link_wire.JOIN, bytes(4) + pack(hello()), 1)
+_UP = [
+    _JOIN,
+    frame(link_wire.LEAVE, b"\0", 1),
+    frame(link_wire.PING),
+    frame(link_wire.STATE, link_wire.STATE_HEAD.pack(101, 0.1, 1) + bytes(4) + b"\0\0\0\7", 2),
+    frame(link_wire.ROWS, link_wire.SENT.pack(b"T" * 22, wire.HELD, 9, 1), 1),
+    frame(link_wire.ROWS, link_wire.SENT.pack(b"T" * 22, values.BLOB, 2, 1) + b"\xa1x", 1),
+]
+_OFFER = pack(wire.Offer("j", "h", None, b"\x01", 0, 9, 0, 30, 9))
+_DOWN = [
+    frame(
+        link_wire.OFFERS,
+        link_wire.OFFER_HEAD.pack(len(_OFFER), 9) + _OFFER + link_wire.TASK.pack(1, 0, bytes(22)),
+        1,
+    ),
+    frame(link_wire.ANSWERS, link_wire.ANSWER.pack(1, bytes(16))),
+    frame(link_wire.PULSE, link_wire.PULSE_BODY.pack(101, 101, 0.032, 0.06)),
+    *(frame(link_wire.TELL, bytes(4) + told, 1) for told in (welcome(), *_TOLD)),
+    welcome(),
+    *_TOLD[2:],
+]
 TARGETS = {
+    "relay": (
+        relay,
+        [CUT.join([b"\0" + a, b"\1" + a, b"\2" + b]) for a in _SENT for b in _DOWN]
+        + [CUT.join([b"\0" + a + b, b"\1" + b]) for a in _SENT for b in _SENT],
+    ),
+    "link": (link, [CUT.join([_JOIN, _UP[3] + a, b]) for a in _UP for b in _UP]),
     "split": (split, [b"".join(_SENT), b"".join(_TOLD)]),
     "value": (value, [values.encode(each) for each in SAMPLES]),
     "json_value": (json_value, [json.dumps(values.to_json(each)).encode() for each in SAMPLES]),

@@ -16,5 +16,5 @@ def test_damaged_bytes_never_get_past_a_parsers_own_errors(name):
     rng = seeded()
     for seed in seeds:
         target(seed)
-    for _ in range(SCALE * (400 if name == "gateway" else 4000)):
+    for _ in range(SCALE * {"gateway": 400, "relay": 40, "link": 60}.get(name, 4000)):
         target(damaged(rng, rng.choice(seeds)))

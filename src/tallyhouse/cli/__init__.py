@@ -17,6 +17,7 @@ COMMANDS = {
     "job": "jobs:job",
     "node": "admin:node",
     "recover": "admin:recover",
+    "relay": "relay:relay",
     "renew": "nodes:renew",
     "restore": "backup:restore",
     "serve": "nodes:serve",

@@ -4,10 +4,6 @@
 #include "../wire/spans.h"
 #include "tickets.h"
 
-typedef struct { Row row; uint32_t slot; } Sent;
-
-static int has_blob(uint16_t kind) { return kind >= KIND_BLOB && kind <= KIND_ABSTAINED; }
-
 /* These return what is wrong with a frame, and add nothing of such a frame. A blob row's word becomes its index. */
 static const char *take_rows(Buffer *sent, uint32_t slot, const char *data, size_t size, Py_ssize_t first_blob) {
     const Row *rows = (const Row *)data;
@@ -94,8 +90,8 @@ static PyObject *route(PyObject *module, PyObject *args) {
     append(&copy, given.buf, given.len);
     Sent *sent = (Sent *)copy.data;
     for (size_t at = 0; at < count; at++) {
-        REQUIRE(sent[at].slot < slots);
-        add_block(&blocks, sent[at].row.ticket, AT(seeds, Block, sent[at].slot));
+        REQUIRE(sent[at].sender < slots);
+        add_block(&blocks, sent[at].row.ticket, AT(seeds, Block, sent[at].sender));
     }
     OWNED sealed = encrypted(encrypt, &blocks);
     OWNED groups = sealed ? PyList_New(0) : NULL;
@@ -103,7 +99,7 @@ static PyObject *route(PyObject *module, PyObject *args) {
     size_t left = 0;
     for (size_t at = 0; at < count; at++) {
         if (sent[at].row.ticket.mac != mac_at(sealed, at)) sent[at].row.ticket.shard = 0;
-        if (AT(workers, uint64_t, sent[at].slot)) sent[left++] = sent[at];
+        if (AT(workers, uint64_t, sent[at].sender)) sent[left++] = sent[at];
     }
     while ((count = left)) { /* each pass takes the first row's group */
         uint32_t group = group_of(&sent[0].row);
@@ -113,7 +109,7 @@ static PyObject *route(PyObject *module, PyObject *args) {
         left = 0;
         for (size_t at = 0; at < count; at++) {
             Row row = sent[at].row;
-            uint32_t slot = sent[at].slot;
+            uint32_t slot = sent[at].sender;
             if (group_of(&row) != group) {
                 sent[left++] = sent[at];
                 continue;

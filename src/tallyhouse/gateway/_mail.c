@@ -1,25 +1,10 @@
 /* Builds the frames for workers. _mail.pyi describes the functions. */
 
 #include "../model/outcome.h"
+#include "../wire/boxes.h"
 #include "../wire/mesh.h"
-#include "../wire/spans.h"
+#include "offers.h"
 #include "tickets.h"
-
-#define BOX_ROWS 64
-#define SHARED_BYTES 4096 /* a larger offer is written from one place, not copied for each worker */
-#define MOST_OFFERS 15    /* so that their msgpack list has a header of one byte */
-
-typedef struct { Outcome rows[BOX_ROWS]; } Box;
-
-static void add_header(Buffer *data, size_t size, uint16_t kind, uint16_t count) {
-    append(data, &(Header){size, kind, count}, sizeof(Header));
-}
-
-static void empty_box(Buffer *data, Box *box, uint8_t *filled) {
-    size_t size = Py_MIN(*filled, BOX_ROWS) * sizeof(Outcome);
-    if (size) add_header(data, size, OUTCOMES, 0), append(data, box, size);
-    *filled = 0;
-}
 
 static PyObject *post(PyObject *module, PyObject *args) {
     BORROWED(results); BORROWED(outcomes); BORROWED(workers); BORROWED(strikes); BORROWED(unanswered);
@@ -41,13 +26,8 @@ static PyObject *post(PyObject *module, PyObject *args) {
             append(&redeemed, &slot, sizeof slot);
         if (outcome >= WAIT) continue;
         AT(unanswered, int32_t, slot) -= outcome != CANCELLED;
-        uint8_t *count = &AT(filled, uint8_t, slot);
-        if (*count >= BOX_ROWS) {
-            size_t start = data.size;
-            empty_box(&data, &AT(boxes, Box, slot), count);
-            add_span(&table, slot, start, data.size);
-        }
-        AT(boxes, Box, slot).rows[(*count)++] = (Outcome){result.origin >> 32, result.origin, result.seat, outcome};
+        Outcome row = {result.origin >> 32, result.origin, result.seat, outcome};
+        put_in_box(&table, &data, slot, &AT(boxes, Box, slot), &AT(filled, uint8_t, slot), row);
     }
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(redeemed));
 }
@@ -67,9 +47,6 @@ static PyObject *collect(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }
 
-typedef struct { uint32_t seat; uint16_t offer, slot; } Given;
-typedef struct { uint16_t shard; unsigned long long key; const char *data; Py_ssize_t size; size_t start; } Offer;
-
 static PyObject *tasks(PyObject *module, PyObject *args) {
     BORROWED(rows); BORROWED(seeds); BORROWED(boxes); BORROWED(filled);
     PyObject *list, *encrypt;
@@ -79,43 +56,26 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
     REQUIRE(COUNT(seeds, Block) == slots && COUNT(boxes, Box) == slots && PyList_GET_SIZE(list) <= MOST_OFFERS);
     BUFFER(table); BUFFER(data); BUFFER(blocks); BUFFER(made);
     Offer offers[MOST_OFFERS];
-    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list); at++) {
-        Offer *offer = &offers[at];
-        if (!PyArg_Parse(PyList_GET_ITEM(list, at), "(HKy#)", &offer->shard, &offer->key, &offer->data, &offer->size))
-            return NULL;
-        offer->start = data.size;
-        if (offer->size > SHARED_BYTES) append(&data, offer->data, offer->size);
-    }
+    if (read_offers(list, offers)) return NULL;
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list); at++) share_offer(&data, &offers[at].encoded);
     Given *given = rows.buf;
     Ticket *tickets = (Ticket *)reserve(&made, count * sizeof(Ticket));
     for (size_t at = 0; at < count; at++) {
         REQUIRE(given[at].slot < slots && given[at].offer < PyList_GET_SIZE(list));
-        Offer *offer = &offers[given[at].offer];
-        tickets[at] = (Ticket){offer->key >> 32, offer->key, given[at].seat, offer->shard, 0};
+        tickets[at] = unsigned_ticket(&offers[given[at].offer], given[at].seat);
         add_block(&blocks, tickets[at], AT(seeds, Block, given[at].slot));
     }
     OWNED sealed = encrypted(encrypt, &blocks);
     if (!sealed) return NULL;
     for (size_t first = 0, last = 0; first < count; first = last) { /* one worker's tasks */
-        size_t slot = given[first].slot, start = data.size, size = 1;
+        size_t slot = given[first].slot;
+        const Encoded *chosen[MOST_OFFERS];
         for (; last < count && given[last].slot == slot && last - first < MOST_OFFERS; last++) {
             tickets[last].mac = mac_at(sealed, last);
-            size += sizeof(Ticket) + offers[given[last].offer].size;
+            chosen[last - first] = &offers[given[last].offer].encoded;
         }
-        empty_box(&data, &AT(boxes, Box, slot), &AT(filled, uint8_t, slot));
-        add_header(&data, size, TASKS, last - first);
-        append(&data, &tickets[first], (last - first) * sizeof(Ticket));
-        append(&data, &(uint8_t){0x90 + last - first}, 1);
-        for (size_t at = first; at < last; at++) {
-            Offer offer = offers[given[at].offer];
-            if (offer.size > SHARED_BYTES) {
-                add_span(&table, slot, start, data.size);
-                add_span(&table, slot, offer.start, offer.start + offer.size);
-                start = data.size;
-            } else
-                append(&data, offer.data, offer.size);
-        }
-        add_span(&table, slot, start, data.size);
+        Box *box = &AT(boxes, Box, slot);
+        add_tasks(&table, &data, slot, box, &AT(filled, uint8_t, slot), &tickets[first], chosen, last - first);
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }

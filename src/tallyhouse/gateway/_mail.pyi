@@ -26,7 +26,7 @@ def collect(slots: Column, boxes: Column, filled: Column, /) -> tuple[bytes, byt
 
 def tasks(
     given: Column,
-    offers: list[tuple[int, int, bytes]],
+    offers: list[tuple[int, int, bytes, int]],
     encrypt: Callable[[bytes], bytes],
     seeds: Column,
     boxes: Column,

@@ -10,6 +10,7 @@ the lease whenever the round is reported, so the report is always the whole trut
 """
 
 import itertools
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -86,6 +87,7 @@ class SeatAssignments:
         self.changed: dict[int, Assignment] = {}
         self._shard, self._roster, self._leases = shard, roster, leases
         self._rounds: dict[int, Assignment] = {}
+        self._grace_ends: dict[int, float] = {}  # the soonest among each round's seats, as last reported
 
     def restart(self, open_rounds: list[int]) -> None:
         """A new session is told of every round."""
@@ -158,9 +160,16 @@ class SeatAssignments:
             if index in touched or round_.waiting or round_.blamed or round_.returned:
                 round_.note_change()
 
-    def take_changes(self, most: int) -> list[RoundSeats]:
+    def note_time(self, now: float) -> None:
+        """The end of a grace changes a round, though no lease has changed."""
+        for key in [key for key, ends in self._grace_ends.items() if ends <= now]:
+            del self._grace_ends[key]
+            if round_ := self._rounds.get(key):
+                round_.note_change()
+
+    def take_changes(self, most: int, now: float) -> list[RoundSeats]:
         keys = list(itertools.islice(self.changed, most))
-        return [self._describe(self.changed.pop(key)) for key in keys]
+        return [self._describe(self.changed.pop(key), now) for key in keys]
 
     def holders(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
         """The open connections that hold any of these seats, and the seat of each."""
@@ -198,10 +207,12 @@ class SeatAssignments:
                 ended.append((round_, worker, seat))
         return ended
 
-    def _describe(self, round_: Assignment) -> RoundSeats:
+    def _describe(self, round_: Assignment, now: float) -> RoundSeats:
         standing = self._leases.standing(round_.leases)
         running = bitmaps.of_numbers(round_.seats[standing == Standing.LIVE.value])
         unsure = bitmaps.of_numbers(round_.seats[standing == Standing.UNSURE.value])
+        if self._leases.graces:
+            unsure |= self._in_grace(round_, now)
         return RoundSeats(
             key=round_.key,
             fills=round_.fills,
@@ -214,6 +225,14 @@ class SeatAssignments:
             seated=self._count_seated(round_),
             zones={zone: bitmaps.pack(seats) for zone, seats in round_.zones.items()},
         )
+
+    def _in_grace(self, round_: Assignment, now: float) -> Bitmap:
+        deadline = round_.terms.due - round_.terms.start if round_.terms else math.inf
+        ends = self._leases.graces.ends(round_.leases, deadline)
+        rows = true_at(ends > now)
+        if len(rows):
+            self._grace_ends[round_.key] = float(ends[rows].min())
+        return bitmaps.of_numbers(round_.seats[rows])
 
     def _count_seated(self, round_: Assignment) -> int:
         roster = self._roster

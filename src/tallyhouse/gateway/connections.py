@@ -1,4 +1,4 @@
-"""Who comes and goes: greeting workers, and ending their connections."""
+"""Who comes and goes: greeting workers and relays, and ending their connections."""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -10,18 +10,24 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.gateway.leases import Leases
 from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.wire.columns import true_at
-from tallyhouse.wire.frames import PROTOCOL, Splitter, check_protocol, decode, frame
+from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode, frame
+from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.streams import Streams
 from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
 
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
+LINK_SILENT_S = 10.0  # the same for a relay, before its workers are closed one by one
+LINK_MOVE_S = 2.0  # for a relay to leave once it is told to
 PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut short
 
 _hello = Decoder(Hello)
+_link_hello = Decoder(LinkHello)
 
 
 class Connections:
@@ -31,45 +37,42 @@ class Connections:
         roster: Roster,
         leases: Leases,
         outbox: Outbox,
+        relays: Relays,
         tickets: Tickets,
         authorize: Callable[[str], object],
     ) -> None:
-        self.splitters: dict[int, Splitter] = {}  # of every connection
-        self.between_frames = np.zeros(len(roster.worker), bool)  # workers whose next bytes start a frame
+        self.streams = Streams(len(roster.worker), PARTIAL_BYTES)  # of every connection
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
         self.shut = ""  # why no worker is let in
         self.counters: dict[str, float] = defaultdict(float)
         self._node, self._roster, self._outbox, self._tickets = node, roster, outbox, tickets
-        self._leases, self._authorize = leases, authorize
+        self._leases, self._relays, self._authorize = leases, relays, authorize
         self._nodes: dict[str, str] = {}
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._identities: dict[int, bytes] = {}
-        self._partial: dict[int, int] = {}  # the bytes in each splitter that has any, oldest frame first
-        self._partial_bytes = 0
+        self._moved_links: dict[int, float] = {}  # when each was told to move
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
 
     def connect(self, connection: int, now: float) -> None:
-        self.splitters[connection], self._strangers[connection] = Splitter(limits.HELLO_BYTES), now
+        self.streams.open(connection)
+        self._strangers[connection] = now
         if len(self._strangers) > limits.STRANGERS:
             self.reject(next(iter(self._strangers)), Overloaded("too many connections have sent no hello"))
 
     def split(self, connection: int, data: bytes) -> list[tuple[int, int, bytes]]:
         """The frames that these bytes make whole. When too much is held, the oldest part of a frame goes."""
-        if (splitter := self.splitters.get(connection)) is None:
-            return []
-        frames = splitter.feed(data)
-        self.between_frames[connection] = not splitter.rest and connection in self._identities
-        self._partial_bytes += len(splitter.rest) - self._partial.get(connection, 0)
-        if frames:
-            self._partial.pop(connection, None)
-        if splitter.rest:
-            self._partial[connection] = len(splitter.rest)
-        while self._partial_bytes > PARTIAL_BYTES:
-            self.reject(next(iter(self._partial)), Overloaded("the gateway holds too many unfinished frames"))
+        frames = self.streams.split(connection, data)
+        while oldest := self.streams.overflow:
+            self.reject(oldest, Overloaded("the gateway holds too many unfinished frames"))
         return frames
 
     def greet(self, connection: int, kind: int, payload: bytes, now: float) -> None:
+        if connection in self._identities or connection in self._relays.hellos:
+            raise ProtocolError("a worker must wait for its welcome")
+        if kind == LINK:
+            self._greet_link(connection, payload, now)
+            return
         if kind != HELLO:
             raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
         check_protocol(payload, PROTOCOL)
@@ -83,50 +86,50 @@ class Connections:
         if (old := self._roster.connection_of.get(worker)) is not None:
             self._roster.moving[old] = True
             self.reject(old, Overloaded("this worker has connected again"))
-        del self._strangers[connection]
-        self.splitters[connection].limit = limits.WORKER_FRAME_BYTES
+        self._trust(connection)
         self._identities[connection] = identity
         self._roster.join(connection, worker, hello, now)
         self._leases.grant(connection)
         self._tickets.seed(connection, worker)
-        self.between_frames[connection] = not self.splitters[connection].rest
         self._welcome(connection, now)
         self.greeted += 1
         self.counters["reconnected" if hello.identity else "joined"] += 1
 
     def reject(self, connection: int, error: TallyhouseError) -> None:
-        if connection in self.splitters:
+        if connection in self.streams:
             reject = Reject(error=type(error).__name__, message=str(error))
             self._outbox.writes.append(Spans.of([(connection, frame(REJECT, encode(reject)))]))
             self.counters["rejected"] += 1
             self.close(connection)
             self.drops.append(connection)
 
-    def close(self, connection: int) -> None:
-        self._partial_bytes -= self._partial.pop(connection, 0)
-        if self.splitters.pop(connection, None) is None or self._strangers.pop(connection, None) is not None:
+    def close(self, connection: int, may_return: bool = True) -> None:
+        """Unless `may_return`, the caller has evidence that the worker is dead."""
+        if connection not in self.streams:
             return
-        roster = self._roster
-        fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
-        self.counters[fate] += 1
-        has_finished = fate == "drained" and not roster.busy_slots(np.array([connection]))[0]
-        self._leases.close(connection, may_return=not has_finished)
-        self.between_frames[connection] = False
-        del self._identities[connection]
-        roster.leave(connection)
-        self._outbox.discard(connection)
+        self.streams.close(connection)
+        self._strangers.pop(connection, None)
+        if connection in self._relays.hellos:
+            self._close_link(connection)
+        elif connection in self._identities:
+            self._close_worker(connection, may_return)
+        if self._relays.is_relayed[connection]:
+            self._relays.detach(connection)
 
     def set_nodes(self, nodes: dict[str, str]) -> None:
-        """Also drops workers whose tokens are no longer good."""
+        """Also drops workers and relays whose tokens are no longer good."""
         if nodes != self._nodes:
             self._nodes, self._unwelcomed = nodes, list(self._identities)
+            for connection in self._relays.hellos:
+                self._welcome_link(connection)
+        hellos: dict[int, Hello | LinkHello] = {**self._roster.hellos, **self._relays.hellos}
         refusals = {}
-        for token in {hello.token for hello in self._roster.hellos.values()}:
+        for token in {hello.token for hello in hellos.values()}:
             try:
                 self._authorize(token)
             except TallyhouseError as error:
                 refusals[token] = error
-        for connection, hello in list(self._roster.hellos.items()) if refusals else ():
+        for connection, hello in hellos.items() if refusals else ():
             if hello.token in refusals:
                 self.reject(connection, refusals[hello.token])
 
@@ -138,8 +141,17 @@ class Connections:
             self.close(connection)
             self.drops.append(connection)
 
+    def move_relay(self, connection: int, nodes: list[str], now: float) -> None:
+        """Its workers get no more tasks here, so none is lost with the link."""
+        self._relays.tell(connection, frame(MOVE, encode(nodes)))
+        self._moved_links.setdefault(connection, now)
+        members = self._relays.members(connection)
+        self._roster.leaving[members] = self._roster.moving[members] = True
+
     def upkeep(self, now: float) -> None:
         roster = self._roster
+        if self._relays.hellos:
+            self._tend_links(now)
         for connection in self._unwelcomed[-200:]:
             if connection in self._identities:
                 self._welcome(connection, now)
@@ -150,6 +162,52 @@ class Connections:
             self.reject(connection, Unavailable("nothing was heard for too long"))
         for connection in true_at(roster.unanswered[: roster.top] > 2 * UNANSWERED_ROWS).tolist():
             self.reject(connection, Overloaded("too many of this worker's results await outcomes"))
+
+    def _tend_links(self, now: float) -> None:
+        for connection in self._relays.silent_links(now - LINK_SILENT_S):
+            self.reject(connection, Unavailable("nothing was heard for too long"))
+        for connection, told in list(self._moved_links.items()):
+            if now - told > LINK_MOVE_S:
+                self.reject(connection, Unavailable("this relay was asked to move"))
+        for connection in list(self._relays.hellos) if self.shut else ():
+            if not len(self._relays.members(connection)):  # so that no relay switches to it
+                self.reject(connection, Unavailable(self.shut))
+
+    def _trust(self, connection: int) -> None:
+        self._strangers.pop(connection, None)
+        self.streams.trust(connection)
+
+    def _greet_link(self, connection: int, payload: bytes, now: float) -> None:
+        check_protocol(payload, RELAY_PROTOCOL)
+        hello = decode(_link_hello, payload)
+        self._authorize(hello.token)
+        if self.shut:
+            raise Unavailable(self.shut)
+        self._relays.open(connection, hello, now)
+        self._trust(connection)
+        self._welcome_link(connection)
+
+    def _close_link(self, connection: int) -> None:
+        members = self._relays.members(connection)
+        self._leases.lose_relay(members, self._relays.promised(connection))
+        for member in members.tolist():
+            self.close(member)
+        self._moved_links.pop(connection, None)
+        self._relays.close(connection)
+
+    def _close_worker(self, connection: int, may_return: bool) -> None:
+        roster = self._roster
+        fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
+        self.counters[fate] += 1
+        has_finished = fate == "drained" and not roster.busy_slots(np.array([connection]))[0]
+        self._leases.close(connection, may_return and not has_finished)
+        del self._identities[connection]
+        roster.leave(connection)
+        self._outbox.discard(connection)
+
+    def _welcome_link(self, connection: int) -> None:
+        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes)
+        self._relays.tell(connection, frame(WELCOME, encode(welcome)))
 
     def _welcome(self, connection: int, now: float) -> None:
         worker = int(self._roster.worker[connection])

@@ -10,32 +10,37 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from tallyhouse.errors import ProtocolError, TallyhouseError
+from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.connections import Connections
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.intake import Intake
+from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.leases import Leases
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.rebalancer import Rebalancer
+from tallyhouse.gateway.relays import Relays, Rhythm
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import LONG_STALL_S, STALL_S
-from tallyhouse.wire.mesh import Census, Report, Update
+from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, Census, Report, Update
+from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.worker import HELLO
 
 CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
 UPKEEP_S = 0.1
+TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
 FEW_NEEDS = 8  # whose supply is counted for every report
 RECOUNT_S = 0.0004  # between counts, for each further need
 
 
 class Gateway:
-    """The owner numbers its connections from 1 to under `size`, and may use a number again.
+    """The owner takes a number for each of its connections from `numbers`, and gives it back on closing one.
 
-    It calls `receive`, `step` and `send` in turn, and then takes `outbox.writes`, then `connections.drops`.
+    It calls `receive`, `step` and `send` in turn, and then `take_writes`.
     """
 
     def __init__(
@@ -49,17 +54,24 @@ class Gateway:
         roster = self.roster = Roster(size)
         tickets = Tickets(secret, rng, size)
         self.leases = Leases(roster)
-        self.outbox = Outbox(roster, tickets)
-        self.connections = Connections(node, roster, self.leases, self.outbox, tickets, authorize)
-        self.rebalancer = Rebalancer(node, roster, self.connections, rng)
+        self.numbers = Numbers(size)
+        relays = self.relays = Relays(self.numbers, roster, tickets)
+        self.outbox = Outbox(roster, tickets, relays)
+        self.connections = Connections(node, roster, self.leases, self.outbox, relays, tickets, authorize)
+        self.rebalancer = Rebalancer(node, roster, self.connections, relays, rng)
+        self._joins = Joins(relays, roster, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
         self._dispatch = Dispatch(roster, self.leases, self.outbox)
-        self._intake = Intake(roster, self.connections, self.outbox, tickets, self.session)
+        self._intake = Intake(
+            roster, self.connections, self.outbox, relays, self._joins, tickets, self.session
+        )
         self._supplies: Supplies = {}
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
         """Each step should handle a batch. They are as far apart as the shards afford, and on their ticks."""
+        if self._joins.oldest < math.inf:
+            return last
         sessions = self.sessions.values()
         pace = min((session.pace for session in sessions if session.assignments.open), default=0.0)
         gather = max(pace * 0.6, min(JUDGE_S, 1e-6 * len(self.roster.hellos)))
@@ -72,7 +84,13 @@ class Gateway:
         if self.leases.needs_review or any(session.busy for session in self.sessions.values()):
             return -math.inf
         reports = (session.report_by for session in self.sessions.values())
-        return min(self._dispatch.wake_at, self._judged + STALL_S * 0.7, *reports)
+        return min(
+            self._dispatch.wake_at,
+            self._joins.oldest,
+            self.relays.due_at,
+            self._judged + STALL_S * 0.7,
+            *reports,
+        )
 
     def session(self, shard: int) -> ShardSession:
         if shard not in self.sessions:
@@ -98,21 +116,35 @@ class Gateway:
         if self.connections.shut or now - self._stepped > LONG_STALL_S:
             self._opened = now
         self._stepped = now
-        has_newcomers = self._hear(now)
+        has_news = self._hear(now) or self._intake.has_relayed_news
         self._greet(now)
-        if has_newcomers or self.leases.needs_review or now - self._judged >= JUDGE_S:
+        if has_news or self.leases.needs_review or now - self._judged >= JUDGE_S:
             self._judge(now)
         return self._report(now)
 
     def send(self, now: float, backlogged: Sequence[int] = ()) -> None:
         """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
         self._upkeep(now)
-        self._dispatch.run(backlogged, now)
-        self.outbox.flush(now)
+        self._dispatch.run(self.relays.with_members(backlogged), now)
+        self.outbox.flush(self._rhythm(now), now)
+
+    def take_writes(self) -> tuple[list[Spans], list[int]]:
+        """What to write, and then which connections to close. Call it before any number is used again."""
+        writes, drops = self.relays.divert(self.outbox.writes), self.connections.drops
+        self.outbox.writes, self.connections.drops = [], []
+        return writes, drops
 
     def census(self, now: float) -> Census:
         counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
         return self.roster.census(self.leases.in_transit(now), counters, now)
+
+    def _rhythm(self, now: float) -> Rhythm:
+        busy = (
+            [each for each in self.sessions.values() if each.assignments.open] if self.relays.hellos else []
+        )
+        if paces := [each.pace for each in busy if now - each.last_tick > TICKING_S]:
+            return Rhythm(gather_s=min(paces))
+        return Rhythm(max(each.last_tick for each in busy) - TICK_SLACK_S, TICK_S) if busy else Rhythm()
 
     def _hear(self, now: float) -> bool:
         """Returns whether any worker was heard for the first time on its connection."""
@@ -128,11 +160,10 @@ class Gateway:
     def _greet(self, now: float) -> None:
         """After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's."""
         hellos, self._intake.hellos = self._intake.hellos, []
+        hellos += [(connection, HELLO, payload) for connection, payload in self._joins.next_batch()]
         for connection, kind, payload in hellos:
             try:
-                if connection in self.roster.hellos:
-                    raise ProtocolError("a worker must wait for its welcome")
-                if connection in self.connections.splitters:
+                if connection in self.connections.streams:
                     self.connections.greet(connection, kind, payload, now)
                     for session in self.sessions.values():
                         session.results.joined(connection)
@@ -142,10 +173,16 @@ class Gateway:
     def _judge(self, now: float) -> None:
         roster, top = self.roster, slice(self.roster.top)
         self._judged = now
-        roster.live[top] = roster.detector.judge(roster.ready[top], roster.live[top], now)
+        direct = ~self.relays.is_relayed[top]
+        roster.live[top] = roster.detector.judge(roster.ready[top] & direct, roster.live[top] & direct, now)
+        if self.relays.hellos:
+            self._intake.has_relayed_news = False
+            self.leases.note_lag(self.relays.judge(now), now)
         changed = self.leases.review(now)
-        if changed.any():
-            for session in self.sessions.values():
+        has_changed = changed.any()
+        for session in self.sessions.values():
+            session.assignments.note_time(now)
+            if has_changed:
                 session.assignments.note_workers(changed)
 
     def _report(self, now: float) -> list[tuple[int, Report]]:
@@ -156,7 +193,7 @@ class Gateway:
             self._counted = now
             needs = dict.fromkeys(need for session in self.sessions.values() for need in session.needs)
             self._supplies = count_supply(self.roster, self.leases, needs, now)
-        judged_at = self.roster.detector.current_at
+        judged_at = min(self.roster.detector.current_at, self._joins.oldest)
         open_for = None if self.connections.shut else now - self._opened
         reports = ((shard, each.report(self._supplies, judged_at, open_for, now)) for shard, each in ready)
         return [(shard, report) for shard, report in reports if report]

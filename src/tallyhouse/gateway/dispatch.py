@@ -187,7 +187,12 @@ class Dispatch:
         for rows, with_key in parts:
             if len(rows):
                 encoded = [
-                    (round_.shard, round_.key, encode(offer if with_key else offer[:-1]))
+                    (
+                        round_.shard,
+                        round_.key,
+                        encode(offer if with_key else offer[:-1]),
+                        _due_ms(round_, now),
+                    )
                     for round_, offer in zip(stack, offers, strict=True)
                 ]
                 self._frames += self._outbox.send_tasks(rows, encoded, now)
@@ -213,6 +218,10 @@ def _keeps_waiting(round_: Assignment, now: float) -> bool:
 def _due(rounds: list[Assignment]) -> float:
     starts = (round_.zero + round_.terms.start if round_.terms else -math.inf for round_ in rounds)
     return min(starts, default=math.inf) - EARLY_S
+
+
+def _due_ms(round_: Assignment, now: float) -> int:
+    return max(0, int((round_.zero + _terms(round_).due - now) * 1000))
 
 
 def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:

@@ -9,20 +9,25 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
 from tallyhouse.gateway.connections import Connections
+from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
+from tallyhouse.values import BLOB
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.frames import frame
+from tallyhouse.wire.frames import joined
 from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.relay import SENT
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD
 
 HELD_BYTES = 512 * limits.MIB  # of results that await outcomes
 SMALL_BYTES = 2048  # of frames that are taken even past that
 
+_CROWDED = "the gateway holds too many results that await outcomes"
 _values = Decoder(tuple[bytes, list[bytes]]).decode
 
 
@@ -32,40 +37,64 @@ class Intake:
         roster: Roster,
         connections: Connections,
         outbox: Outbox,
+        relays: Relays,
+        joins: Joins,
         tickets: Tickets,
         session: Callable[[int], ShardSession],
     ) -> None:
         self.held_bytes = 0  # the owner corrects it from time to time
         self.heard: list[Column] = []  # connections; the owner takes them
         self.hellos: list[tuple[int, int, bytes]] = []  # strangers' connections and frames; likewise
+        self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
         self._roster, self._connections, self._outbox = roster, connections, outbox
-        self._tickets, self._session = tickets, session
+        self._relays, self._joins, self._tickets, self._session = relays, joins, tickets, session
         self._everyone = np.ones(len(roster.worker), bool)
 
     def receive(self, reads: Spans, now: float) -> None:
         """Each connection may come at most once."""
         crowded = self.held_bytes > HELD_BYTES
         self.held_bytes += len(reads.data)
-        rests = self._take(
-            reads,
-            self._connections.between_frames,
-            SMALL_BYTES if crowded else limits.WORKER_FRAME_BYTES,
-            now,
-        )
+        between_frames = self._connections.streams.between_frames
+        reads = self._take_from_relays(reads, between_frames, crowded, now)
+        rests = self._take(reads, between_frames, SMALL_BYTES if crowded else limits.WORKER_FRAME_BYTES, now)
         if rests:
             whole = Spans.of(
                 [(connection, self._split(connection, data, crowded)) for connection, data in rests]
             )
+            whole = self._take_from_relays(whole, self._everyone, crowded, now)
             self._take(whole, self._everyone, limits.WORKER_FRAME_BYTES, now)
 
     def _take(self, reads: Spans, between_frames: Column, most_bytes: int, now: float) -> Spans:
         """Returns the bytes that are left."""
-        roster, tickets = self._roster, self._tickets
+        if not reads.table:
+            return reads
+        roster = self._roster
         heard, sent, blobs, rests, faults = _intake.parse(
             reads.table, reads.data, between_frames, most_bytes, _values, roster.done, roster.leaving
         )
         self.heard.append(np.frombuffer(heard, np.intp))
-        if len(reads.data) > limits.VALUE_BYTES:
+        self._route(sent, blobs, faults, len(reads.data), now)
+        return Spans(rests, reads.data)
+
+    def _take_from_relays(self, reads: Spans, between_frames: Column, crowded: bool, now: float) -> Spans:
+        """Likewise."""
+        if not self._relays.hellos:
+            return reads
+        taken = self._relays.parse(reads, between_frames, now)
+        self.has_relayed_news |= taken.has_news
+        for _, kind, word, member in SENT.iter_unpack(taken.sent) if crowded and taken.blobs else ():
+            if BLOB <= kind < HELD and len(taken.blobs[word]) > SMALL_BYTES:
+                self._connections.reject(member, Overloaded(_CROWDED))
+        self._route(taken.sent, taken.blobs, taken.faults, len(reads.data), now)
+        for note in taken.notes:
+            self._joins.take(*note, now)
+        return Spans(taken.rests, reads.data)
+
+    def _route(
+        self, sent: bytes, blobs: list[bytes], faults: dict[int, str], read_bytes: int, now: float
+    ) -> None:
+        roster, tickets = self._roster, self._tickets
+        if read_bytes > limits.VALUE_BYTES:
             blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
         for connection, fault in faults.items():
             self._connections.reject(connection, ProtocolError(fault))
@@ -75,7 +104,6 @@ class Intake:
             )
             for shard, note, rows, own_blobs in groups:
                 self._hand_on(shard, note, np.frombuffer(rows, RESULT), own_blobs, now)
-        return Spans(rests, reads.data)
 
     def _hand_on(self, shard: int, note: int, rows: Column, blobs: list[bytes], now: float) -> None:
         if shard and note == HELD:
@@ -91,13 +119,15 @@ class Intake:
         """The frames of a worker that these bytes make whole."""
         try:
             frames = self._connections.split(connection, data)
+            if connection in self._relays.hellos:
+                return joined(frames)
             if connection not in self._roster.hellos:
                 self.hellos += [(connection, kind, payload) for kind, _, payload in frames[:2]]
                 return b""
             if crowded and sum(len(payload) for *_, payload in frames) > SMALL_BYTES:
-                raise Overloaded("the gateway holds too many results that await outcomes")
+                raise Overloaded(_CROWDED)
         except TallyhouseError as error:
             self._connections.reject(connection, error)
             return b""
         self.heard.append(np.array([connection]))
-        return b"".join([frame(kind, payload, count) for kind, count, payload in frames])
+        return joined(frames)

@@ -4,12 +4,14 @@ A worker takes out a lease when it connects, and every seat that it holds names 
 to seats when a worker falls silent, returns, moves or leaves: only the lease's standing changes.
 
     LIVE     its connection is open, and the detector hears it
-    UNSURE   its connection closed under RECONNECT_S ago, or the roster says that it cannot be judged
+    UNSURE   its connection closed under RECONNECT_S ago
     LOST     anything else
 
 A closed connection is not yet evidence of a death, since the worker may be on its way to another gateway.
 A worker that comes back takes out a new lease and says which seats it still has. So a task that was lost
 with the old connection lapses with the old lease.
+
+A lease whose relay lags or is lost is not LIVE, but its seats are unknown for a grace (see graces.py).
 """
 
 from collections import Counter
@@ -18,6 +20,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tallyhouse.gateway.graces import LONGEST_S, Graces
 from tallyhouse.gateway.roster import Kind, Roster
 from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.worker import RECONNECT_S
@@ -44,6 +47,7 @@ class Leases:
         assert size <= 1 << CONNECTION_BITS
         self.of_connection = np.zeros(size, "i8")
         self.reconnecting: Counter[Kind] = Counter()
+        self.graces = Graces()
         self._roster = roster
         self._serial = 0
         self._closed: dict[int, _Closed] = {}  # the leases that are UNSURE for that reason
@@ -73,10 +77,25 @@ class Leases:
             self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until)
             self.reconnecting[kind] += 1
 
+    def lose_relay(self, connections: Column, since: float) -> None:
+        """Their link has closed. Call it before `close`."""
+        self.graces.begin(self.of_connection[connections[self._roster.live[connections]]], since)
+
+    def note_lag(self, silent_since: Column, now: float) -> None:
+        """By connection: when its relay's link fell silent, or infinity. This sets the roster's `unsure`."""
+        roster, top = self._roster, slice(self._roster.top)
+        was_unsure, leases = roster.unsure[top], self.of_connection[top]
+        unsure = (roster.live[top] | was_unsure) & (silent_since > now - LONGEST_S) & (silent_since < now)
+        if (unsure != was_unsure).any():
+            self.graces.end(leases[was_unsure & ~unsure])
+            self.graces.begin(leases[unsure], silent_since[unsure])
+            roster.unsure[top] = unsure
+
     def review(self, now: float) -> Column:
         """Bring standings up to date with the roster. Returns a mask of connection numbers with a change."""
         roster, top = self._roster, slice(self._roster.top)
-        standing = np.where(roster.unsure[top], Standing.UNSURE.value, roster.live[top] * Standing.LIVE.value)
+        standing = (roster.live[top] & ~roster.unsure[top]) * np.int8(Standing.LIVE.value)
+        self.graces.expire(now)
         able = roster.able(now)
         changed: Column = (standing != self._standing[top]) | (able != self._able[top])
         self._standing[top], self._able[top] = standing, able

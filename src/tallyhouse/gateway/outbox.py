@@ -3,6 +3,7 @@
 import numpy as np
 
 from tallyhouse.gateway import _mail
+from tallyhouse.gateway.relays import Relays, Rhythm
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
@@ -24,10 +25,10 @@ _HURRY = frame(HURRY)
 
 
 class Outbox:
-    def __init__(self, roster: Roster, tickets: Tickets) -> None:
+    def __init__(self, roster: Roster, tickets: Tickets, relays: Relays) -> None:
         size = len(roster.worker)
         self.writes: list[Spans] = []  # in order; the owner takes them
-        self._roster, self._tickets = roster, tickets
+        self._roster, self._tickets, self._relays = roster, tickets, relays
         self._due = np.zeros(size)  # when each worker must next get a frame
         self._hurried = np.full(size, -np.inf)
         self._boxes, self._filled = np.zeros(size * _mail.BOX_BYTES, "u1"), np.zeros(size, "u1")
@@ -37,14 +38,20 @@ class Outbox:
         self.writes.append(Spans.of([(connection, data)]))
         self._due[connection] = now + DUE_S
 
-    def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes]], now: float) -> int:
-        """Each GIVEN row names one of the offers, each with its shard and key. Returns the frames made."""
+    def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes, int]], now: float) -> int:
+        """Each GIVEN row names one of the offers. Returns about how many writes that takes.
+
+        An offer is its shard, its round's key, its bytes, and the milliseconds to its deadline.
+        """
         given.view("<u8").sort()
-        tickets = self._tickets
+        tickets, to_links = self._tickets, 0
+        if self._relays.hellos:
+            to_links = min(len(given), len(self._relays.hellos))
+            given = self._relays.offer(given, offers)
         frames = Spans(*_mail.tasks(given, offers, tickets.encrypt, tickets.seeds, self._boxes, self._filled))
         self.writes.append(frames)
         self._due[given["slot"]] = now + DUE_S
-        return len(frames)
+        return len(frames) + to_links
 
     def answer(self, rows: Column, outcomes: Column) -> None:
         """Outcomes that are not final are passed over."""
@@ -73,17 +80,27 @@ class Outbox:
     def discard(self, connection: int) -> None:
         self._filled[connection], self._hurried[connection] = 0, -np.inf
 
-    def flush(self, now: float) -> None:
+    def flush(self, rhythm: Rhythm, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""
+        self._flush_direct(now)
+        self.writes = self._relays.divert(self.writes)
+        if self._relays.hellos:
+            self.writes.append(self._relays.flush(self._boxes, self._filled, rhythm, now))
+
+    def _flush_direct(self, now: float) -> None:
         roster, top = self._roster, self._roster.top
+        direct = ~self._relays.is_relayed[:top]
+        filled = (self._filled[:top] != 0) & direct
         self._allowance = min(PROMPT_WRITES, self._allowance + (now - self._allowed) * PROMPT_WRITES_PER_S)
         self._allowed = now
-        if 0 < (waiting := int(np.count_nonzero(self._filled[:top]))) <= self._allowance:
+        if 0 < (waiting := int(np.count_nonzero(filled))) <= self._allowance:
             self._allowance -= waiting
-            self._collect(true_at(self._filled[:top]), now)
+            self._collect(true_at(filled), now)
         if now - self._looked >= LOOK_S:
             self._looked = now
-            due = (self._due[:top] <= now) | (roster.leaving[:top] & (self._filled[:top] != 0))
+            due = ((self._due[:top] <= now) & direct) | (
+                roster.leaving[:top] & direct & (self._filled[:top] != 0)
+            )
             self._collect(true_at(due & (roster.worker[:top] != 0)), now)
 
     def _collect(self, connections: Column, now: float) -> None:

@@ -1,4 +1,7 @@
-"""Sends workers to other gateways: a few at a time to even out the load, or all when this one is closing."""
+"""Sends workers to other gateways: a few at a time to even out the load, or all when this one is closing.
+
+The workers of a relay move together, by asking the relay to.
+"""
 
 import random
 from collections.abc import Collection
@@ -7,6 +10,7 @@ from statistics import fmean
 import numpy as np
 
 from tallyhouse.gateway.connections import Connections
+from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.wire.columns import true_at
 
@@ -15,12 +19,17 @@ UNEVEN_LEAST = 20
 SIBLINGS_LEAST = 500  # between a node's gateways, where only their CPU is at stake
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
 EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
+RELAY_LEAD = 1.5  # times a relay's workers, that this gateway or node must lead by for a move to help
 RUSH_SHARE = 0.02  # of its workers; while more join between two counts, moves would only lengthen the queue
 
 
 class Rebalancer:
-    def __init__(self, node: str, roster: Roster, connections: Connections, rng: random.Random) -> None:
+    def __init__(
+        self, node: str, roster: Roster, connections: Connections, relays: Relays, rng: random.Random
+    ) -> None:
         self._node, self._roster, self._connections, self._rng = node, roster, connections, rng
+        self._relays = relays
+        self._lead = 0  # workers, over the emptiest of those that it is compared with
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
         self._moves_per_s = self._moves_due = self._looked = 0.0
         self._greeted = 0  # at the last count
@@ -33,8 +42,10 @@ class Rebalancer:
         mean, live = fmean(totals.values()), int(np.count_nonzero(self._roster.live))
         self._targets = {node: mean - total for node, total in totals.items() if total < mean}
         excess = _excess(totals.get(self._node, 0), totals.values(), UNEVEN_LEAST)
+        self._lead = totals.get(self._node, 0) - min(totals.values())
         if not excess and self._node in workers:  # a gateway that has restarted is dealt only new connections
             self._targets, excess = {self._node: 1.0}, _excess(live, workers[self._node], SIBLINGS_LEAST)
+            self._lead = live - min(workers[self._node])
         joined, self._greeted = self._connections.greeted - self._greeted, self._connections.greeted
         is_rush = joined > max(UNEVEN_LEAST, RUSH_SHARE * live)
         self._moves_per_s = 0.0 if is_rush else min(BALANCE_SHARE, excess / 2) * live
@@ -60,8 +71,29 @@ class Rebalancer:
         if not self._connections.shut:
             movable = movable[roster.live[movable] & ~roster.leaving[movable]]
         for connection in self._rng.sample(movable.tolist(), min(len(movable), int(self._moves_due))):
-            self._connections.move(connection, self._pick_target(), now)
-        self._moves_due %= 1
+            if self._moves_due < 1:
+                return
+            if self._relays.is_relayed[connection]:
+                self._moves_due -= self._move_with_relay(connection, now)
+            else:
+                self._connections.move(connection, self._pick_target(), now)
+                self._moves_due -= 1
+        self._moves_due = min(self._moves_due, self._moves_due % 1)
+
+    def _move_with_relay(self, member: int, now: float) -> int:
+        """Returns the moves that this counts as.
+
+        To even out, a relay of n workers moves for one pick in n. Gateways that all lead by a little then
+        seldom move a relay at the same moment, which would only make another node lead.
+        """
+        if self._roster.moving[member]:
+            return 0
+        link, shut = self._relays.carrier(member), self._connections.shut
+        workers = len(self._relays.members(link))
+        if shut or (self._lead >= RELAY_LEAD * workers and self._rng.randrange(workers) == 0):
+            self._connections.move_relay(link, self._pick_target(), now)
+            self._lead -= 2 * workers
+        return workers if shut else 1
 
     def _pick_target(self) -> list[str]:
         """One node, or none to let the worker choose."""

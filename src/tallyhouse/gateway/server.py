@@ -11,15 +11,15 @@ from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.cluster.tasks import linger, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
-from tallyhouse.gateway.core import CONNECTIONS, Gateway
+from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.rebalancer import EMPTY_S
 from tallyhouse.gateway.results import ResultQueue
-from tallyhouse.gateway.sockets import Sockets
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Crowd, Update
+from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
 ADRIFT_LOOKS = 4  # censuses in a row with no leader, after which workers are sent elsewhere
@@ -32,8 +32,9 @@ class Server:
         self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
         self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
         connections = self.core.connections
+        listener = listen_tcp(config.listen(WORKER_PORT), shared=True)
         self.sockets = Sockets(
-            config.listen(WORKER_PORT), config.server_tls, CONNECTIONS, connections.connect, connections.close
+            listener, config.server_tls, self.core.numbers, connections.connect, connections.close
         )
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
@@ -93,7 +94,7 @@ class Server:
         """Returns when it began, and how many connections it read."""
         core, sockets, now = self.core, self.sockets, monotonic()
         self._wake.clear()
-        self._write()  # a refusal made between steps must not reach its descriptor's next owner
+        self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
         core.receive(reads, now)
         for shard, report in core.step(now):
@@ -103,9 +104,8 @@ class Server:
         return now, len(reads)
 
     def _write(self) -> None:
-        core, sockets = self.core, self.sockets
-        writes, drops = core.outbox.writes, core.connections.drops
-        core.outbox.writes, core.connections.drops = [], []
+        sockets = self.sockets
+        writes, drops = self.core.take_writes()
         for spans in writes:
             sockets.write(spans)
         for connection in drops:

@@ -47,6 +47,7 @@ class ShardSession:
         self.needs: list[Need] = []
         self.pace = 0.0
         self.tick: float | None = None  # the leader wants nothing until then, on our clock
+        self.last_tick = -math.inf  # that the leader named
         self.clock = ShardClock(0.0)
         self.assignments = SeatAssignments(shard, roster, leases)
         self.results = ResultQueue(roster, outbox, self.assignments)
@@ -85,6 +86,8 @@ class ShardSession:
         self._applied, self.pace = update.serial, update.pace
         self.clock.heard(update.session[0], update.clock, now)
         self.tick = None if update.tick is None else min(update.tick - self.clock.offset, now + LEAD_BEAT_S)
+        if self.tick is not None:
+            self.last_tick = self.tick
         if update.needs is not None:
             self.needs = update.needs
         if update.outcomes:
@@ -111,7 +114,7 @@ class ShardSession:
         if self.tick is not None and now >= self.tick - TICK_SLACK_S:
             # The outcomes will name the next, but may come after our next step.
             self.tick = None if batch is None or self.results.has_unsent else self.tick + TICK_S
-        rounds = self.assignments.take_changes(REPORT_ROUNDS)
+        rounds = self.assignments.take_changes(REPORT_ROUNDS, now)
         supply, dropped = self._supply_news(supplies)
         if not (is_due or batch or rounds or supply or dropped):
             return None

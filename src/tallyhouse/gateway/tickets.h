@@ -5,10 +5,15 @@
 typedef struct PACKED { uint64_t low, high; } Block;
 
 /* The first half of this block, once encrypted, is the ticket's MAC: see tickets.py. */
-static inline void add_block(Buffer *blocks, Ticket ticket, Block seed) {
+static inline Block block_of(Ticket ticket, Block seed) {
     seed.low ^= ticket.job | (uint64_t)ticket.origin << 32;
     seed.high ^= ticket.seat | (uint64_t)ticket.shard << 32;
-    append(blocks, &seed, sizeof seed);
+    return seed;
+}
+
+static inline void add_block(Buffer *blocks, Ticket ticket, Block seed) {
+    Block block = block_of(ticket, seed);
+    append(blocks, &block, sizeof block);
 }
 
 static inline PyObject *encrypted(PyObject *encrypt, Buffer *blocks) {

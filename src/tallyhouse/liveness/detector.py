@@ -24,7 +24,8 @@ DEAF_S = 0.5  # after hearing nobody, for TCP to resend what was lost
 
 
 class Detector:
-    def __init__(self, slots: int) -> None:
+    def __init__(self, slots: int, stall_s: float = STALL_S, crowd_least: int = CROWD_LEAST) -> None:
+        self._stall_s, self._crowd_least = stall_s, crowd_least
         self.heard = np.zeros(slots)
         self.margin = FIRST_MARGIN_S
         self._lateness: list[Column] = []
@@ -44,7 +45,7 @@ class Detector:
     def judge(self, connected: Column, live: Column, now: float) -> Column:
         """Who is live now. Call it only once everything that had arrived by `now` has been heard."""
         self._learn()
-        if now - self._looked > STALL_S:
+        if now - self._looked > self._stall_s:
             self._unsure_until = now + BEAT_S  # whatever stalled us may have stalled them
         if now - self._looked > LONG_STALL_S:
             self._blind_until = now + 1.5 * BEAT_S
@@ -53,7 +54,7 @@ class Detector:
         self._looked = now
         silence = now - self.heard[: len(connected)]
         overdue = silence > min(CAP_S, BEAT_S + self.margin)
-        crowd = max(CROWD_LEAST, CROWD_SHARE * np.count_nonzero(live))
+        crowd = max(self._crowd_least, CROWD_SHARE * np.count_nonzero(live))
         due_since_any = silence < now - self._heard_any + BEAT_S
         if now - self._heard_any > self.margin and np.count_nonzero(live & overdue & due_since_any) >= crowd:
             self._unsure_until = now + DEAF_S

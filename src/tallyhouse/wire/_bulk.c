@@ -12,6 +12,16 @@
 
 enum { OTHER, DIRECT, BACKLOGGED };
 
+/* An event's data holds the connection's number above its descriptor. */
+static PyObject *watch(PyObject *module, PyObject *args) {
+    int epoll, descriptor;
+    uint32_t connection, events;
+    if (!PyArg_ParseTuple(args, "iiII", &epoll, &descriptor, &connection, &events)) return NULL;
+    struct epoll_event event = {events, {.u64 = (uint64_t)connection << 32 | descriptor}};
+    if (epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event)) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
 static PyObject *read_ready(PyObject *module, PyObject *args) {
     int epoll, most;
     BORROWED(modes);
@@ -22,26 +32,27 @@ static PyObject *read_ready(PyObject *module, PyObject *args) {
     int count = epoll_wait(epoll, events, most, 0);
     if (count < 0) return PyErr_SetFromErrno(PyExc_OSError);
     for (struct epoll_event *event = events; event < events + count; event++) {
-        int slot = event->data.fd;
+        int connection = event->data.u64 >> 32, descriptor = (uint32_t)event->data.u64;
         ssize_t size = 0, room = data.size < POLL_BYTES ? READ_BYTES : SMALL_BYTES;
-        if (slot < modes.len && AT(modes, uint8_t, slot) != OTHER)
-            size = recv(slot, reserve(&data, room), room, 0);
+        if (connection < modes.len && AT(modes, uint8_t, connection) != OTHER)
+            size = recv(descriptor, reserve(&data, room), room, 0);
         if (size > 0) {
-            add_span(&table, slot, data.size, data.size + size);
+            add_span(&table, connection, data.size, data.size + size);
             data.size += size;
             if (size == room || event->events != EPOLLIN) { /* more bytes, or the end, would raise no new edge */
                 event->events = EVENTS;
-                epoll_ctl(epoll, EPOLL_CTL_MOD, slot, event);
+                epoll_ctl(epoll, EPOLL_CTL_MOD, descriptor, event);
             }
         } else if (size == 0 || errno != EAGAIN)
-            append(&others, &slot, sizeof slot);
+            append(&others, &connection, sizeof connection);
     }
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(others));
 }
 
 static PyObject *write_small(PyObject *module, PyObject *args) {
-    BORROWED(table); BORROWED(data); BORROWED(modes);
-    if (!PyArg_ParseTuple(args, "y*y*w*", &table, &data, &modes)) return NULL;
+    BORROWED(table); BORROWED(data); BORROWED(modes); BORROWED(descriptors);
+    if (!PyArg_ParseTuple(args, "y*y*w*y*", &table, &data, &modes, &descriptors)) return NULL;
+    REQUIRE(COUNT(descriptors, int) == (size_t)modes.len);
     BUFFER(unsent);
     for (size_t at = 0; at < COUNT(table, Span); at++) {
         Span span = AT(table, Span, at);
@@ -49,7 +60,8 @@ static PyObject *write_small(PyObject *module, PyObject *args) {
         uint8_t *mode = &AT(modes, uint8_t, span.slot);
         size_t size = span.stop - span.start;
         if (*mode == DIRECT) {
-            ssize_t sent = size > SMALL_BYTES ? 0 : send(span.slot, (char *)data.buf + span.start, size, MSG_NOSIGNAL);
+            int descriptor = AT(descriptors, int, span.slot);
+            ssize_t sent = size > SMALL_BYTES ? 0 : send(descriptor, (char *)data.buf + span.start, size, MSG_NOSIGNAL);
             if (sent > 0) span.start += sent;
             if (span.start < span.stop) *mode = BACKLOGGED;
         }
@@ -59,6 +71,7 @@ static PyObject *write_small(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef functions[] = {
+    {"watch", watch, METH_VARARGS, NULL},
     {"read_ready", read_ready, METH_VARARGS, NULL},
     {"write_small", write_small, METH_VARARGS, NULL},
     {NULL},

@@ -18,6 +18,11 @@ def frame(kind: int, payload: bytes = b"", count: int = 0) -> bytes:
     return HEADER.pack(len(payload), kind, count) + payload
 
 
+def joined(frames: list[tuple[int, int, bytes]]) -> bytes:
+    """What `Splitter.feed` returned, as bytes again."""
+    return b"".join([frame(kind, payload, count) for kind, count, payload in frames])
+
+
 def decode(decoder: "msgspec.msgpack.Decoder[T]", payload: bytes | msgspec.Raw) -> T:
     try:
         return decoder.decode(payload)

@@ -4,6 +4,8 @@ In each frame from a worker, the header's count is the number of tasks that it h
 this connection, modulo 65,536. The gateway takes the worker's free slots from that.
 """
 
+import struct
+
 from msgspec import Struct
 
 # From a worker.
@@ -36,6 +38,7 @@ RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
 # A row is the task's ticket, unchanged, with a kind and a value after it.
 TICKET_BYTES = 22
 ROW_BYTES = 32
+ROW = struct.Struct("<22sHQ")
 
 
 class Hello(Struct, kw_only=True):

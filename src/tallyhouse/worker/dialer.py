@@ -58,7 +58,7 @@ class Dialer:
 
     __slots__ = (
         "_failures", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at", "_relay_pause_s",
-        "_returning", "_tried", "dial", "probe_at", "profile", "relay",
+        "_returning", "_tried", "avoid", "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
 
     dial: Dial
@@ -68,6 +68,7 @@ class Dialer:
         self, profile: Mapping[str, str], random: Random, now: float, relay: str | None = None
     ) -> None:
         self.profile = profile  # node names to addresses. It wins: it may name a proxy.
+        self.avoid = ""  # a node to dial only when it is asked for by name, or is the only one
         self._random = random
         self._nodes: Mapping[str, str] = {}
         self.relay = Dial(RELAY, *relay_endpoint(relay), now, FIRST_PATIENCE_S) if relay else None
@@ -139,9 +140,10 @@ class Dialer:
             self.dial = replace(self.relay, at=at)
             return self.dial
         nodes = {**self._nodes, **self.profile}
-        if self._tried.issuperset(nodes):
-            self._tried = {self.dial.node} if len(nodes) > 1 else set()
-        names = [name for name in wanted if name in nodes] or sorted(nodes.keys() - self._tried)
+        usual = nodes.keys() - {self.avoid} or set(nodes)
+        if self._tried.issuperset(usual):
+            self._tried = {self.dial.node} if len(usual) > 1 else set()
+        names = [name for name in wanted if name in nodes] or sorted(usual - self._tried)
         node = self._random.choice(names)
         self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s)
         return self.dial

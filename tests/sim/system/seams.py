@@ -117,7 +117,8 @@ class Sockets:
 
     busy, backlogged = False, ()
 
-    def __init__(self, where, tls, slots, opened, closed):
+    def __init__(self, where, tls, numbers, opened, closed):
+        self._numbers = numbers
         self._opened, self._closed, self._process = opened, closed, here()
         self._open, self._waiting, self._watcher = {}, [], None
         here().network.listen(here(), where[1], self._accept, lambda action, *more: action(*more))
@@ -132,7 +133,7 @@ class Sockets:
                 self.close(slot)
                 self._closed(slot)
         while self._waiting:
-            slot = next(slot for slot in itertools.count(1) if slot not in self._open)
+            slot = self._numbers.take()
             self._open[slot] = self._waiting.pop(0)
             self._opened(slot, now)
         return Spans.of(reads)
@@ -145,6 +146,7 @@ class Sockets:
     def close(self, slot):
         if socket := self._open.pop(slot, None):
             socket.end.close()
+            self._numbers.give_back(slot)
 
     def watch(self, action):
         self._watcher = action
@@ -227,6 +229,7 @@ def simulated(ticking=False):
         (replica_shard, "Archive", InlineArchive),
         (replica_shard.Strain, "measure", lambda strain: None),  # it reads the real machine
         (gateway_server, "Sockets", Sockets),
+        (gateway_server, "listen_tcp", lambda where, shared: where),
         (gateway_server, "Gateway", _gateway),
         (link, "_strangers", {}),  # or the last run's would be left in it
         (link.Link, "__hash__", serial),

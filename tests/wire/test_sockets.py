@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from tallyhouse.gateway import sockets as module
+from tallyhouse.wire import sockets as module
+from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
 
@@ -15,7 +16,8 @@ class Port:
     def __init__(self):
         self.opened, self.closed, self.clients, self.got = [], [], [], b""
         opened = lambda slot, now: self.opened.append(slot)  # noqa: E731
-        self.sockets = module.Sockets(("127.0.0.1", 0), lambda: None, 1 << 16, opened, self.closed.append)
+        listener = module.listen_tcp(("127.0.0.1", 0), shared=False)
+        self.sockets = module.Sockets(listener, lambda: None, Numbers(16), opened, self.closed.append)
 
     def connect(self):
         self.clients.append(socket.create_connection(self.sockets._listener.getsockname(), timeout=20))

@@ -1,0 +1,65 @@
+"""A gateway's work for each relayed worker, task and result.
+
+`links` has a LINK row for each link, `members` a row of connections by the relay's numbers, and `outboxes`
+the frames that wait for its next write. Link 0 is never used. Other columns are indexed by connection.
+"""
+
+from collections.abc import Callable
+
+from tallyhouse.wire.columns import Column
+
+def parse(
+    table: bytes,
+    data: bytes,
+    between_frames: Column,
+    link_at: Column,
+    links: Column,
+    members: Column,
+    done: Column,
+    leaving: Column,
+    flags: Column,
+    heard: Column,
+    now: float,
+    /,
+) -> tuple[bytes, list[bytes], list[tuple[int, int, int, bytes]], bytes, dict[int, str], bool]:
+    """Takes the whole frames that start each span of a link, where `between_frames`.
+
+    A STATE sets its link's times and its workers' columns. Returns rows and blobs for `_intake.route`; other
+    frames, as connection, type, count and payload; the table of what is left; faults by connection; and
+    whether any worker's flags changed.
+    """
+
+def divert(table: bytes, data: bytes, routes: Column, outboxes: list[bytearray], /) -> bytes:
+    """Moves frames for relayed workers, one a span, to their links' outboxes. Returns the other spans."""
+
+def offer(
+    given: Column,
+    offers: list[tuple[int, int, bytes, int]],
+    encrypt: Callable[[bytes], bytes],
+    seeds: Column,
+    routes: Column,
+    links: Column,
+    outboxes: list[bytearray],
+    /,
+) -> bytes:
+    """Adds an OFFERS frame for each link that has any of these GIVEN rows. Returns the other rows.
+
+    An offer is its shard, its round's key, its bytes, and the milliseconds to its deadline.
+    """
+
+def flush(
+    links: Column,
+    members: Column,
+    outboxes: list[bytearray],
+    boxes: Column,
+    filled: Column,
+    prompt: bool,
+    tick_and_gather_s: tuple[float, float],
+    busy_and_idle_s: tuple[float, float],
+    now: float,
+    /,
+) -> tuple[bytes, bytes, float]:
+    """One span for each link that has frames waiting or is due a pulse: its outcomes, those frames, a PULSE.
+
+    If `prompt`, outcomes alone are worth a write. Returns Spans' fields, and when a link is next due.
+    """

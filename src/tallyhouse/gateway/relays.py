@@ -1,0 +1,197 @@
+"""A gateway's links to relays, as columns.
+
+A relayed worker is a row of the roster like any other, under a connection number that has no socket. What
+differs is at the edges: its rows and its liveness arrive in its link's frames, and whatever is written to it
+is diverted into its link's outbox. Python sees one only when it joins or leaves.
+
+Invariant: a connection's route is set from its JOIN until its last frame has been diverted, and only then is
+its number given back. The same holds for a link. So no frame can reach a number's next owner.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded
+from tallyhouse.gateway import _relays
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.liveness.detector import CAP_S
+from tallyhouse.wire import relay as wire
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.numbers import Numbers
+from tallyhouse.wire.spans import Spans
+
+LAG_S = 0.1  # past the time that a relay promised, its link lags
+
+LINK = np.dtype(
+    [
+        ("transit", "f8"),  # the round trip, when nothing holds a frame up
+        ("promised", "f8"),  # when the next STATE is due
+        ("written", "f8"),
+        ("connection", "u2"),  # its socket's; 0 if the row is unused
+        ("top", "u2"),  # none of its workers has a number from here up
+        ("busy", "?"),  # its workers have tasks or results in hand
+    ],
+    align=True,
+)
+ROUTE = np.dtype([("serial", "u4"), ("link", "u2"), ("number", "u2")])
+
+
+class Taken(NamedTuple):
+    """What `_relays.parse` returns."""
+
+    sent: bytes
+    blobs: list[bytes]
+    notes: list[tuple[int, int, int, bytes]]  # other frames: the link's connection, type, count and payload
+    rests: bytes
+    faults: dict[int, str]
+    has_news: bool  # some worker's flags have changed
+
+
+class Rhythm(NamedTuple):
+    """How often the shards want results."""
+
+    tick: float = math.nan  # one of their ticks, if all that have open rounds are ticking
+    gather_s: float = 0.0
+
+
+class Relays:
+    def __init__(self, numbers: Numbers, roster: Roster, tickets: Tickets) -> None:
+        self.hellos: dict[int, wire.LinkHello] = {}  # by the connection of each link
+        self.due_at = math.inf  # when a link must next be written to
+        self._numbers, self._roster, self._tickets = numbers, roster, tickets
+        self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
+        self._links = np.zeros(self._link_numbers.limit, LINK)
+        self._members = np.zeros((self._link_numbers.limit, limits.RELAY_WORKERS + 1), "u2")
+        self._outboxes = [bytearray()]
+        self._link_at = np.zeros(numbers.limit, "u2")  # the link that a socket carries
+        self._routes = np.zeros(numbers.limit, ROUTE)
+        self._flags = np.zeros(numbers.limit, "u1")  # from each relayed worker's last WORKER_STATE
+        self.is_relayed = np.zeros(numbers.limit, bool)
+        self._gone: list[int] = []  # relayed connections whose numbers are to be given back
+        self._gone_links: list[int] = []
+
+    def open(self, connection: int, hello: wire.LinkHello, now: float) -> None:
+        if not (link := self._link_numbers.take()):
+            raise Overloaded(f"this gateway has {len(self.hellos):,} links to relays, which is the limit")
+        if link == len(self._outboxes):
+            self._outboxes.append(bytearray())
+        self.hellos[connection], self._link_at[connection] = hello, link
+        self._links[link] = math.inf, now + wire.LONGEST_PROMISE_S, now, connection, 0, False
+
+    def close(self, connection: int) -> None:
+        """Its members must have been detached."""
+        link = int(self._link_at[connection])
+        self._link_at[connection] = self._links["connection"][link] = 0
+        del self.hellos[connection]
+        self._gone_links.append(link)
+        self.due_at = self.due_at if self.hellos else math.inf
+
+    def members(self, connection: int) -> Column:
+        """The connections of the workers on a link."""
+        link = self._link_at[connection]
+        members = self._members[link, : self._links["top"][link]]
+        present: Column = members[members != 0].astype(np.intp)
+        return present
+
+    def member(self, connection: int, number: int) -> int:
+        """The connection of the worker that a link knows by this number, or 0."""
+        return int(self._members[self._link_at[connection], number])
+
+    def promised(self, connection: int) -> float:
+        """When a link's next STATE is due, or was."""
+        return float(self._links["promised"][self._link_at[connection]])
+
+    def carrier(self, member: int) -> int:
+        """The connection of the link that a relayed worker is on."""
+        return int(self._links["connection"][self._routes["link"][member]])
+
+    def attach(self, connection: int, number: int, serial: int) -> int:
+        """A connection number for a worker that joins through a link."""
+        if not (member := self._numbers.take()):
+            raise Overloaded("this gateway has as many workers as it can take")
+        link, tops = self._link_at[connection], self._links["top"]
+        self._members[link, number], self._routes[member] = member, (serial, link, number)
+        self.is_relayed[member], self._flags[member] = True, 0
+        tops[link] = max(tops[link], number + 1)
+        return member
+
+    def detach(self, member: int) -> None:
+        _, link, number = self._routes[member].item()
+        self._members[link, number] = self._flags[member] = 0
+        self._gone.append(member)
+
+    def tell(self, connection: int, data: bytes) -> None:
+        """Frames for the relay itself."""
+        self._outboxes[self._link_at[connection]] += data
+
+    def pulse(self, connection: int) -> None:
+        self._links["written"][self._link_at[connection]] = -math.inf
+
+    def parse(self, reads: Spans, between_frames: Column, now: float) -> Taken:
+        roster = self._roster
+        workers = roster.done, roster.leaving, self._flags, roster.detector.heard
+        links = self._link_at, self._links, self._members
+        return Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, now))
+
+    def judge(self, now: float) -> Column:
+        """Set relayed workers' liveness as their relays say it is. Returns when each link fell silent.
+
+        That is by connection, up to the roster's `top`, and is infinite unless the link lags.
+        """
+        roster, top = self._roster, slice(self._roster.top)
+        relayed, flags = self.is_relayed[top], self._flags[top]
+        vouched_for = (flags & wire.LIVE != 0) & (roster.detector.heard[top] >= now - CAP_S)
+        np.copyto(roster.live[top], vouched_for, where=relayed)
+        np.copyto(roster.ready[top], flags & wire.READY != 0, where=relayed)
+        promised = self._links["promised"][: self._link_numbers.top]
+        silent_since = np.where(promised + LAG_S < now, promised, math.inf)
+        silent_since[0] = math.inf
+        by_connection: Column = silent_since.take(self._routes["link"][top])
+        return by_connection
+
+    def silent_links(self, before: float) -> list[int]:
+        links = self._links[: self._link_numbers.top]
+        connections: list[int] = links["connection"][true_at(links["promised"] < before)].tolist()
+        return [connection for connection in connections if connection]
+
+    def with_members(self, connections: Sequence[int]) -> list[int]:
+        """These connections, and the workers on those that are links."""
+        links = [connection for connection in connections if connection in self.hellos]
+        return [*connections, *(member for link in links for member in self.members(link).tolist())]
+
+    def offer(self, given: Column, offers: list[tuple[int, int, bytes, int]]) -> Column:
+        """Send relayed workers their tasks. Returns the GIVEN rows of the other workers."""
+        tickets = self._tickets
+        direct = _relays.offer(
+            given, offers, tickets.encrypt, tickets.seeds, self._routes, self._links, self._outboxes
+        )
+        return np.frombuffer(direct, given.dtype)
+
+    def divert(self, writes: list[Spans]) -> list[Spans]:
+        """Move what is for relayed workers to their links' outboxes, and return the rest."""
+        if not self.hellos and not self._gone_links:
+            return writes
+        tables = [_relays.divert(each.table, each.data, self._routes, self._outboxes) for each in writes]
+        while self._gone:
+            member = self._gone.pop()
+            self._routes[member] = self.is_relayed[member] = 0
+            self._numbers.give_back(member)
+        while self._gone_links:
+            link = self._gone_links.pop()
+            self._outboxes[link].clear()
+            self._link_numbers.give_back(link)
+        return [Spans(table, each.data) for table, each in zip(tables, writes, strict=True) if table]
+
+    def flush(self, boxes: Column, filled: Column, rhythm: Rhythm, now: float) -> Spans:
+        """At most one write for each link. While the shards are busy, outcomes wait for other frames."""
+        prompt = rhythm.gather_s < wire.BUSY_GATHER_S
+        pulses_s = wire.BUSY_PULSE_S, wire.IDLE_PULSE_S
+        table, data, self.due_at = _relays.flush(
+            self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, pulses_s, now
+        )
+        return Spans(table, data)

@@ -1,0 +1,1 @@
+"""A relay: one machine's workers on one link to a gateway."""

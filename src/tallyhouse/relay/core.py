@@ -1,0 +1,214 @@
+"""A relay without its sockets: bytes and the time go in; bytes for workers and for gateways come out.
+
+A wake-up costs more than the bytes that it moves, so the relay does not wake for each worker's frame. It
+looks at all of its workers at once, as seldom as the work allows:
+
+- While the shards tick, once a tick, timed so that the results reach the gateway just before it reports.
+- Otherwise, after a fiftieth of the time since the last task, so that waiting adds at most 2% to a round.
+- With no task in hand, ten times a second, which is enough to judge who is live.
+
+What a gateway sends is passed on at once, since tasks' starts count from their arrival.
+"""
+
+import math
+import struct
+from collections.abc import Mapping
+from random import Random
+
+from msgspec.msgpack import Decoder
+
+from tallyhouse import errors
+from tallyhouse.relay.links import Link, Links
+from tallyhouse.relay.workers import Workers
+from tallyhouse.wire import relay as wire
+from tallyhouse.wire.frames import decode, frame
+from tallyhouse.wire.mesh import TICK_S
+from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.worker import MOVE, REJECT, WELCOME, Reject, Welcome
+
+LOOK_S = 0.1  # the longest between two looks at the workers
+LEAST_LOOK_S = 0.002
+WAIT_SHARE = 0.02  # of the time since the last task
+BUSY_REPORT_S = 0.1  # the longest between two STATEs, with work in hand,
+IDLE_REPORT_S = 0.2  # with idle workers,
+EMPTY_REPORT_S = wire.LONGEST_PROMISE_S  # and with none
+DRIFT = 0.01  # how much faster than a gateway's this clock may run
+LEAD_S = 0.002, TICK_S / 2  # the least and most by which a look is early, for the relay's own lateness
+UPKEEP_S = 1.0
+STALL_S = 0.1  # woken this late, the relay doubts itself before it doubts a gateway
+ADRIFT_S = 10.0  # with no link, after which the workers are left to try for themselves
+DRAIN_S = 2.0  # over which a stopping relay sends its workers to the nodes, to spread their handshakes
+DRAIN_LEAST_PER_S = 100
+
+_welcome = Decoder(Welcome)
+_reject = Decoder(Reject)
+_names = Decoder(list[str])
+
+
+class Relay:
+    """The owner calls `step` at `wake_at`, or sooner if `listening` and a worker has sent something.
+
+    After that or any other call, it takes what `workers`, `links` and each link have for it.
+    """
+
+    def __init__(self, nodes: Mapping[str, str], hello: wire.LinkHello, rng: Random, now: float) -> None:
+        self.workers = Workers()
+        self.links = Links(nodes, hello, rng, now)
+        self.wake_at = now
+        self.listening = False
+        self.draining = False
+        self._carrier: Link | None = None  # the link that the workers were last joined to
+        self._linked = self._looked = self._kept = now
+        self._tasked = -math.inf
+        self._tick = math.nan  # a moment at which results would be just in time for a tick
+        self._gather_s = self._lateness_s = 0.0
+        self._drain_per_s = self._drain_owed = 0.0
+        self._quiet = True  # the last look found nothing
+
+    def receive(self, link: Link, data: bytes, now: float) -> None:
+        """Bytes from a gateway."""
+        self.links.hear(link, now)
+        try:
+            for kind, count, payload in link.splitter.feed(data):
+                self._obey(link, kind, count, payload, now)
+        except errors.TallyhouseError as error:
+            self.links.fail(link, error, now)
+        except (ValueError, struct.error) as error:
+            self.links.fail(link, errors.ProtocolError(f"the node sent a bad frame: {error}"), now)
+        self.workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
+        self._plan(now)
+
+    def lose(self, link: Link, why: errors.TallyhouseError, now: float) -> None:
+        """It could not be opened, or has closed."""
+        self.links.fail(link, why, now)
+        self._plan(now)
+
+    def drain(self) -> None:
+        """Send the workers to the nodes. It is over when `workers.hellos` is empty."""
+        self.draining = True
+        self._drain_per_s = max(DRAIN_LEAST_PER_S, len(self.workers.hellos) / DRAIN_S)
+
+    def step(self, reads: Spans | None, now: float) -> None:
+        """`reads` is all that workers had sent by `now`, or None if the link has no room and none were read.
+
+        With None the relay vouches for nobody, so the gateway finds it lagging and takes seats as unknown.
+        """
+        workers, links = self.workers, self.links
+        late_s = now - max(self.wake_at, self._looked)
+        if late_s > STALL_S:
+            links.excuse(now)
+        self._lateness_s = max(min(late_s, LEAD_S[1]), 0.9 * self._lateness_s)
+        links.step(now)
+        self._follow_link(now)
+        if reads is not None:
+            workers.receive(reads, now)
+            if now - self._kept >= UPKEEP_S:
+                self._kept = now
+                workers.upkeep(now)
+        if self.draining:
+            self._send_some_away(now)
+        self._report(reads is not None, now)
+        workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
+        self._looked, self._quiet = now, reads is not None and not reads.table
+        self._plan(now)
+
+    def _obey(self, link: Link, kind: int, count: int, payload: bytes, now: float) -> None:
+        if kind == wire.PULSE:
+            self._take_pulse(link, payload, now)
+        elif kind == WELCOME:
+            self.links.welcomed(link, decode(_welcome, payload), now)
+        elif kind == REJECT:
+            reject = decode(_reject, payload)
+            raise errors.by_name(reject.error)(reject.message)
+        elif link is not self.links.active:
+            return
+        elif kind == wire.OFFERS:
+            self._tasked = now
+            self.workers.take_offers(payload, count, now)
+        elif kind == wire.ANSWERS:
+            self.workers.take_answers(payload)
+        elif kind == wire.TELL:
+            self.workers.tell(count, payload, now)
+        elif kind == MOVE:
+            self.links.move(decode(_names, payload), now)
+        else:
+            raise errors.ProtocolError(f"unknown frame type {kind}")
+
+    def _take_pulse(self, link: Link, payload: bytes, now: float) -> None:
+        clock, tick, gather_s, link.within = wire.PULSE_BODY.unpack(payload)
+        if not (math.isfinite(clock) and 0 <= gather_s <= 1 and 0 <= link.within <= wire.LONGEST_PROMISE_S):
+            raise errors.ProtocolError("a pulse's times are out of range")
+        # The pulse that was held up least gives the largest offset.
+        link.offset = max(clock - now, link.offset - DRIFT * (now - link.pulsed))
+        link.pulsed = now
+        if link is self.links.active:
+            self._gather_s = gather_s
+            self._tick = tick - link.offset if abs(tick - link.offset - now) < 1 else math.nan
+
+    def _follow_link(self, now: float) -> None:
+        workers, active = self.workers, self.links.active
+        if active is not self._carrier:
+            self._carrier, self._tick = active, math.nan
+            workers.relink()
+        if active:
+            self._linked = now
+        elif now - self._linked > ADRIFT_S:
+            for number in list(workers.hellos):
+                workers.reject(number, errors.Unavailable("the relay reaches no node"))
+        if self.draining:
+            workers.shut = "the relay is shutting down"
+        else:
+            workers.shut = "" if active else "the relay reaches no node"
+
+    def _send_some_away(self, now: float) -> None:
+        self._drain_owed += self._drain_per_s * (now - self._looked)
+        for number in list(self.workers.hellos)[: int(self._drain_owed)]:
+            self.workers.move(number)
+        self._drain_owed %= 1
+
+    def _report(self, current: bool, now: float) -> None:
+        workers, active, standby = self.workers, self.links.active, self.links.standby
+        changed, states = workers.describe(now)
+        upward, workers.upward = workers.upward, []
+        if active:
+            active.outbox += upward
+            within = self._report_within()
+            if current and (upward or changed or now - active.reported > within - LOOK_S / 2):
+                self._send_state(active, states, within, now)
+        if standby and standby.node and now - standby.reported > EMPTY_REPORT_S:
+            self._send_state(standby, b"", EMPTY_REPORT_S, now)
+
+    def _report_within(self) -> float:
+        if self.workers.kept_bytes:
+            return BUSY_REPORT_S
+        return IDLE_REPORT_S if self.workers.hellos else EMPTY_REPORT_S
+
+    def _send_state(self, link: Link, states: bytes, within: float, now: float) -> None:
+        if link.offset == -math.inf:
+            return
+        link.reported = now
+        head = wire.STATE_HEAD.pack(now + link.offset, within, within == BUSY_REPORT_S)
+        link.outbox.append(frame(wire.STATE, head + states, len(states) // wire.WORKER_STATE.size))
+
+    def _plan(self, now: float) -> None:
+        workers = self.workers
+        busy = workers.kept_bytes or self._tasked >= self._looked
+        wait_s = max(self._gather_s, WAIT_SHARE * (now - self._tasked)) if busy else LOOK_S
+        wait_s = max(LEAST_LOOK_S, min(wait_s, LOOK_S, self._looked - workers.stirred_at))
+        self.listening = False
+        if workers.upward or self.draining:
+            look_at = self._looked + LEAST_LOOK_S
+        elif not workers.connections and workers.stirred_at < self._looked:
+            self.listening, look_at = True, self._looked + EMPTY_REPORT_S
+        elif wait_s >= TICK_S and math.isfinite(self._tick):
+            look_at = self._before_tick(self._looked + wait_s)
+        elif self._quiet and wait_s < LOOK_S / 2:
+            self.listening, look_at = True, self._looked + LOOK_S
+        else:
+            look_at = self._looked + wait_s
+        self.wake_at = min(look_at, max(now, self.links.wake_at))
+
+    def _before_tick(self, about: float) -> float:
+        """The moment nearest to `about` at which a look is just in time for a tick."""
+        phase = self._tick - LEAD_S[0] - self._lateness_s
+        return phase + round((about - phase) / TICK_S) * TICK_S

@@ -1,0 +1,159 @@
+"""A relay's two links: the active one that carries its workers, and a warm standby to another node.
+
+A gateway promises when its next frame will come. When the active one is overdue, the relay pings the standby,
+and switches only if that answers while the other is still silent. A relay that has stalled, or whose
+machine is cut off, hears neither, and so stays where it is. A switch costs the new gateway a greeting for
+each worker, so switches that come close together make the relay more patient.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from random import Random
+
+from msgspec.msgpack import encode
+
+from tallyhouse import limits
+from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.wire.frames import Splitter, frame
+from tallyhouse.wire.relay import IDLE_PULSE_S, LINK, PING, LinkHello
+from tallyhouse.wire.worker import GATEWAY_SILENT_S, Welcome
+from tallyhouse.worker.dialer import CONNECT_S, Dial, Dialer, Moved, NoWelcome
+
+LEAST_PATIENCE_S = 0.08  # past the promised time, before a switch
+MOST_PATIENCE_S = 0.64  # which still moves the workers before they leave the live count
+CALM_S = 3.0  # without a switch, after which patience is back at its least
+PING_S = 0.05  # before a switch is due, and between pings
+ANSWER_S = 0.1  # for which a standby's frame shows that the network works
+
+
+@dataclass(eq=False, slots=True)
+class Link:
+    dial: Dial
+    give_up_at: float
+    outbox: list[bytes]  # the owner takes them once it has connected
+    splitter: Splitter = field(default_factory=lambda: Splitter(limits.LINK_FRAME_BYTES))
+    node: str | None = None  # from its welcome
+    heard: float = -math.inf
+    within: float = IDLE_PULSE_S  # of that, the gateway has promised another frame
+    offset: float = -math.inf  # the gateway's clock less ours, and less the time that its frames take
+    pulsed: float = 0.0  # when that was last worked out
+    reported: float = -math.inf  # when it was last sent a STATE
+
+
+class Links:
+    def __init__(self, nodes: Mapping[str, str], hello: LinkHello, rng: Random, now: float) -> None:
+        self.active: Link | None = None
+        self.standby: Link | None = None  # which may still be connecting
+        self.to_open: list[Link] = []  # the owner takes them
+        self.to_close: list[tuple[Link, TallyhouseError]] = []  # likewise, with the reason
+        self.refusal: TallyhouseError | None = None  # most nodes have refused this relay for good
+        self.counters: Counter[str] = Counter()
+        self.dialer = Dialer(nodes, rng, now)
+        self._hello = frame(LINK, encode(hello))
+        self._moving = False  # the standby was dialled in order to move to it
+        self._patience_s = LEAST_PATIENCE_S
+        self._switched = self._pinged = -math.inf
+
+    @property
+    def wake_at(self) -> float:
+        active, standby = self.active, self.standby
+        if standby is None:
+            return min(self.dialer.dial.at, active.give_up_at if active else math.inf)
+        if active is None or self._moving:
+            return -math.inf if standby.node else standby.give_up_at
+        wake_at = min(active.give_up_at, standby.give_up_at)
+        if standby.node is None:
+            return wake_at
+        switch_at = active.heard + active.within + self._patience_s
+        if self._pinged < switch_at - PING_S:
+            return min(wake_at, switch_at - PING_S)
+        return min(wake_at, switch_at if standby.heard >= self._pinged else math.inf, self._pinged + PING_S)
+
+    def hear(self, link: Link, now: float) -> None:
+        link.heard = now
+        if link.node:
+            link.give_up_at = now + GATEWAY_SILENT_S
+
+    def welcomed(self, link: Link, welcome: Welcome, now: float) -> None:
+        link.node = welcome.node
+        self.hear(link, now)
+        self.dialer.welcomed(welcome)
+
+    def excuse(self, now: float) -> None:
+        """The relay itself has stalled, so what the gateways sent meanwhile may still be unread."""
+        for link in self.active, self.standby:
+            if link:
+                link.give_up_at = max(link.give_up_at, now + ANSWER_S)
+
+    def move(self, nodes: list[str], now: float) -> None:
+        """The active gateway wants this relay on one of these nodes, or on any other."""
+        if self._moving:
+            return
+        standby = self.standby
+        if standby is None or (nodes and standby.dial.node not in nodes):
+            if standby:
+                self.to_close.append((standby, Moved(nodes)))
+            self.standby = None
+            self._redial(Moved(nodes), now)
+        self._moving = True
+
+    def fail(self, link: Link, why: TallyhouseError, now: float) -> None:
+        if link is self.active:
+            self.active = None
+            self.dialer.avoid = ""
+            self.counters["lost"] += 1
+        elif link is self.standby:
+            self.standby, self._moving = None, False
+            self._redial(why, now)
+        else:
+            return
+        self.to_close.append((link, why))
+
+    def step(self, now: float) -> None:
+        for link in self.active, self.standby:
+            if link and now >= link.give_up_at:
+                self.fail(link, Unavailable("the node went silent") if link.node else NoWelcome(), now)
+        active, standby = self.active, self.standby
+        if standby and standby.node:
+            if active is None:
+                self._promote(standby, now)
+            elif self._moving:
+                self.counters["moved"] += 1
+                self.to_close.append((active, Moved([standby.node])))
+                self._promote(standby, now)
+            else:
+                self._watch(active, standby, now)
+        if self.standby is None and now >= self.dialer.dial.at:
+            dial = self.dialer.dial
+            self.standby = Link(dial, now + CONNECT_S + dial.patience_s, [self._hello])
+            self.to_open.append(self.standby)
+
+    def _watch(self, active: Link, standby: Link, now: float) -> None:
+        if now - self._switched > CALM_S:
+            self._patience_s = LEAST_PATIENCE_S
+        switch_at = active.heard + active.within + self._patience_s
+        if now < switch_at - PING_S:
+            return
+        answered = switch_at - PING_S <= self._pinged <= standby.heard and now - standby.heard < ANSWER_S
+        if answered and now >= switch_at:
+            self.fail(active, Unavailable("the node went silent"), now)
+            self._patience_s = min(2 * self._patience_s, MOST_PATIENCE_S)
+            self._switched = now
+            self._promote(standby, now)
+        elif self._pinged < switch_at - PING_S or now >= self._pinged + PING_S:
+            self._pinged = now
+            standby.outbox.append(frame(PING))
+
+    def _promote(self, standby: Link, now: float) -> None:
+        self.active, self.standby, self._moving = standby, None, False
+        self.dialer.avoid = standby.dial.node
+        # The next standby is dialled after a pause, so that its handshake does not delay the greetings.
+        self._redial(Unavailable("the standby has become the active link"), now)
+
+    def _redial(self, why: TallyhouseError, now: float) -> None:
+        try:
+            self.dialer.failed(why, now)
+        except TallyhouseError as refusal:
+            self.refusal = refusal

@@ -1,0 +1,239 @@
+"""A relay's sockets and timers, around the pure core. Many can share one event loop."""
+
+import asyncio
+import errno
+import logging
+import os
+import socket
+import ssl
+import stat
+from collections.abc import Callable
+from contextlib import suppress
+from math import inf
+from random import Random
+from time import monotonic
+
+from tallyhouse import limits
+from tallyhouse.config.addresses import relay_endpoint, relay_uses_tls
+from tallyhouse.config.profile import ProfileSource, load_profile
+from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.relay.core import Relay
+from tallyhouse.relay.links import Link
+from tallyhouse.wire.relay import RELAY_PROTOCOL, LinkHello
+from tallyhouse.wire.sockets import Sockets, listen_tcp
+from tallyhouse.worker.dialer import Moved
+from tallyhouse.worker.session import connect
+
+UNSENT_BYTES = 8 * limits.MIB  # on the active link, past which workers are not read
+BACKLOG_S = 0.001  # between tries at what a worker's socket would not take
+COMPLAINT_GAP_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+class LinkSocket(asyncio.Protocol):
+    def __init__(self, server: "RelayServer", link: Link) -> None:
+        self.transport: asyncio.Transport | None = None
+        self._server, self._link = server, link
+        self._opening = asyncio.create_task(self._open())
+
+    def close(self) -> None:
+        self._opening.cancel()
+        if self.transport:
+            self.transport.abort()
+
+    def data_received(self, data: bytes) -> None:
+        self._server.link_received(self._link, data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self.transport:
+            self._server.link_lost(self._link, Unavailable("the connection was lost"))
+
+    async def _open(self) -> None:
+        server, link = self._server, self._link
+        try:
+            self.transport = await server.open_link(link, self)
+        except ssl.SSLCertVerificationError as error:
+            why = f"the certificate of node {link.dial.node!r} is not trusted: {error.verify_message}"
+            server.link_lost(link, Unauthorized(why))
+        except OSError as error:
+            server.link_lost(link, Unavailable(str(error) or "no answer"))
+        else:
+            server.follow()
+
+
+class RelayServer:
+    """Listens from the moment it is made, and serves from `start` until `close`."""
+
+    def __init__(
+        self, source: ProfileSource, listen: str, tls: Callable[[], ssl.SSLContext] | None = None
+    ) -> None:
+        if relay_uses_tls(listen) != (tls is not None):
+            raise Invalid(
+                f"{listen} is on this machine only, and workers will not use TLS there; leave out --cert"
+                if tls
+                else f"workers would send their tokens to {listen} in the clear; listen on a Unix socket "
+                "or a loopback address, or give --cert and --key"
+            )
+        profile = load_profile(source)
+        hello = LinkHello(protocol=RELAY_PROTOCOL, token=profile.token, name=socket.gethostname())
+        self.core = Relay(profile.nodes, hello, Random(), monotonic())
+        self.stopping = asyncio.Event()  # also set when the cluster has refused this relay for good
+        self._source, self._node_tls = source, profile.tls()
+        self._loop = asyncio.get_running_loop()
+        self._listener = _listen(listen)
+        workers = self.core.workers
+        self._sockets = Sockets(
+            self._listener, tls or (lambda: None), workers.numbers, workers.connect, self._worker_closed
+        )
+        self._link_sockets: dict[Link, LinkSocket] = {}
+        self._timer: asyncio.TimerHandle | asyncio.Handle | None = None
+        self._timer_at = inf
+        self._watching = self._closed = False
+        self._node: str | None = None
+        self._complained_at = -inf
+
+    @property
+    def node(self) -> str | None:
+        """Where the active link is."""
+        return self.core.links.active.node if self.core.links.active else None
+
+    def start(self) -> None:
+        self._loop.add_reader(self._listener, self._knocked)
+        self.step()
+
+    def drain(self) -> None:
+        self._stop_listening()
+        self.core.drain()
+        self.step()
+
+    def close(self) -> None:
+        """Drop every connection at once."""
+        self._closed = True
+        self._stop_listening()
+        self._sockets.close_all()
+        for link_socket in self._link_sockets.values():
+            link_socket.close()
+
+    def step(self) -> None:
+        if self._closed:
+            return
+        core, now = self.core, monotonic()
+        active = self._link_sockets.get(core.links.active) if core.links.active else None
+        if active and active.transport and active.transport.get_write_buffer_size() > UNSENT_BYTES:
+            core.step(None, now)
+        else:
+            core.step(self._sockets.poll(now), now)
+        self._watching = False
+        self.follow()
+
+    async def open_link(self, link: Link, protocol: asyncio.Protocol) -> asyncio.Transport:
+        sock, tls = await connect(self._loop, link.dial), self._node_tls
+        transport, _ = await self._loop.create_connection(
+            lambda: protocol, sock=sock, ssl=tls, server_hostname=link.dial.host if tls else None
+        )
+        return transport
+
+    def link_received(self, link: Link, data: bytes) -> None:
+        if not self._closed:
+            self.core.receive(link, data, monotonic())
+            self.follow()
+
+    def link_lost(self, link: Link, why: TallyhouseError) -> None:
+        if not self._closed:
+            self.core.lose(link, why, monotonic())
+            self.follow()
+
+    def follow(self) -> None:
+        """Do what the core has asked for since the last time."""
+        self.serve_links()
+        workers, sockets = self.core.workers, self._sockets
+        writes, workers.writes = workers.writes, []
+        for spans in writes:
+            sockets.write(spans)
+        while workers.drops:
+            sockets.close(workers.drops.pop())
+        if self.core.listening and not self._watching:
+            self._watching = True
+            sockets.watch(self._heard)
+        self._wake_by(min(self.core.wake_at, monotonic() + BACKLOG_S) if sockets.busy else self.core.wake_at)
+
+    def serve_links(self) -> None:
+        links = self.core.links
+        for link, link_socket in self._link_sockets.items():
+            if link.outbox and (transport := link_socket.transport):
+                if not transport.is_closing():
+                    transport.write(b"".join(link.outbox))
+                link.outbox.clear()
+        while links.to_open:
+            link = links.to_open.pop()
+            self._link_sockets[link] = LinkSocket(self, link)
+        while links.to_close:
+            link, why = links.to_close.pop()
+            self._link_sockets.pop(link).close()
+            if not isinstance(why, Moved):
+                self._note_failure(link, why)
+        if self.node != self._node:
+            self._node = self.node
+            log.info("linked to node %r", self._node) if self._node else log.warning("linked to no node")
+
+    def _note_failure(self, link: Link, why: TallyhouseError) -> None:
+        if link.node or monotonic() - self._complained_at > COMPLAINT_GAP_S:
+            self._complained_at = monotonic()
+            log.warning("gave up its link to node %r: %s", link.dial.node, why)
+            with suppress(TallyhouseError):  # when all nodes have moved, only a new profile can find them
+                self.core.links.dialer.profile = load_profile(self._source).nodes
+        if self.core.links.refusal:
+            self.stopping.set()
+
+    def _wake_by(self, moment: float) -> None:
+        if moment != self._timer_at:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_at = moment
+            self._timer = self._loop.call_later(moment - monotonic() + 0.0005, self._wake)
+
+    def _wake(self) -> None:
+        self._timer, self._timer_at = None, inf
+        self.step()
+
+    def _heard(self) -> None:
+        self._watching = False
+        if self.core.listening:
+            self.step()
+
+    def _knocked(self) -> None:
+        """A worker is connecting. One that the step leaves waiting must not wake the loop again and again."""
+        self._loop.remove_reader(self._listener)
+        self._loop.call_later(0.005, self._watch_listener)
+        self.step()
+
+    def _watch_listener(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._loop.add_reader(self._listener, self._knocked)
+
+    def _stop_listening(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._loop.remove_reader(self._listener)
+            self._sockets.stop_listening()
+
+    def _worker_closed(self, number: int) -> None:
+        self.core.workers.closed(number, monotonic())
+
+
+def _listen(where: str) -> socket.socket:
+    host, port = relay_endpoint(where)
+    try:
+        return listen_tcp((host, port), shared=False) if port else _listen_unix(host)
+    except OSError as error:
+        raise Invalid(f"cannot listen on {where}: {os.strerror(error.errno or 0)}") from None
+
+
+def _listen_unix(path: str) -> socket.socket:
+    """Any user may connect, as to a port, since each must show its own token. The folder says who may not."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as caller:
+        if caller.connect_ex(path) == errno.ECONNREFUSED and stat.S_ISSOCK(os.lstat(path).st_mode):
+            os.unlink(path)  # a relay that has ended left it
+    listener = socket.create_server(path, family=socket.AF_UNIX, backlog=4096)
+    os.chmod(path, 0o666)
+    return listener

@@ -1,0 +1,285 @@
+"""A relay's own workers: who they are, whether they live, and the tasks that they have in hand.
+
+A worker is *greeted* once it has had its first WELCOME, and *welcomed* while the gateway on the active link
+knows it. Only a welcomed worker's rows go up, and only it gets tasks.
+
+Invariant: for each worker, `_tasks` holds exactly what the worker itself would send on a new connection,
+which is a HELD for each running task and each result that has no outcome. So when the link changes, the relay
+joins and resends on the worker's behalf, and the worker's connection and count carry on untouched.
+"""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.msgpack import Decoder, encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.gateway import _intake
+from tallyhouse.liveness.detector import Detector
+from tallyhouse.relay import _tasks
+from tallyhouse.values import BLOB
+from tallyhouse.wire import relay as link
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.frames import HEADER, PROTOCOL, check_protocol, decode, frame, joined
+from tallyhouse.wire.numbers import Numbers
+from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.streams import Streams
+
+DUE_S = wire.GATEWAY_BEAT_S - 0.15  # after its last frame, a worker gets another at the relay's next look
+HELLO_S = 5.0
+SILENT_S = 15.0  # after which a connection is closed
+STALL_S = 0.25  # a gap in the relay's own looking
+CROWD_LEAST = 3  # no network lies between a relay and its workers, so a few silences confirm each other
+PARTIAL_BYTES = 64 * limits.MIB  # of all workers' frames that are cut short
+
+WORKER = np.dtype(
+    [
+        ("written", "f8"),  # when it was last sent a frame
+        ("kept_bytes", "i8"),
+        ("given", "u2"),  # tasks, modulo 65,536, counting those that it came with
+        ("done_at_join", "u2"),  # a gateway counts a worker's finished tasks from its JOIN
+        ("greeted", "?"),
+        ("welcomed", "?"),
+        ("ready", "?"),  # it has answered its first welcome
+        ("filled", "u1"),  # outcomes in its box
+    ],
+    align=True,
+)
+
+_hello = Decoder(wire.Hello)
+_welcome = Decoder(wire.Welcome)
+_values = Decoder(tuple[bytes, list[bytes]]).decode
+
+
+class Workers:
+    def __init__(self) -> None:
+        size = limits.RELAY_WORKERS + 1
+        self.numbers = Numbers(size)
+        self.hellos: dict[int, wire.Hello] = {}
+        self.writes: list[Spans] = []  # in order; the owner takes them
+        self.drops: list[int] = []  # connections to close once their writes are tried; likewise
+        self.upward: list[bytes] = []  # frames for the active link; likewise
+        self.shut = "the relay is starting"  # why no worker is let in
+        self.stirred_at = -math.inf  # when a worker last connected or was greeted, and so will speak at once
+        self.kept_bytes = 0
+        self.counters: Counter[str] = Counter()
+        self.live = np.zeros(size, bool)
+        self._rows = np.zeros(size, WORKER)
+        self._greeted, self._welcomed, self._ready = (self._rows[n] for n in ("greeted", "welcomed", "ready"))
+        self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
+        self._everyone = np.ones(size, bool)
+        self._boxes = np.zeros(size * _tasks.BOX_BYTES, "u1")
+        self._states = bytearray(size * link.WORKER_STATE.size)
+        self._tasks: list[dict[bytes, bytes]] = [{}]
+        self._detector = Detector(size, STALL_S, CROWD_LEAST)
+        self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
+        self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link
+        self._serial = itertools.count()
+        self._doubted_until = -math.inf
+        self._looked = math.inf
+
+    @property
+    def connections(self) -> int:
+        return len(self._streams)
+
+    def connect(self, number: int, now: float) -> None:
+        self._streams.open(number)
+        self._detector.heard[number] = self.stirred_at = now
+        self._tasks += [{} for _ in range(len(self._tasks), number + 1)]
+
+    def closed(self, number: int, now: float) -> None:
+        """A closed socket is a dead process, unless the relay stalled and the worker gave up on it."""
+        if number not in self._streams:
+            return
+        stalled = now < self._doubted_until or now - self._looked > STALL_S
+        if number in self.hellos:
+            self.counters["drained" if self._draining[number] else "lost"] += 1
+        self._forget(number, alive=stalled)
+
+    def reject(self, number: int, error: TallyhouseError) -> None:
+        reject = wire.Reject(error=type(error).__name__, message=str(error))
+        self.counters["rejected"] += 1
+        self._dismiss(number, frame(wire.REJECT, encode(reject)))
+
+    def move(self, number: int) -> None:
+        """Send a worker to the nodes."""
+        self.counters["moved"] += 1
+        self._dismiss(number, frame(wire.MOVE, encode([])))
+
+    def receive(self, reads: Spans, now: float) -> None:
+        """All that had arrived by `now`, with each connection at most once. Also judges who is live."""
+        heard, rests = self._take(reads, self._streams.between_frames, now)
+        if rests:
+            whole = Spans.of([(number, self._split(number, data)) for number, data in rests])
+            heard += self._take(whole, self._everyone, now)[0]
+        numbers = np.frombuffer(heard, np.intp)
+        top = self.numbers.top
+        self._ready[numbers] = self._greeted[numbers]
+        self._detector.hear(numbers, now)
+        self.live[:top] = self._detector.judge(self._ready[:top], self.live[:top], now)
+        if now - self._looked > STALL_S:
+            self._doubted_until = now + STALL_S
+        self._looked = now
+
+    def describe(self, now: float) -> tuple[bool, bytes]:
+        """Each worker's WORKER_STATE, and before that whether a gateway would act on a change in them."""
+        top, heard = self.numbers.top, self._detector.heard
+        changed, self.kept_bytes = _tasks.describe(
+            top, self._rows, self._done, self._draining, self.live, heard, self._states, now
+        )
+        if self.kept_bytes > limits.RELAY_KEPT_BYTES:
+            largest = int(self._rows["kept_bytes"].argmax())
+            self.reject(largest, Overloaded("the relay holds too many results that await outcomes"))
+        return changed, bytes(self._states[: top * link.WORKER_STATE.size])
+
+    def take_offers(self, payload: bytes, count: int, now: float) -> None:
+        frames = _tasks.take_offers(payload, count, self._rows, self._tasks, self._boxes, now)
+        self.writes.append(Spans(*frames))
+
+    def take_answers(self, payload: bytes) -> None:
+        table, data = _tasks.take_answers(payload, self._rows, self._tasks, self._boxes)
+        if table:
+            self.writes.append(Spans(table, data))
+
+    def tell(self, number: int, payload: bytes, now: float) -> None:
+        """Pass on a gateway's frame for one worker, if that is still the worker that it was meant for."""
+        serial, told = payload[: link.SERIAL.size], payload[link.SERIAL.size :]
+        if self._serials.get(number) != serial:
+            return
+        _, kind, _ = HEADER.unpack_from(told)
+        if kind == wire.REJECT:
+            del self._serials[number]  # the gateway has let it go already
+            self.counters["rejected"] += 1
+            self._dismiss(number, told)
+            return
+        if kind == wire.WELCOME and not self._welcomed[number]:
+            told += self._seat(number, decode(_welcome, told[HEADER.size :]), now)
+        self.writes.append(Spans.of([(number, told)]))
+
+    def flush(self, prompt: bool, now: float) -> None:
+        """Write to whoever is due a frame. Unless `prompt`, a busy worker's outcomes wait for tasks."""
+        table, data = _tasks.collect(
+            self.numbers.top, self._rows, self._boxes, self._done, self._draining, prompt, now - DUE_S, now
+        )
+        if table:
+            self.writes.append(Spans(table, data))
+
+    def relink(self) -> None:
+        """The active link has changed. Whatever was meant for the last one is in `_tasks` too."""
+        self.upward.clear()
+        self._welcomed[:] = False
+        for number in self.hellos:
+            self._join(number)
+
+    def upkeep(self, now: float) -> None:
+        top = self.numbers.top
+        silence = now - self._detector.heard[:top]
+        for number in true_at(silence > np.where(self._greeted[:top], SILENT_S, HELLO_S)).tolist():
+            if number in self._streams:
+                self.reject(number, Unavailable("nothing was heard for too long"))
+
+    def _take(self, reads: Spans, between_frames: Column, now: float) -> tuple[bytes, Spans]:
+        """Take whole frames in bulk. Returns the numbers that were heard, and the bytes that are left."""
+        most_bytes = limits.WORKER_FRAME_BYTES
+        heard, sent, blobs, rests, faults = _intake.parse(
+            reads.table, reads.data, between_frames, most_bytes, _values, self._done, self._draining
+        )
+        if len(reads.data) > limits.VALUE_BYTES:
+            blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
+        if sent:
+            self.counters["rows"] += len(sent) // link.SENT.size
+            self._send_rows(sent, blobs, now)
+        for number, fault in faults.items():
+            self.reject(number, ProtocolError(fault))
+        return heard, Spans(rests, reads.data)
+
+    def _send_rows(self, sent: bytes, blobs: list[bytes], now: float) -> None:
+        if frames := _tasks.take_rows(sent, blobs, self._rows, self._tasks, now):
+            self.upward.append(frames)
+
+    def _split(self, number: int, data: bytes) -> bytes:
+        """The frames of a greeted worker that these bytes make whole."""
+        try:
+            frames = self._streams.split(number, data)
+            while frames and not self._greeted[number] and number in self._streams:
+                kind, _, payload = frames.pop(0)
+                self._admit(number, kind, payload)
+        except TallyhouseError as error:
+            self.reject(number, error)
+        while oldest := self._streams.overflow:
+            self.reject(oldest, Overloaded("the relay holds too many unfinished frames"))
+        return joined(frames) if number in self._streams else b""
+
+    def _admit(self, number: int, kind: int, payload: bytes) -> None:
+        """The first frame: a HELLO, or a BEAT that asks whether the relay is serving."""
+        if number in self.hellos:
+            raise ProtocolError("a worker must wait for its welcome")
+        if kind not in (wire.HELLO, wire.BEAT):
+            raise ProtocolError(f"expected a worker's hello, not frame type {kind}; this is a relay")
+        if self.shut:
+            raise Unavailable(self.shut)
+        if kind == wire.BEAT:
+            self._dismiss(number, frame(wire.BEAT))
+            return
+        check_protocol(payload, PROTOCOL)
+        hello = decode(_hello, payload)
+        if not 0 <= hello.busy <= limits.SLOTS:
+            raise ProtocolError(f"busy must be from 0 to {limits.SLOTS:,}")
+        self.hellos[number] = hello
+        self._rows["given"][number] = hello.busy
+        self.counters["joined"] += 1
+        self._join(number)
+
+    def _join(self, number: int) -> None:
+        hello, row, done = self.hellos[number], self._rows[number], int(self._done[number])
+        running = (int(row["given"]) - done) & 0xFFFF
+        hello.busy = running if running <= limits.SLOTS else 0
+        row["done_at_join"] = done
+        serial = self._serials[number] = link.SERIAL.pack(next(self._serial) & 0xFFFFFFFF)
+        self.upward.append(frame(link.JOIN, serial + encode(hello), number))
+
+    def _seat(self, number: int, welcome: wire.Welcome, now: float) -> bytes:
+        """The gateway now knows this worker. Returns what else the worker must be told."""
+        self._welcomed[number] = True
+        self._rows["written"][number] = now
+        if self._greeted[number]:
+            self._resend(number, reversed(self._tasks[number].values()), now)
+            return frame(wire.HURRY)  # one may have gone to the last link
+        self._streams.trust(number)
+        self.hellos[number].identity = welcome.identity
+        self._greeted[number] = True
+        self._detector.heard[number] = self.stirred_at = now
+        return b""
+
+    def _resend(self, number: int, kept: Iterable[bytes], now: float) -> None:
+        sent: list[bytes] = []
+        blobs: list[bytes] = []
+        for entry in kept:
+            ticket, kind, word = wire.ROW.unpack_from(entry)
+            if kind == wire.HELD:
+                word = max(0, word - int(now * 1000))
+            elif kind >= BLOB:
+                word = len(blobs)
+                blobs.append(entry[wire.ROW_BYTES :])
+            sent.append(link.SENT.pack(ticket, kind, word, number))
+        self._send_rows(b"".join(sent), blobs, now)
+
+    def _dismiss(self, number: int, last_words: bytes) -> None:
+        if number in self._streams:
+            self.writes.append(Spans.of([(number, last_words)]))
+            self.drops.append(number)
+            self._forget(number, alive=True)
+
+    def _forget(self, number: int, alive: bool) -> None:
+        if self._serials.pop(number, None):
+            self.upward.append(frame(link.LEAVE, bytes([alive]), number))
+        self._streams.close(number)
+        self.hellos.pop(number, None)
+        self._tasks[number] = {}
+        self._rows[number] = self._done[number] = 0
+        self.live[number] = self._draining[number] = False

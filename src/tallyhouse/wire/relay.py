@@ -1,0 +1,61 @@
+"""The protocol between a relay and a gateway. docs/relay.md says what a relay is for.
+
+A link uses the workers' port and frame header. The relay numbers its workers from 1, and may use a number
+again once it has sent LEAVE. A gateway says nothing to a number between LEAVE and the next WELCOME, and a
+serial tells that WELCOME from one meant for the number's last owner.
+
+Nothing on a link is sent for one worker, except when it joins, leaves or is told something rare. Each side's
+regular frame (STATE, PULSE) promises when the next will come, so silence is judged against that promise
+and a link with no work can be nearly quiet.
+"""
+
+import struct
+
+from msgspec import Struct
+
+RELAY_PROTOCOL = 1
+
+# From a relay.
+LINK = 32  # LinkHello. It is answered as a worker's HELLO is, and MOVE and REJECT mean the same too.
+JOIN = 33  # count is the worker's number; SERIAL, then its Hello
+LEAVE = 34  # count is the worker's number; one byte, which is 1 if it may be alive on another connection
+STATE = 35  # STATE_HEAD, then a WORKER_STATE for each number under count
+ROWS = 36  # count SENT rows, then their blobs end to end. A blob row's word is its blob's length.
+PING = 37  # empty: send a PULSE now
+# From a gateway.
+TELL = 48  # count is the worker's number; SERIAL, then one frame for that worker
+OFFERS = 49  # count offers, each an OFFER_HEAD and its bytes; then TASK rows, with each worker's together
+ANSWERS = 50  # ANSWER rows
+PULSE = 51  # PULSE_BODY. It ends each write.
+
+SERIAL = struct.Struct("<I")
+# The gateway's clock, counted on from its pulses; the seconds to the next STATE at most; whether any task or
+# result is in hand. By the first, the gateway sees how long the frame was held up.
+STATE_HEAD = struct.Struct("<dfI")
+# The count in the worker's last frame, from its JOIN; its silence in SILENCE_UNIT_S; flags.
+WORKER_STATE = struct.Struct("<HBB")
+SENT = struct.Struct("<22sHQI")  # a worker's row (ticket, kind and word), then its number
+OFFER_HEAD = struct.Struct("<II")  # the bytes of the encoded Offer; the milliseconds to its round's deadline
+TASK = struct.Struct("<HH22s")  # a worker's number, an offer's place in this frame, and the ticket
+ANSWER = struct.Struct("<H16s")  # a worker's number, and a row of its OUTCOMES
+# The gateway's clock; when, by that clock as the relay reads it, results must leave to be in time for one of
+# the shards' ticks, or else NaN; how long results may gather; the seconds to the next PULSE at most.
+PULSE_BODY = struct.Struct("<ddff")
+
+# Flags. Without WELCOMED, the rest of a WORKER_STATE means nothing.
+WELCOMED = 1
+READY = 2  # it has answered its first welcome
+LIVE = 4
+DRAINING = 8
+SILENCE_UNIT_S = 0.01
+
+BUSY_PULSE_S = 0.06  # between a gateway's writes to a link with work in hand
+IDLE_PULSE_S = 0.5
+LONGEST_PROMISE_S = 1.0
+BUSY_GATHER_S = 0.02  # when results may gather for this long, outcomes too may wait for other frames
+
+
+class LinkHello(Struct, kw_only=True):
+    protocol: int
+    token: str  # needs the role `worker`. It lends workers nothing: each Hello has a token of its own.
+    name: str

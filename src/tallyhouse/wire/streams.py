@@ -1,0 +1,56 @@
+"""Many connections' byte streams, of which only a frame that is cut short is ever held."""
+
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.wire.frames import Splitter
+
+
+class Streams:
+    """A connection may send only a hello's worth at a time until it is trusted."""
+
+    def __init__(self, size: int, most_bytes: int) -> None:
+        self.between_frames = np.zeros(size, bool)  # trusted connections whose next bytes start a frame
+        self._splitters: dict[int, Splitter] = {}
+        self._trusted: set[int] = set()
+        self._partial: dict[int, int] = {}  # the bytes in each splitter that has any, oldest frame first
+        self._room_bytes = most_bytes
+
+    def __contains__(self, connection: int) -> bool:
+        return connection in self._splitters
+
+    def __len__(self) -> int:
+        return len(self._splitters)
+
+    @property
+    def overflow(self) -> int:
+        """While too much is held in all, the connection with the oldest part of a frame. Otherwise 0."""
+        return next(iter(self._partial)) if self._room_bytes < 0 else 0
+
+    def open(self, connection: int) -> None:
+        self._splitters[connection] = Splitter(limits.HELLO_BYTES)
+
+    def trust(self, connection: int) -> None:
+        splitter = self._splitters[connection]
+        splitter.limit = limits.WORKER_FRAME_BYTES
+        self._trusted.add(connection)
+        self.between_frames[connection] = not splitter.rest
+
+    def close(self, connection: int) -> None:
+        del self._splitters[connection]
+        self._trusted.discard(connection)
+        self._room_bytes += self._partial.pop(connection, 0)
+        self.between_frames[connection] = False
+
+    def split(self, connection: int, data: bytes) -> list[tuple[int, int, bytes]]:
+        """The frames that these bytes make whole. A closed connection has none."""
+        if (splitter := self._splitters.get(connection)) is None:
+            return []
+        frames = splitter.feed(data)
+        self.between_frames[connection] = not splitter.rest and connection in self._trusted
+        self._room_bytes += self._partial.get(connection, 0) - len(splitter.rest)
+        if frames:
+            self._partial.pop(connection, None)
+        if splitter.rest:
+            self._partial[connection] = len(splitter.rest)
+        return frames

@@ -1,0 +1,220 @@
+"""Traces across the real cores of workers, a relay and gateways."""
+
+import numpy as np
+import pytest
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, Unauthorized
+from tallyhouse.model.outcome import Code
+from tallyhouse.worker import results
+from tallyhouse.worker.dialer import Moved
+from tests.relay.bench import Machine
+
+EVERY_SEAT = [0, 1, 2, 3]
+
+
+def seats_in(node):
+    return sorted(np.concatenate(node.rows)["seat"].tolist())
+
+
+def test_an_input_crosses_the_link_once_and_every_result_gets_its_outcome():
+    machine, question = Machine(), b"\xa8question"
+    tasks = machine.ask(1, 4, input=question)
+    assert [task.input for task in tasks.values()] == ["question"] * 4
+    assert machine.down.count(question) == 1
+    machine.finish(tasks)
+    assert seats_in(machine.active) == EVERY_SEAT
+    machine.active.answer(1)
+    machine.run(0.2)
+    assert [task.outcome for task in machine.outcomes] == [1] * 4
+    assert machine.relay.workers.kept_bytes == 0
+
+
+def test_more_outcomes_than_a_box_holds_all_arrive():
+    machine = Machine(workers=1)
+    for task in [machine.ask(number, 1, wait_s=0.02) for number in range(1, 151)]:
+        machine.workers[1].finish(task[1], results.of_value("vote"), machine.now)
+    machine.run(0.5)
+    machine.active.answer(7)
+    machine.run(0.2)
+    assert [task.outcome for task in machine.outcomes] == [7] * 150
+    assert machine.relay.workers.kept_bytes == 0
+
+
+def test_an_idle_relay_forwards_no_beat_and_seldom_wakes():
+    machine = Machine(workers=40)
+    machine.counts.clear()
+    machine.run(10)
+    assert machine.counts["steps"] <= 110 and machine.counts["writes"] <= 65
+    assert machine.active.live() == 40
+    assert not any(worker.hangup for worker in machine.workers.values())
+
+
+def test_a_stalled_gateway_is_left_in_150_ms_with_every_seat_and_result():
+    machine = Machine()
+    tasks = machine.ask(1, 4)
+    machine.finish({1: tasks[1]}, "sent before")
+    old, new = machine.active, machine.standby
+    ids, old.stalled = set(old.gateway.roster.connection_of), True
+    machine.finish({2: tasks[2]}, "lost on the way")
+    assert machine.until(lambda: machine.active is new) + 0.05 <= 0.15
+    machine.run(0.05)
+    assert new.seats(1, "running") == sorted([tasks[3].seat, tasks[4].seat])
+    assert seats_in(new) == sorted([tasks[1].seat, tasks[2].seat])
+    assert new.gateway.roster.connection_of.keys() == ids
+    machine.finish({3: tasks[3], 4: tasks[4]})
+    new.answer(1)
+    machine.run(0.2)
+    assert [task.outcome for task in machine.outcomes] == [1] * 4
+    assert not new.gateway.roster.busy_slots(slice(None)).any()
+
+
+def test_a_cancelled_task_is_not_held_after_a_switch():
+    machine = Machine()
+    tasks, old, new = machine.ask(1, 4), machine.active, machine.standby
+    connection = old.gateway.roster.connection_of[machine.workers[1].welcome.worker]
+    old.gateway.outbox.cancel(np.array([connection]), 1 << 32 | 1, np.array([tasks[1].seat]))
+    machine.run(0.2)
+    assert tasks[1].outcome == Code.CANCELLED
+    old.stalled = True
+    machine.run(0.3)
+    assert new.seats(1, "running") == sorted(tasks[number].seat for number in (2, 3, 4))
+
+
+@pytest.mark.parametrize(("deadline", "grace"), [(2, 0.2), (10, 1.0), (60, 3.0)])
+def test_a_frozen_relays_seats_are_unknown_until_the_rounds_grace_is_over(deadline, grace):
+    machine = Machine()
+    machine.ask(1, 4, deadline, wait_s=0.2)
+    node = machine.active
+    machine.frozen.add("relay")
+    owed_s = machine.until(lambda: not node.seats(1, "running") + node.seats(1, "unsure"))
+    assert grace <= owed_s <= grace + 0.15
+
+
+def test_a_lost_relays_seats_are_unknown_until_the_rounds_grace_is_over():
+    machine = Machine()
+    machine.ask(1, 4, deadline=20)
+    node = machine.active
+    machine.frozen.add("relay")
+    node.hang_up(*node.links)
+    machine.run(0.02)
+    assert (node.seats(1, "running"), node.seats(1, "unsure")) == ([], EVERY_SEAT)
+    assert 1.95 <= machine.until(lambda: not node.seats(1, "unsure")) <= 2.15
+
+
+def test_a_lagging_relay_gets_no_task_and_loses_nothing_by_catching_up():
+    machine = Machine()
+    machine.ask(1, 4, deadline=30, wait_s=0.2)
+    node, machine.cut = machine.active, True
+    machine.run(0.3)
+    assert node.seats(1, "unsure") == EVERY_SEAT
+    assert not machine.ask(2, 4)
+    machine.cut = False
+    machine.run(0.1)
+    assert (node.seats(1, "running"), node.seats(1, "unsure")) == (EVERY_SEAT, [])
+    assert node.seats(2, "running") == EVERY_SEAT
+
+
+def test_a_relay_that_stalled_blames_neither_its_gateway_nor_its_workers():
+    machine = Machine()
+    machine.ask(1, 4, deadline=30, wait_s=0.2)
+    node = machine.active
+    machine.frozen |= {"relay", 1, 2, 3, 4}
+    machine.run(0.6)
+    machine.frozen.clear()
+    for _ in range(100):
+        machine.run(0.005)
+        assert sorted(node.seats(1, "running") + node.seats(1, "unsure")) == EVERY_SEAT
+    assert machine.active is node and node.seats(1, "running") == EVERY_SEAT
+
+
+def test_a_closed_socket_is_evidence_at_once_and_silence_after_three_beats():
+    machine = Machine()
+    tasks, node = machine.ask(1, 4), machine.active
+    machine.kill(1)
+    assert machine.until(lambda: tasks[1].seat not in node.seats(1, "running")) <= 0.11
+    assert not node.seats(1, "unsure")
+    machine.frozen.add(2)
+    assert 0.5 <= machine.until(lambda: tasks[2].seat not in node.seats(1, "running")) <= 1.1
+    assert node.live() == 2
+    machine.frozen.clear()
+    machine.until(lambda: node.live() == 3, 0.2)
+
+
+def test_a_welcome_for_a_worker_that_has_gone_does_not_reach_the_next_with_its_number():
+    machine = Machine(workers=0)
+    node, number = machine.active, machine.join()
+    machine.until(lambda: node.gateway.roster.hellos)
+    [first] = node.gateway.roster.connection_of
+    node.stalled = True
+    machine.kill(number)
+    assert machine.join() == number
+    machine.relay.wake_at = machine.now
+    welcome, machine._arrived = machine._arrived, []
+    machine.run(0.02)
+    machine._arrived, node.stalled = welcome, False
+    machine.run(0.2)
+    assert machine.workers[number].welcome.worker != first
+    assert list(node.gateway.roster.connection_of) == [machine.workers[number].welcome.worker]
+
+
+def test_a_crowded_node_moves_a_whole_relay_only_if_that_helps():
+    machine = Machine(workers=30)
+    machine.ask(1, 4, deadline=600)
+    old, new = machine.active, machine.standby
+    name = machine.relay.links.standby.dial.node
+    old.gateway.rebalancer._node = here = machine.relay.links.active.dial.node
+
+    def told(counts):
+        old.gateway.rebalancer.balance(counts)
+        machine.run(0.5)
+        return machine.active is new
+
+    assert not any(told({here: [30], name: [0]}) for _ in range(120))
+    assert any(told({here: [30, 60], name: [0]}) for _ in range(400))
+    machine.run(0.1)
+    assert new.seats(1, "running") == EVERY_SEAT
+    assert (new.live(), len(old.gateway.roster.hellos)) == (30, 0)
+
+
+def test_a_revoked_token_ends_the_link():
+    machine = Machine()
+
+    def refuse(token):
+        raise Unauthorized("revoked")
+
+    for node in machine.nodes.values():
+        node.gateway.connections._authorize = refuse
+        node.gateway.connections.set_nodes({})
+    machine.until(lambda: machine.relay.links.refusal)
+    assert not any(node.gateway.roster.hellos for node in machine.nodes.values())
+
+
+def test_workers_are_kept_through_a_short_cut_and_let_go_in_a_long_one():
+    machine = Machine()
+    for node in machine.nodes.values():
+        node.stalled = True
+    machine.run(9)
+    assert not any(worker.hangup for worker in machine.workers.values()) and len(machine.workers) == 4
+    machine.until(lambda: not machine.workers, 4)
+
+
+def test_the_worker_that_holds_most_goes_when_the_relay_holds_too_much(monkeypatch):
+    monkeypatch.setattr(limits, "RELAY_KEPT_BYTES", 50_000)
+    machine = Machine()
+    tasks, greedy = machine.ask(1, 4), machine.workers[2]
+    machine.finish({1: tasks[1]}, "x" * 20_000)
+    machine.finish({2: tasks[2]}, "x" * 40_000)
+    assert isinstance(greedy.hangup, Overloaded)
+    assert machine.workers.keys() == {1, 3, 4}
+
+
+def test_a_draining_relay_spreads_its_workers_moves_and_keeps_their_seats_owed():
+    machine = Machine(workers=40)
+    machine.ask(1, 4)
+    node, workers = machine.active, list(machine.workers.values())
+    machine.relay.drain()
+    assert 0.3 <= machine.until(lambda: not machine.workers) <= 0.5
+    assert all(isinstance(worker.hangup, Moved) for worker in workers)
+    machine.run(0.02)
+    assert node.seats(1, "unsure") == EVERY_SEAT
