@@ -1,0 +1,59 @@
+# A relay on each machine that has the label tallyhouse/workers=true. See docs/relay.md.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: tallyhouse-relay
+spec:
+  minReadySeconds: 10  # for one batch's workers to return before the next batch's dial the nodes
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 5%}
+  selector:
+    matchLabels: {app.kubernetes.io/name: tallyhouse-relay}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tallyhouse-relay}
+    spec:
+      nodeSelector: {tallyhouse/workers: "true"}
+      terminationGracePeriodSeconds: 10
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsUser: 10001
+        runAsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      initContainers:
+        - name: own
+          image: tallyhouse:0.1.0
+          command: [chown, "10001:10001", /run/tallyhouse-relay]
+          securityContext:
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL], add: [CHOWN]}
+          volumeMounts:
+            - {name: socket, mountPath: /run/tallyhouse-relay}
+      containers:
+        - name: relay
+          image: tallyhouse:0.1.0
+          args:
+            - relay
+            - --profile=/etc/tallyhouse/worker.toml
+            - --listen=/run/tallyhouse-relay/relay.sock
+            - --metrics=0.0.0.0:7003
+          securityContext:
+            runAsNonRoot: true
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: socket, mountPath: /run/tallyhouse-relay}
+            - {name: profile, mountPath: /etc/tallyhouse, readOnly: true}
+          ports:
+            - {name: metrics, containerPort: 7003}
+          resources:  # no CPU limit: a throttled relay makes all of its workers late
+            requests: {cpu: 200m, memory: 128Mi}
+            limits: {memory: 2Gi}
+      volumes:
+        - name: socket
+          hostPath: {path: /run/tallyhouse-relay, type: DirectoryOrCreate}
+        - name: profile
+          secret: {secretName: tallyhouse-worker}
