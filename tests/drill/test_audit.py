@@ -202,7 +202,7 @@ def test_a_complete_bought_by_calling_the_living_silent(history, truth):
         history, 1, owed=0, waiting=0, unknown=0, silent=seal.silent + seal.owed + 10, quorum=24, elapsed=2.5
     )
     history.readings[0].held[0] = history.job.first + 2.5
-    truth.steady = Spans(spells_of(np.arange(100), -9, 9))
+    truth.due[3] = Spans(spells_of(np.arange(100), -9, 9))
     assert broken(history, truth)["live workers' seats were left out of the base"] == 4
 
 

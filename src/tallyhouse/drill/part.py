@@ -16,6 +16,7 @@ from tallyhouse.drill import workload
 from tallyhouse.drill.audit.findings import Findings
 from tallyhouse.drill.audit.live import audit_live
 from tallyhouse.drill.audit.truth import Truth
+from tallyhouse.drill.audit.vacancies import check_vacancies
 from tallyhouse.drill.clock import Clock
 from tallyhouse.drill.crew import ORDERS_FILE, Audit, Crew, Orders, Start, Stop, restore, save
 from tallyhouse.drill.display import Display, describe
@@ -192,6 +193,7 @@ class Part:
         """On the first part, with every auditor's findings."""
         assert self._samples is not None
         truth = Truth(self.plan, logs, troubles)
+        check_vacancies(found)
         live = audit_live(self._samples, self.watch.nodes, truth, found)
         measured = usage | {"failover_ms_max": self._failover_s * 1000}
         return Verdict(found, make_report(self.plan, found, live, logs, measured))
