@@ -47,6 +47,7 @@ def test_a_file_reads_the_same_with_a_bom_and_crlf(path, tmp_path):
         (BASE + "aggregate = 'vector_mean'\nvalue_bytes = 6", "value_bytes"),
         (BASE.replace("p99 = 50", "p99 = 5"), "work_ms"),
         (BASE.replace("duration_s = 20", ""), "duration_s"),
+        (BASE.replace("count = 10", "count = 10\nslots = 2").replace("every_s = 1", "every_s = 0"), "slots"),
         (BASE + "[cluster]\nreplicas = 4", "cluster.replicas"),
         (BASE + event(do="explode"), "explode"),
         (BASE + event(do="pause_node", target="leader", for_s=1, disk="old"), "unknown key `disk`"),

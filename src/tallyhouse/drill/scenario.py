@@ -55,6 +55,7 @@ class Pool(Table, frozen=True):
     work_ms: WorkTime
     tags: tuple[str, ...] = ()
     zones: Annotated[int, Meta(ge=1, le=1000)] = 1
+    slots: Annotated[int, Meta(ge=1, le=limits.SLOTS)] = limits.SLOTS
     slow: Slow = Slow(fraction=0, factor=1)
     lifetime_s: Annotated[float, Meta(ge=0, le=1e9)] = 0
     error_rate: Share = 0
@@ -283,6 +284,11 @@ def parse(text: str) -> Scenario:
     for index, event in enumerate(scenario.events):
         _check_event(scenario, event, f"events[{index}]")
     _check_disks(scenario)
+    scarce = any(pool.slots < limits.SLOTS for pool in scenario.workers)
+    if scarce and not all(kind.every_s for kind in scenario.jobs):
+        raise Invalid(
+            "`slots` needs every job to have an every_s, or the drill cannot know when rounds start"
+        )
     return scenario
 
 

@@ -8,7 +8,6 @@ from math import inf, log1p, nan
 
 import numpy as np
 
-from tallyhouse import limits
 from tallyhouse.drill import records, workload
 from tallyhouse.drill import scenario as keys
 from tallyhouse.drill._desk import Desk
@@ -38,7 +37,7 @@ class Worker(Link):
         index, zone, slow = site.plan.workers[["pool", "zone", "slow"]][number].tolist()
         pool = site.plan.scenario.workers[index]
         hello = Hello(
-            protocol=PROTOCOL, token=site.profile.token, name=f"worker-{number}", slots=limits.SLOTS,
+            protocol=PROTOCOL, token=site.profile.token, name=f"worker-{number}", slots=pool.slots,
             handlers=[(workload.HANDLER, None)], tags=list(pool.tags), zone=f"zone-{zone}",
         )  # fmt: skip
         super().__init__(site, number, hello, now)
