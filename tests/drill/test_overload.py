@@ -1,6 +1,5 @@
 """Starving a node, the starts that this may skip, and the time until service is back."""
 
-import signal
 import threading
 from math import inf, nan
 
@@ -52,10 +51,11 @@ def test_a_starved_node_runs_for_its_share_of_each_period_and_is_left_running():
             self.moment = min(self.moment + seconds, 9.0)
             return self.moment == 9.0
 
-    time, sent = Time(), []
-    starve(lambda number: sent.append((time.now(), number)), SCENARIO.events[0], time, time)
-    assert [moment for moment, _ in sent] == [4.5, 6, 6.5, 8, 8.5, 9]
-    assert [number for _, number in sent] == [signal.SIGSTOP, signal.SIGCONT] * 3
+    time, stops, resumes = Time(), [], []
+    starve(
+        lambda: stops.append(time.now()), lambda: resumes.append(time.now()), SCENARIO.events[0], time, time
+    )
+    assert (stops, resumes) == ([4.5, 6.5, 8.5], [6, 8, 9])
 
 
 def test_starving_every_node_is_no_outage():

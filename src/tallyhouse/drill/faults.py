@@ -28,6 +28,8 @@ COPY_GAP_S = 0.2  # between the copies of two nodes' disks
 # A fault from outside may come this much before its time, and its node be back this much after.
 EARLY_S, LATE_S = 1.0, 5.0
 
+Action = Callable[[], None]
+
 
 def declared(scenario: Scenario) -> Troubles:
     troubles = Troubles()
@@ -65,15 +67,15 @@ def _without_majority(down: list[tuple[str | None, float, float]], nodes: int) -
     return found
 
 
-def starve(send: Callable[[int], None], event: keys.StarveNode, clock: Clock, over: threading.Event) -> None:
-    """Stop and continue processes with `send` until it is `over`. It blocks, and leaves them running."""
+def starve(stop: Action, resume: Action, event: keys.StarveNode, clock: Clock, over: threading.Event) -> None:
+    """Stop and resume some processes until it is `over`. It blocks, and leaves them running."""
     for period in itertools.count():
         begins = event.at_s + period * event.period_s
         if over.wait(begins + event.share * event.period_s - clock.now()):
             return
-        send(signal.SIGSTOP)
+        stop()
         over.wait(begins + event.period_s - clock.now())
-        send(signal.SIGCONT)
+        resume()
 
 
 class Saboteur:
@@ -152,8 +154,7 @@ class Saboteur:
     async def _strike(self, event: keys.NodeEvent, node: str) -> None:
         whole = event.target != "gateway"
         # Listing processes can take a second, which the probes on this loop would report as a failover.
-        needs_pids = not whole or isinstance(event, keys.StarveNode)
-        pids = await asyncio.to_thread(self._cluster.pids, node) if needs_pids else {}
+        pids = {} if whole else await asyncio.to_thread(self._cluster.pids, node)
         gateway = pids.get("gateway-0")
         if not whole and gateway is None:
             self._say(f"{event.do}: node {node} has no gateway running")
@@ -175,8 +176,7 @@ class Saboteur:
 
     @contextlib.asynccontextmanager
     async def _fault(self, event: keys.NodeEvent, node: str, pids: dict[str, int]) -> AsyncIterator[None]:
-        cluster = self._cluster
-        gateway = pids["gateway-0"] if event.target == "gateway" else None
+        cluster, gateway = self._cluster, pids.get("gateway-0")
         match event:
             case keys.IsolateNode():
                 ports = None if gateway is None else await asyncio.to_thread(_source_ports, gateway)
@@ -184,10 +184,15 @@ class Saboteur:
                 yield
                 self._proxies.send(Heal(node))
             case keys.StarveNode():
-                send = partial(_signal, gateway or -pids["supervisor"])  # a node is a process group
+                stop: Action = partial(cluster.pause, node)
+                resume: Action = partial(cluster.resume, node)
+                if gateway is not None:
+                    stop, resume = (
+                        partial(_signal, gateway, each) for each in (signal.SIGSTOP, signal.SIGCONT)
+                    )
                 over = threading.Event()
                 # A thread of its own keeps time better than this loop, and leaves the pool to short jobs.
-                thread = threading.Thread(target=starve, args=(send, event, self._clock, over))
+                thread = threading.Thread(target=starve, args=(stop, resume, event, self._clock, over))
                 thread.start()
                 try:
                     yield
