@@ -41,7 +41,7 @@ FACTS = {
     "wire/mesh.h": [
         *equal(values, "FLOAT INT BLOB", "KIND_"),
         *equal(worker, "ERROR ABSTAINED HELD RELEASED", "KIND_"),
-        *laid_out("Result", mesh.RESULT, "origin worker word seat kind slot"),
+        *laid_out("Result", mesh.RESULT, "origin worker word seat kind connection"),
     ],
     "wire/worker.h": [
         *equal(worker, "BEAT NUMBERS VALUES DRAIN TASKS OUTCOMES FRAME_ROWS"),
@@ -65,7 +65,7 @@ FACTS = {
         f"LINK_WORKERS == {limits.RELAY_WORKERS + 1} && FRAME_BYTES == {limits.WORKER_FRAME_BYTES}",
     ],
     "relay/_tasks.c": laid_out("Worker", workers.WORKER),
-    "wire/spans.h": laid_out("Span", packed(spans.SPAN), "slot start stop"),
+    "wire/spans.h": laid_out("Span", packed(spans.SPAN), "connection start stop"),
     "model/outcome.h": [
         f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES
     ],
@@ -83,7 +83,7 @@ FACTS = {
     "gateway/_mail.c": [
         *laid_out("Given", outbox.GIVEN),
         f"MOST_OFFERS >= {dispatch.STACK}",
-        f"1 << 8 * sizeof(((Result *)0)->slot) >= {core.CONNECTIONS}",
+        f"1 << 8 * sizeof(((Result *)0)->connection) >= {core.CONNECTIONS}",
     ],
     "drill/_desk.c": [*equal(records, "FAILED WRONG_INPUT"), *laid_out("Row", records.TASK)],
 }

@@ -141,7 +141,7 @@ def test_a_bad_frame_harms_only_its_sender(name):
     tasks = bench.ask(1, 3)
     bench.receive(1, BAD_FRAMES[name](tasks.pop(1).ticket))
     bench.finish(tasks, "text")
-    assert sorted(slot for rows in bench.rows for slot in rows["slot"].tolist()) == [2, 3]
+    assert sorted(slot for rows in bench.rows for slot in rows["connection"].tolist()) == [2, 3]
     bench.answer(1)
     assert (bench.dropped, [task.outcome for task in tasks.values()]) == ([1], [1, 1])
     assert isinstance(bench.workers[1].hangup, ProtocolError)

@@ -8,14 +8,14 @@ from tallyhouse.front.live import WAIT_S
 from tallyhouse.liveness.count import FRESH_S, KEPT_S, Count, LiveCount, best
 from tallyhouse.liveness.detector import CAP_S, PROMPT_S
 from tallyhouse.wire.api import CountLive, Live
-from tallyhouse.wire.mesh import Census
+from tallyhouse.wire.mesh import LiveWorkers
 
 A, B = ("a", 0), ("b", 0)
 
 
 def census(ids, pools=(), **fields):
     fields = {"zones": {}, "benched": [], "counters": {}, "stamp": 0.0, "prompt": len(ids)} | fields
-    return Census(np.array(ids, "<u8").tobytes(), 0.02, pools=list(pools), **fields)
+    return LiveWorkers(np.array(ids, "<u8").tobytes(), 0.02, pools=list(pools), **fields)
 
 
 class Replica:

@@ -75,7 +75,7 @@ class Busy(ByHand):
                 self._next(wait_s=0.05)
 
 
-class Crowd:
+class WorkerCounts:
     """`ten` have one round's seats, and `five` have half of those of `job`'s."""
 
     def __init__(self, cluster, client, hire):
@@ -140,7 +140,7 @@ def lose_leaders(cluster, client):
 
 @pytest.fixture
 def crowd(cluster, client, hire):
-    return Crowd(cluster, client, hire)
+    return WorkerCounts(cluster, client, hire)
 
 
 @failovers

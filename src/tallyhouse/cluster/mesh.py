@@ -18,13 +18,13 @@ from tallyhouse.wire.mesh import (
     ECHO_S,
     IDLE_SILENT_S,
     LEAD_SILENT_S,
-    Crowd,
     Deaf,
     Hail,
     Lead,
     NewView,
     Update,
     ViaFollower,
+    WorkerCounts,
 )
 
 REDIAL_S = 0.1
@@ -39,7 +39,7 @@ log = logging.getLogger(__name__)
 class Mesh(Handler):
     """The role picks the groups: a watcher attaches to the catalog, a replica to its own group too."""
 
-    notices = Lead | NewView | Update | Crowd | Hail | ViaFollower
+    notices = Lead | NewView | Update | WorkerCounts | Hail | ViaFollower
 
     def __init__(self, config: NodeConfig, role: str, index: int = 0) -> None:
         self.config = config
@@ -128,7 +128,9 @@ class Mesh(Handler):
         self._depose(group, link)
         self.on_closed(group, link)
 
-    def notice(self, link: Link, message: Lead | NewView | Update | Crowd | Hail | ViaFollower) -> None:
+    def notice(
+        self, link: Link, message: Lead | NewView | Update | WorkerCounts | Hail | ViaFollower
+    ) -> None:
         group = link.greeting.group
         if isinstance(message, Lead) and message.term and monotonic() - link.sent > ECHO_S:
             link.beat()

@@ -5,7 +5,7 @@
 #include "tickets.h"
 
 /* These return what is wrong with a frame, and add nothing of such a frame. A blob row's word becomes its index. */
-static const char *take_rows(Buffer *sent, uint32_t slot, const char *data, size_t size, Py_ssize_t first_blob) {
+static const char *take_rows(Buffer *sent, uint32_t connection, const char *data, size_t size, Py_ssize_t first_blob) {
     const Row *rows = (const Row *)data;
     size_t count = size / sizeof(Row);
     if (size % sizeof(Row) || count > FRAME_ROWS) return "a frame must hold whole rows, and at most 4,096";
@@ -13,14 +13,15 @@ static const char *take_rows(Buffer *sent, uint32_t slot, const char *data, size
         if (rows[at].kind < KIND_FLOAT || rows[at].kind > KIND_RELEASED || has_blob(rows[at].kind) != (first_blob >= 0))
             return "a row's kind does not belong in its frame";
     for (size_t at = 0; at < count; at++) {
-        Sent one = {rows[at], slot};
+        Sent one = {rows[at], connection};
         if (first_blob >= 0) one.row.word = first_blob + at;
         append(sent, &one, sizeof one);
     }
     return NULL;
 }
 
-static const char *take_values(Buffer *sent, uint32_t slot, char *data, size_t size, PyObject *decode, PyObject *all) {
+static const char *take_values(Buffer *sent, uint32_t connection, char *data, size_t size, PyObject *decode,
+                               PyObject *all) {
     OWNED view = PyMemoryView_FromMemory(data, size, PyBUF_READ);
     OWNED pair = view ? PyObject_CallOneArg(decode, view) : NULL;
     PyObject *rows, *blobs;
@@ -32,7 +33,7 @@ static const char *take_values(Buffer *sent, uint32_t slot, char *data, size_t s
         return "a VALUES frame needs one blob for each row";
     Py_ssize_t first = PyList_GET_SIZE(all);
     if (PyList_SetSlice(all, first, first, blobs)) Py_FatalError("out of memory");
-    return take_rows(sent, slot, PyBytes_AS_STRING(rows), PyBytes_GET_SIZE(rows), first);
+    return take_rows(sent, connection, PyBytes_AS_STRING(rows), PyBytes_GET_SIZE(rows), first);
 }
 
 static PyObject *parse(PyObject *module, PyObject *args) {
@@ -41,35 +42,36 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     PyObject *decode;
     if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*", &table, &data, &between_frames, &most_bytes, &decode, &done, &leaving))
         return NULL;
-    size_t slots = between_frames.len;
-    REQUIRE(COUNT(done, uint16_t) == slots && COUNT(leaving, uint8_t) == slots);
+    size_t connections = between_frames.len;
+    REQUIRE(COUNT(done, uint16_t) == connections && COUNT(leaving, uint8_t) == connections);
     BUFFER(heard); BUFFER(sent); BUFFER(rests);
     OWNED blobs = PyList_New(0);
     OWNED faults = PyDict_New();
     if (!blobs || !faults) return NULL;
     for (size_t index = 0; index < COUNT(table, Span); index++) {
         Span span = AT(table, Span, index);
-        REQUIRE(is_within(span, slots, data.len));
+        REQUIRE(is_within(span, connections, data.len));
         size_t at = span.start;
         const char *fault = NULL;
-        while (AT(between_frames, uint8_t, span.slot) && !fault && span.stop - at >= sizeof(Header)) {
+        while (AT(between_frames, uint8_t, span.connection) && !fault && span.stop - at >= sizeof(Header)) {
             Header header = *(Header *)((char *)data.buf + at);
             char *payload = (char *)data.buf + at + sizeof header;
             if (header.size > most_bytes || header.size > span.stop - at - sizeof header) break;
             at += sizeof header + header.size;
-            AT(done, uint16_t, span.slot) = header.count;
-            if (header.kind == NUMBERS) fault = take_rows(&sent, span.slot, payload, header.size, -1);
-            else if (header.kind == VALUES) fault = take_values(&sent, span.slot, payload, header.size, decode, blobs);
-            else if (header.kind == DRAIN) AT(leaving, uint8_t, span.slot) = 1;
+            AT(done, uint16_t, span.connection) = header.count;
+            if (header.kind == NUMBERS) fault = take_rows(&sent, span.connection, payload, header.size, -1);
+            else if (header.kind == VALUES)
+                fault = take_values(&sent, span.connection, payload, header.size, decode, blobs);
+            else if (header.kind == DRAIN) AT(leaving, uint8_t, span.connection) = 1;
             else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
         }
-        if (at > span.start) append(&heard, &(Py_ssize_t){span.slot}, sizeof(Py_ssize_t));
+        if (at > span.start) append(&heard, &(Py_ssize_t){span.connection}, sizeof(Py_ssize_t));
         if (fault) {
-            OWNED slot = PyLong_FromLong(span.slot);
+            OWNED connection = PyLong_FromLong(span.connection);
             OWNED text = PyUnicode_FromString(fault);
-            if (!slot || !text || PyDict_SetItem(faults, slot, text)) return NULL;
+            if (!connection || !text || PyDict_SetItem(faults, connection, text)) return NULL;
         } else
-            add_span(&rests, span.slot, at, span.stop);
+            add_span(&rests, span.connection, at, span.stop);
     }
     return Py_BuildValue("y#y#Oy#O", BYTES(heard), BYTES(sent), blobs, BYTES(rests), faults);
 }
@@ -84,13 +86,13 @@ static PyObject *route(PyObject *module, PyObject *args) {
     PyObject *all_blobs, *encrypt;
     if (!PyArg_ParseTuple(args, "y*O!Oy*y*w*", &given, &PyList_Type, &all_blobs, &encrypt, &workers, &seeds, &unanswered))
         return NULL;
-    size_t slots = COUNT(workers, uint64_t), count = COUNT(given, Sent);
-    REQUIRE(COUNT(seeds, Block) == slots && COUNT(unanswered, int32_t) == slots);
+    size_t connections = COUNT(workers, uint64_t), count = COUNT(given, Sent);
+    REQUIRE(COUNT(seeds, Block) == connections && COUNT(unanswered, int32_t) == connections);
     BUFFER(copy); BUFFER(blocks);
     append(&copy, given.buf, given.len);
     Sent *sent = (Sent *)copy.data;
     for (size_t at = 0; at < count; at++) {
-        REQUIRE(sent[at].sender < slots);
+        REQUIRE(sent[at].sender < connections);
         add_block(&blocks, sent[at].row.ticket, AT(seeds, Block, sent[at].sender));
     }
     OWNED sealed = encrypted(encrypt, &blocks);
@@ -109,7 +111,7 @@ static PyObject *route(PyObject *module, PyObject *args) {
         left = 0;
         for (size_t at = 0; at < count; at++) {
             Row row = sent[at].row;
-            uint32_t slot = sent[at].sender;
+            uint32_t connection = sent[at].sender;
             if (group_of(&row) != group) {
                 sent[left++] = sent[at];
                 continue;
@@ -119,10 +121,10 @@ static PyObject *route(PyObject *module, PyObject *args) {
                 row.word = PyList_GET_SIZE(blobs);
                 if (!blob || PyList_Append(blobs, blob)) return NULL;
             }
-            AT(unanswered, int32_t, slot) += row.kind < KIND_HELD;
+            AT(unanswered, int32_t, connection) += row.kind < KIND_HELD;
             Ticket ticket = row.ticket;
             uint64_t origin = (uint64_t)ticket.job << 32 | ticket.origin;
-            Result result = {origin, AT(workers, uint64_t, slot), row.word, ticket.seat, row.kind, slot};
+            Result result = {origin, AT(workers, uint64_t, connection), row.word, ticket.seat, row.kind, connection};
             append(&results, &result, sizeof result);
         }
         OWNED item = Py_BuildValue("IIy#O", group >> 16, group & 0xFFFF, BYTES(results), blobs);

@@ -1,4 +1,4 @@
-"""Turns workers' frames into rows for shards. The columns are indexed by slot."""
+"""Turns workers' frames into rows for shards. The columns are indexed by connection."""
 
 from collections.abc import Callable
 
@@ -16,7 +16,8 @@ def parse(
 ) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
     """Takes the whole frames that start each span, where `between_frames`, and sets `done` and `leaving`.
 
-    Returns the slots heard, the rows and blobs for `route`, the table of what is left, and faults by slot.
+    Returns the connections heard, the rows and blobs for `route`, the table of what is left, and faults by
+    connection.
     """
 
 def route(

@@ -11,23 +11,23 @@ static PyObject *post(PyObject *module, PyObject *args) {
     BORROWED(boxes); BORROWED(filled);
     if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*", &results, &outcomes, &workers, &strikes, &unanswered, &boxes, &filled))
         return NULL;
-    size_t slots = filled.len;
-    REQUIRE(COUNT(workers, uint64_t) == slots && COUNT(boxes, Box) == slots);
-    REQUIRE(COUNT(strikes, int32_t) == slots && COUNT(unanswered, int32_t) == slots);
+    size_t connections = filled.len;
+    REQUIRE(COUNT(workers, uint64_t) == connections && COUNT(boxes, Box) == connections);
+    REQUIRE(COUNT(strikes, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
     REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result));
     BUFFER(table); BUFFER(data); BUFFER(redeemed);
     for (size_t at = 0; at < COUNT(results, Result); at++) {
         Result result = AT(results, Result, at);
         uint32_t outcome = AT(outcomes, uint32_t, at);
-        Py_ssize_t slot = result.slot;
-        REQUIRE(result.slot < slots);
-        if (AT(workers, uint64_t, slot) != result.worker) continue;
-        if (AT(strikes, int32_t, slot) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
-            append(&redeemed, &slot, sizeof slot);
+        Py_ssize_t connection = result.connection;
+        REQUIRE(result.connection < connections);
+        if (AT(workers, uint64_t, connection) != result.worker) continue;
+        if (AT(strikes, int32_t, connection) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
+            append(&redeemed, &connection, sizeof connection);
         if (outcome >= WAIT) continue;
-        AT(unanswered, int32_t, slot) -= outcome != CANCELLED;
+        AT(unanswered, int32_t, connection) -= outcome != CANCELLED;
         Outcome row = {result.origin >> 32, result.origin, result.seat, outcome};
-        put_in_box(&table, &data, slot, &AT(boxes, Box, slot), &AT(filled, uint8_t, slot), row);
+        put_in_box(&table, &data, connection, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection), row);
     }
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(redeemed));
 }
@@ -38,11 +38,11 @@ static PyObject *collect(PyObject *module, PyObject *args) {
     REQUIRE(COUNT(boxes, Box) == COUNT(filled, uint8_t));
     BUFFER(table); BUFFER(data);
     for (size_t at = 0; at < COUNT(wanted, size_t); at++) {
-        size_t slot = AT(wanted, size_t, at), start = data.size;
-        REQUIRE(slot < COUNT(filled, uint8_t));
-        empty_box(&data, &AT(boxes, Box, slot), &AT(filled, uint8_t, slot));
+        size_t connection = AT(wanted, size_t, at), start = data.size;
+        REQUIRE(connection < COUNT(filled, uint8_t));
+        empty_box(&data, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection));
         if (data.size == start) add_header(&data, 0, BEAT, 0);
-        add_span(&table, slot, start, data.size);
+        add_span(&table, connection, start, data.size);
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }
@@ -52,8 +52,8 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
     PyObject *list, *encrypt;
     if (!PyArg_ParseTuple(args, "y*O!Oy*w*w*", &rows, &PyList_Type, &list, &encrypt, &seeds, &boxes, &filled))
         return NULL;
-    size_t slots = filled.len, count = COUNT(rows, Given);
-    REQUIRE(COUNT(seeds, Block) == slots && COUNT(boxes, Box) == slots && PyList_GET_SIZE(list) <= MOST_OFFERS);
+    size_t connections = filled.len, count = COUNT(rows, Given);
+    REQUIRE(COUNT(seeds, Block) == connections && COUNT(boxes, Box) == connections && PyList_GET_SIZE(list) <= MOST_OFFERS);
     BUFFER(table); BUFFER(data); BUFFER(blocks); BUFFER(made);
     Offer offers[MOST_OFFERS];
     if (read_offers(list, offers)) return NULL;
@@ -61,21 +61,21 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
     Given *given = rows.buf;
     Ticket *tickets = (Ticket *)reserve(&made, count * sizeof(Ticket));
     for (size_t at = 0; at < count; at++) {
-        REQUIRE(given[at].slot < slots && given[at].offer < PyList_GET_SIZE(list));
+        REQUIRE(given[at].connection < connections && given[at].offer < PyList_GET_SIZE(list));
         tickets[at] = unsigned_ticket(&offers[given[at].offer], given[at].seat);
-        add_block(&blocks, tickets[at], AT(seeds, Block, given[at].slot));
+        add_block(&blocks, tickets[at], AT(seeds, Block, given[at].connection));
     }
     OWNED sealed = encrypted(encrypt, &blocks);
     if (!sealed) return NULL;
     for (size_t first = 0, last = 0; first < count; first = last) { /* one worker's tasks */
-        size_t slot = given[first].slot;
+        size_t connection = given[first].connection;
         const Encoded *chosen[MOST_OFFERS];
-        for (; last < count && given[last].slot == slot && last - first < MOST_OFFERS; last++) {
+        for (; last < count && given[last].connection == connection && last - first < MOST_OFFERS; last++) {
             tickets[last].mac = mac_at(sealed, last);
             chosen[last - first] = &offers[given[last].offer].encoded;
         }
-        Box *box = &AT(boxes, Box, slot);
-        add_tasks(&table, &data, slot, box, &AT(filled, uint8_t, slot), &tickets[first], chosen, last - first);
+        Box *box = &AT(boxes, Box, connection);
+        add_tasks(&table, &data, connection, box, &AT(filled, uint8_t, connection), &tickets[first], chosen, last - first);
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }

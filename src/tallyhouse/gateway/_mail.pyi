@@ -1,4 +1,4 @@
-"""Builds the frames for workers, as Spans' fields. Each slot has a box of outcomes, `filled` so far."""
+"""Builds the frames for workers, as Spans' fields. Each connection has a box of outcomes, `filled` so far."""
 
 from collections.abc import Callable
 
@@ -18,11 +18,11 @@ def post(
 ) -> tuple[bytes, bytes, bytes]:
     """Puts final outcomes in the boxes of the workers that are still here, and counts `unanswered` down.
 
-    Returns frames for the boxes that were full, then the slots with strikes whose result did not fail.
+    Returns frames for the boxes that were full, then the connections with strikes whose result did not fail.
     """
 
-def collect(slots: Column, boxes: Column, filled: Column, /) -> tuple[bytes, bytes]:
-    """For each slot, its outcomes or else a beat."""
+def collect(connections: Column, boxes: Column, filled: Column, /) -> tuple[bytes, bytes]:
+    """For each connection, its outcomes or else a beat."""
 
 def tasks(
     given: Column,
@@ -33,4 +33,4 @@ def tasks(
     filled: Column,
     /,
 ) -> tuple[bytes, bytes]:
-    """For each run of GIVEN rows with one slot, its outcomes and its tasks."""
+    """For each run of GIVEN rows with one connection, its outcomes and its tasks."""

@@ -102,10 +102,10 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     for (size_t index = 0; index < COUNT(table, Span); index++) {
         Span span = AT(table, Span, index);
         REQUIRE(is_within(span, connections, data.len));
-        size_t at = span.start, link = AT(link_at, uint16_t, span.slot);
+        size_t at = span.start, link = AT(link_at, uint16_t, span.connection);
         REQUIRE(link < COUNT(links, Link));
         const char *fault = NULL;
-        while (link && AT(between_frames, uint8_t, span.slot) && !fault && span.stop - at >= sizeof(Header)) {
+        while (link && AT(between_frames, uint8_t, span.connection) && !fault && span.stop - at >= sizeof(Header)) {
             Header header = *(Header *)((char *)data.buf + at);
             char *payload = (char *)data.buf + at + sizeof header;
             if (header.size > FRAME_BYTES || header.size > span.stop - at - sizeof header) break;
@@ -115,18 +115,19 @@ static PyObject *parse(PyObject *module, PyObject *args) {
             else if (header.kind == ROWS)
                 fault = take_rows(&intake, &AT(members, Members, link), header, payload);
             else {
-                OWNED other = Py_BuildValue("IHHy#", span.slot, header.kind, header.count, payload, (Py_ssize_t)header.size);
+                OWNED other = Py_BuildValue("IHHy#", span.connection, header.kind, header.count, payload, (Py_ssize_t)header.size);
                 if (!other || PyList_Append(others, other)) return NULL;
             }
         }
         if (fault) {
-            OWNED connection = PyLong_FromLong(span.slot);
+            OWNED connection = PyLong_FromLong(span.connection);
             OWNED text = PyUnicode_FromString(fault);
             if (!connection || !text || PyDict_SetItem(faults, connection, text)) return NULL;
         } else
-            add_span(&rests, span.slot, at, span.stop);
+            add_span(&rests, span.connection, at, span.stop);
     }
-    return Py_BuildValue("y#OOy#ON", BYTES(sent), blobs, others, BYTES(rests), faults, PyBool_FromLong(intake.has_news));
+    return Py_BuildValue("y#OOy#ON", BYTES(sent), blobs, others, BYTES(rests), faults,
+                         PyBool_FromLong(intake.has_news));
 }
 
 /* Room for a frame's payload at the end of a link's outbox, or NULL with an exception. */
@@ -151,7 +152,7 @@ static PyObject *divert(PyObject *module, PyObject *args) {
     for (size_t at = 0; at < COUNT(table, Span); at++) {
         Span span = AT(table, Span, at);
         REQUIRE(is_within(span, COUNT(routes, Route), data.len));
-        Route route = AT(routes, Route, span.slot);
+        Route route = AT(routes, Route, span.connection);
         if (!route.link) {
             append(&direct, &span, sizeof span);
             continue;
@@ -211,8 +212,8 @@ static PyObject *offer(PyObject *module, PyObject *args) {
     uint32_t *ends = memset(reserve(&places, link_count * sizeof *ends), 0, link_count * sizeof *ends);
     const Given *given = rows.buf;
     for (size_t at = 0; at < count; at++) {
-        REQUIRE(given[at].slot < connections && given[at].offer < PyList_GET_SIZE(list));
-        size_t link = AT(routes, Route, given[at].slot).link;
+        REQUIRE(given[at].connection < connections && given[at].offer < PyList_GET_SIZE(list));
+        size_t link = AT(routes, Route, given[at].connection).link;
         REQUIRE(link < link_count);
         if (link) ends[link]++;
         else append(&direct, &given[at], sizeof *given);
@@ -227,11 +228,11 @@ static PyObject *offer(PyObject *module, PyObject *args) {
     Block *block = (Block *)reserve(&blocks, relayed * sizeof *block);
     blocks.size = relayed * sizeof *block;
     for (size_t at = 0; at < count; at++) {
-        Route route = AT(routes, Route, given[at].slot);
+        Route route = AT(routes, Route, given[at].connection);
         if (!route.link) continue;
         size_t place = ends[route.link]++;
         tasks[place] = (LinkTask){route.number, given[at].offer, unsigned_ticket(&offers[given[at].offer], given[at].seat)};
-        block[place] = block_of(tasks[place].ticket, AT(seeds, Block, given[at].slot));
+        block[place] = block_of(tasks[place].ticket, AT(seeds, Block, given[at].connection));
     }
     OWNED sealed = encrypted(encrypt, &blocks);
     if (!sealed) return NULL;

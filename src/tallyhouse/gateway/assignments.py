@@ -115,7 +115,7 @@ class SeatAssignments:
     def adopt(self, rows: Column, now: float) -> None:
         """Seats that workers say they still hold. Each RESULT row's word is the milliseconds that it has."""
         roster = self._roster
-        named = zip(*(rows[name].tolist() for name in ("key", "worker", "seat", "slot")), strict=True)
+        named = zip(*(rows[name].tolist() for name in ("key", "worker", "seat", "connection")), strict=True)
         distinct = dict(zip(named, rows["word"].tolist(), strict=True))
         for (key, worker, seat, connection), left_ms in distinct.items():
             round_, due = self._round(key), now + min(left_ms / 1000, DAY)
@@ -128,7 +128,7 @@ class SeatAssignments:
 
     def release(self, rows: Column) -> None:
         """Seats that workers give up. One that is not draining does so because it has another."""
-        draining = self._roster.leaving[rows["slot"]] & ~self._roster.moving[rows["slot"]]
+        draining = self._roster.leaving[rows["connection"]] & ~self._roster.moving[rows["connection"]]
         self._end_holds(rows[draining])
         self.give_back(rows[~draining])
 

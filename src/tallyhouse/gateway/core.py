@@ -24,7 +24,7 @@ from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import LONG_STALL_S, STALL_S
-from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, Census, Report, Update
+from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, LiveWorkers, Report, Update
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELLO
@@ -134,7 +134,7 @@ class Gateway:
         self.outbox.writes, self.connections.drops = [], []
         return writes, drops
 
-    def census(self, now: float) -> Census:
+    def census(self, now: float) -> LiveWorkers:
         counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
         return self.roster.census(self.leases.in_transit(now), counters, now)
 

@@ -174,7 +174,7 @@ class Dispatch:
         self._shares.served(_rank(round_))
         self._bytes += len(connections) * len(terms.input)
         given = np.empty(len(connections), GIVEN)
-        given["seat"], given["offer"], given["slot"] = seats, index, connections
+        given["seat"], given["offer"], given["connection"] = seats, index, connections
         return given.data
 
     def _write(self, stack: list[Assignment], given: Column, now: float) -> None:
@@ -182,7 +182,7 @@ class Dispatch:
         offers = [astuple(_make_offer(round_, now)) for round_ in stack]
         parts = [(given, False)]
         if any(_terms(round_).key is not None for round_ in stack):
-            wants_keys = self._roster.wants_keys[given["slot"]]
+            wants_keys = self._roster.wants_keys[given["connection"]]
             parts = [(given[wants_keys], True), (given[~wants_keys], False)]
         for rows, with_key in parts:
             if len(rows):

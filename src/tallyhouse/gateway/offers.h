@@ -3,7 +3,7 @@
 #pragma once
 #include "../wire/boxes.h"
 
-typedef struct { uint32_t seat; uint16_t offer, slot; } Given;
+typedef struct { uint32_t seat; uint16_t offer, connection; } Given;
 typedef struct { uint16_t shard; unsigned long long key; Encoded encoded; unsigned due_ms; } Offer;
 
 /* Returns -1 with an exception. */

@@ -19,7 +19,7 @@ PROMPT_WRITES = 2000  # for outcomes alone, in a burst
 PROMPT_WRITES_PER_S = 250
 
 GIVEN = np.dtype(
-    [("seat", "<u4"), ("offer", "<u2"), ("slot", "<u2")]
+    [("seat", "<u4"), ("offer", "<u2"), ("connection", "<u2")]
 )  # as one number, it sorts by connection
 _HURRY = frame(HURRY)
 
@@ -50,7 +50,7 @@ class Outbox:
             given = self._relays.offer(given, offers)
         frames = Spans(*_mail.tasks(given, offers, tickets.encrypt, tickets.seeds, self._boxes, self._filled))
         self.writes.append(frames)
-        self._due[given["slot"]] = now + DUE_S
+        self._due[given["connection"]] = now + DUE_S
         return len(frames) + to_links
 
     def answer(self, rows: Column, outcomes: Column) -> None:
@@ -66,7 +66,7 @@ class Outbox:
 
     def cancel(self, connections: Column, key: int, seats: Column) -> None:
         rows = np.empty(len(connections), RESULT)
-        rows["key"], rows["seat"], rows["slot"] = key, seats, connections
+        rows["key"], rows["seat"], rows["connection"] = key, seats, connections
         rows["worker"] = self._roster.worker[connections]
         self.answer(rows, np.full(len(rows), Code.CANCELLED, "<u4"))
 

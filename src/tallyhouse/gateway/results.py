@@ -76,7 +76,7 @@ class ResultQueue:
     def restart(self) -> None:
         """A new session is sent everything that has no outcome."""
         for rows, _ in self._flight:
-            self._told[rows["slot"]] = -math.inf
+            self._told[rows["connection"]] = -math.inf
         self._fresh = [self._present(batch) for batch in (*self._flight, *self._fresh)]
         self._late += self._waiting
         self._flight, self._waiting = deque(), []
@@ -135,7 +135,7 @@ class ResultQueue:
 
     def take_names(self, rows: Column, now: float) -> dict[int, str]:
         """The names of those among these results' workers that the shard may not know."""
-        connections, roster = rows["slot"], self._roster
+        connections, roster = rows["connection"], self._roster
         connections = connections[self._told.take(connections) < now - RETELL_S]
         if not len(connections):
             return {}
@@ -162,7 +162,7 @@ class ResultQueue:
     def _present(self, batch: Batch) -> Batch:
         """A worker that has gone took its name with it, and sends its results again by itself."""
         rows = batch[0]
-        present = self._roster.worker.take(rows["slot"]) == rows["worker"]
+        present = self._roster.worker.take(rows["connection"]) == rows["worker"]
         return batch if present.all() else take_results(batch, true_at(present))
 
 

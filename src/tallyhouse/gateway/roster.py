@@ -11,7 +11,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need, check_name
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import BENCHED, NO_ANSWER, Census
+from tallyhouse.wire.mesh import BENCHED, NO_ANSWER, LiveWorkers
 from tallyhouse.wire.worker import Hello
 
 STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
@@ -170,7 +170,7 @@ class Roster:
             self.rests_until[connections] = 0
             self.causes = {number: cause for number, cause in self.causes.items() if self.strikes[number]}
 
-    def census(self, moving: list[int], counters: dict[str, float], now: float) -> Census:
+    def census(self, moving: list[int], counters: dict[str, float], now: float) -> LiveWorkers:
         top = slice(self.top)
         live, suspect = self.live[top], self.ready[top] & ~self.live[top]
         counts = (
@@ -187,7 +187,7 @@ class Roster:
         prompt = live & self.detector.prompt(self.top)
         ids = self.worker[top][prompt], self.worker[top][live & ~prompt], np.array(moving, "u8")
         workers, age = np.concatenate(ids).tobytes(), max(0.0, now - self.detector.current_at)
-        return Census(workers, age, zones, pools, benched[:BENCHED], counters, now, prompt=len(ids[0]))
+        return LiveWorkers(workers, age, zones, pools, benched[:BENCHED], counters, now, prompt=len(ids[0]))
 
     def _zone_number(self, name: str) -> int:
         """When the table is full, a zone that has no workers left gives up its number, or else this is 0."""

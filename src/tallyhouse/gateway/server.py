@@ -18,7 +18,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Crowd, Update
+from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Update, WorkerCounts
 from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
@@ -136,7 +136,7 @@ class Server:
             if self.core.sessions[group].id == notice.session:
                 self._links[group] = link
             self._wake.set()
-        elif isinstance(notice, Crowd):
+        elif isinstance(notice, WorkerCounts):
             self.core.rebalancer.balance(notice.nodes)
 
     def _closed(self, group: int, link: Link) -> None:

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from tallyhouse.liveness.detector import CAP_S, PROMPT_S
 from tallyhouse.wire.api import CountLive, Live
-from tallyhouse.wire.mesh import BENCHED, CENSUS_S, Census
+from tallyhouse.wire.mesh import BENCHED, CENSUS_S, LiveWorkers
 
 UNHEARD_S = 1.75  # no worker is counted longer after its last frame, which leaves 0.25 s of the promised two
 FRESH_S = UNHEARD_S - CAP_S  # the age up to which all of a census counts,
@@ -38,13 +38,13 @@ def best(counts: list[Count]) -> Count | None:
 
 
 class _Heard(NamedTuple):
-    census: Census
+    census: LiveWorkers
     judged: float
 
 
 class _Merged(NamedTuple):
-    censuses: dict[Gateway, Census]
-    fresh: dict[Gateway, Census]
+    censuses: dict[Gateway, LiveWorkers]
+    fresh: dict[Gateway, LiveWorkers]
     distinct: int
     surplus: int  # listed workers that moved and so are listed twice, or that no longer count
     judged: float  # the oldest
@@ -65,7 +65,7 @@ class LiveCount:
         """It may have rebooted, and so have another clock."""
         self._sent.pop(gateway, None)
 
-    def hear(self, gateway: Gateway, census: Census, now: float) -> None:
+    def hear(self, gateway: Gateway, census: LiveWorkers, now: float) -> None:
         """A partition's end lets through censuses that are seconds old, so their own stamps date them."""
         stamp, sent = self._sent.get(gateway, (census.stamp, now))
         sent = min(now, sent + (census.stamp - stamp) * (1 + DRIFT))
@@ -103,7 +103,7 @@ class LiveCount:
         """Workers on each gateway that is heard. Empty while the count is unknown."""
         return {} if now < self._trusted_from else _by_node(self._fresh(now))
 
-    def _fresh(self, now: float) -> dict[Gateway, Census]:
+    def _fresh(self, now: float) -> dict[Gateway, LiveWorkers]:
         return {key: heard.census for key, heard in self._heard.items() if now - heard.judged <= FRESH_S}
 
     def _merge(self, now: float) -> _Merged:
@@ -121,7 +121,7 @@ class LiveCount:
         return self._merged
 
 
-def _matching(census: Census, query: CountLive) -> int:
+def _matching(census: LiveWorkers, query: CountLive) -> int:
     def fits(handlers: list[tuple[str, str | None]]) -> bool:
         return any(
             query.handler in (None, name) and query.version in (None, version) for name, version in handlers
@@ -132,14 +132,14 @@ def _matching(census: Census, query: CountLive) -> int:
     )
 
 
-def _by_node(censuses: dict[Gateway, Census]) -> dict[str, list[int]]:
+def _by_node(censuses: dict[Gateway, LiveWorkers]) -> dict[str, list[int]]:
     nodes: dict[str, list[int]] = {}
     for (node, _), census in censuses.items():
         nodes.setdefault(node, []).append(len(census.workers) // 8)
     return nodes
 
 
-def _add_detail(live: Live, censuses: dict[Gateway, Census]) -> None:
+def _add_detail(live: Live, censuses: dict[Gateway, LiveWorkers]) -> None:
     live.nodes = {node: sum(counts) for node, counts in _by_node(censuses).items()}
     for census in censuses.values():
         for zone, (heard, suspect) in census.zones.items():

@@ -24,21 +24,21 @@ DEAF_S = 0.5  # after hearing nobody, for TCP to resend what was lost
 
 
 class Detector:
-    def __init__(self, slots: int, stall_s: float = STALL_S, crowd_least: int = CROWD_LEAST) -> None:
+    def __init__(self, connections: int, stall_s: float = STALL_S, crowd_least: int = CROWD_LEAST) -> None:
         self._stall_s, self._crowd_least = stall_s, crowd_least
-        self.heard = np.zeros(slots)
+        self.heard = np.zeros(connections)
         self.margin = FIRST_MARGIN_S
         self._lateness: list[Column] = []
         self.current_at = 0.0  # the last verdict that rested on recent frames only
         self._looked = self._unsure_until = self._blind_until = self._heard_any = 0.0
 
-    def hear(self, slots: Column, now: float) -> None:
-        gaps = now - self.heard[slots]
-        self.heard[slots] = now
-        if len(slots):
+    def hear(self, connections: Column, now: float) -> None:
+        gaps = now - self.heard[connections]
+        self.heard[connections] = now
+        if len(connections):
             self._heard_any = now
         if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
-            self.heard[slots] = now - CAP_S + 1.5 * BEAT_S
+            self.heard[connections] = now - CAP_S + 1.5 * BEAT_S
             return
         self._lateness.append(gaps[(gaps > BEAT_S) & (gaps < CAP_S)])  # an outage says nothing about jitter
 
@@ -65,9 +65,9 @@ class Detector:
         alive: Column = connected & (~overdue | (live & (silence <= patience)))
         return alive
 
-    def prompt(self, slots: int) -> Column:
+    def prompt(self, connections: int) -> Column:
         """Who had been heard within PROMPT_S at the last current verdict."""
-        prompt: Column = self.heard[:slots] >= self.current_at - PROMPT_S
+        prompt: Column = self.heard[:connections] >= self.current_at - PROMPT_S
         return prompt
 
     def _learn(self) -> None:

@@ -10,7 +10,12 @@
 #define FRAME_BLOB_BYTES (2 << 20) /* a ROWS frame ends with the blob that takes it past this */
 #define LONGEST_MS (1ull << 40)
 
-typedef struct { double written; int64_t kept_bytes; uint16_t given, done_at_join; uint8_t greeted, welcomed, ready, filled; } Worker;
+typedef struct {
+    double written;
+    int64_t kept_bytes;
+    uint16_t given, done_at_join;
+    uint8_t greeted, welcomed, ready, filled;
+} Worker;
 
 /* A worker's dict of kept tasks, or NULL with an exception. */
 static PyObject *tasks_of(PyObject *all, size_t number) {
@@ -21,7 +26,8 @@ static PyObject *tasks_of(PyObject *all, size_t number) {
 }
 
 static int is_running(PyObject *entry) {
-    return PyBytes_Check(entry) && PyBytes_GET_SIZE(entry) == sizeof(Row) && ((Row *)PyBytes_AS_STRING(entry))->kind == KIND_HELD;
+    return PyBytes_Check(entry) && PyBytes_GET_SIZE(entry) == sizeof(Row) &&
+           ((Row *)PyBytes_AS_STRING(entry))->kind == KIND_HELD;
 }
 
 /* Keep a row, unless its task already has a result. These two return -1 with an exception. */
@@ -163,7 +169,8 @@ static PyObject *collect(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "nw*w*y*y*pdd", &top, &workers, &boxes, &done, &draining, &prompt, &due_before, &now))
         return NULL;
     size_t most = COUNT(workers, Worker);
-    REQUIRE((size_t)top <= most && COUNT(boxes, Box) == most && COUNT(done, uint16_t) == most && (size_t)draining.len == most);
+    REQUIRE((size_t)top <= most && COUNT(boxes, Box) == most);
+    REQUIRE(COUNT(done, uint16_t) == most && (size_t)draining.len == most);
     BUFFER(table); BUFFER(data);
     for (Py_ssize_t number = 0; number < top; number++) {
         Worker *worker = &AT(workers, Worker, number);

@@ -13,7 +13,7 @@ from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, TokenInfo
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import Census, Crowd, NewView
+from tallyhouse.wire.mesh import LiveWorkers, NewView, WorkerCounts
 
 TICK_S = 0.1
 CROWD_S = 1.0
@@ -22,7 +22,7 @@ CROWD_S = 1.0
 class CatalogApp(App):
     service: CatalogService
     calls = Command | CountLive
-    notices = Census
+    notices = LiveWorkers
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
@@ -50,7 +50,7 @@ class CatalogApp(App):
         if self._told.nodes:
             link.send(NewView(self._told))
 
-    def notice(self, link: Link, message: Census) -> None:
+    def notice(self, link: Link, message: LiveWorkers) -> None:
         if len(message.workers) % 8:
             raise ProtocolError("a census must hold whole 64-bit ids")
         self._count.hear((link.greeting.node, link.greeting.index), message, monotonic())
@@ -89,7 +89,7 @@ class CatalogApp(App):
     def _send_crowd(self, now: float) -> None:
         nodes = self.replica.mesh.view.nodes
         heard = self._count.by_node(now)
-        crowd = Crowd(
+        crowd = WorkerCounts(
             {name: heard[name] for name, info in nodes.items() if name in heard and not info.leaving}
         )
         for link in list(self.replica.links):

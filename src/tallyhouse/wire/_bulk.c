@@ -57,15 +57,15 @@ static PyObject *write_small(PyObject *module, PyObject *args) {
     for (size_t at = 0; at < COUNT(table, Span); at++) {
         Span span = AT(table, Span, at);
         REQUIRE(is_within(span, modes.len, data.len));
-        uint8_t *mode = &AT(modes, uint8_t, span.slot);
+        uint8_t *mode = &AT(modes, uint8_t, span.connection);
         size_t size = span.stop - span.start;
         if (*mode == DIRECT) {
-            int descriptor = AT(descriptors, int, span.slot);
+            int descriptor = AT(descriptors, int, span.connection);
             ssize_t sent = size > SMALL_BYTES ? 0 : send(descriptor, (char *)data.buf + span.start, size, MSG_NOSIGNAL);
             if (sent > 0) span.start += sent;
             if (span.start < span.stop) *mode = BACKLOGGED;
         }
-        add_span(&unsent, span.slot, span.start, span.stop);
+        add_span(&unsent, span.connection, span.start, span.stop);
     }
     return Py_BuildValue("y#", BYTES(unsent));
 }

@@ -9,9 +9,16 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.view import View
 
 # A round's key is its job's id above its number. A blob row's word indexes the message's blobs.
-# `slot` is the gateway's own number for the connection.
+# `connection` is the gateway's own number for the connection.
 RESULT = np.dtype(
-    [("key", "<u8"), ("worker", "<u8"), ("word", "<u8"), ("seat", "<u4"), ("kind", "<u2"), ("slot", "<u2")]
+    [
+        ("key", "<u8"),
+        ("worker", "<u8"),
+        ("word", "<u8"),
+        ("seat", "<u4"),
+        ("kind", "<u2"),
+        ("connection", "<u2"),
+    ]
 )
 NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 
@@ -159,7 +166,7 @@ class Report(Notice):
     dropped: list[Need] = []  # whose supply it no longer counts, such as a version with no workers left
 
 
-class Census(Notice):
+class LiveWorkers(Notice):
     """From a gateway to each catalog replica, five times a second."""
 
     workers: bytes  # 64-bit ids of its live workers
@@ -173,7 +180,7 @@ class Census(Notice):
     prompt: int = 0  # the first so many of its workers were heard within PROMPT_S
 
 
-class Crowd(Notice):
+class WorkerCounts(Notice):
     """From the catalog's leader to gateways: the nodes that are taking workers."""
 
     nodes: dict[str, list[int]]  # the live workers of each gateway that is heard

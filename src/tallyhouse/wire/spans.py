@@ -5,11 +5,11 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
-SPAN = struct.Struct("<III")  # a slot, and where its bytes start and stop
+SPAN = struct.Struct("<III")  # a connection, and where its bytes start and stop
 
 
 class Spans(Struct, gc=False):
-    """A slot's spans are in order. Spans may overlap, so that a large input is held once."""
+    """A connection's spans are in order. Spans may overlap, so that a large input is held once."""
 
     table: bytes
     data: bytes
@@ -17,8 +17,8 @@ class Spans(Struct, gc=False):
     @classmethod
     def of(cls, pieces: Iterable[tuple[int, bytes]]) -> "Spans":
         table, data, at = [], [], 0
-        for slot, piece in pieces:
-            table.append(SPAN.pack(slot, at, at := at + len(piece)))
+        for connection, piece in pieces:
+            table.append(SPAN.pack(connection, at, at := at + len(piece)))
             data.append(piece)
         return cls(b"".join(table), b"".join(data))
 
@@ -27,4 +27,4 @@ class Spans(Struct, gc=False):
 
     def __iter__(self) -> Iterator[tuple[int, bytes]]:
         data = self.data
-        return ((slot, data[start:stop]) for slot, start, stop in SPAN.iter_unpack(self.table))
+        return ((connection, data[start:stop]) for connection, start, stop in SPAN.iter_unpack(self.table))
