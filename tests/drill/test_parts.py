@@ -41,7 +41,8 @@ coordinator_cores = { max = 8 }
 """
 
 
-def test_three_parts_write_one_report_through_a_fault_from_outside(tmp_path):
+@pytest.mark.parametrize("relay", [[], ["--relay", "10"]], ids=["direct", "relayed"])
+def test_three_parts_write_one_report_through_a_fault_from_outside(tmp_path, relay):
     (tmp_path / "s.toml").write_text(SCENARIO)
     ports = free_block()
     with LocalCluster(tmp_path / "cluster", tls=True) as cluster:
@@ -49,7 +50,7 @@ def test_three_parts_write_one_report_through_a_fault_from_outside(tmp_path):
         shared = [
             sys.executable, "-m", "tallyhouse", "drill", "s.toml", "--report", "report.json",
             "--profile", cluster.profile("admin"), "--start-at", str(start_at),
-            "--auditors", f"{LOOPBACK}:{ports.port},{LOOPBACK}:{ports.port + 1}",
+            "--auditors", f"{LOOPBACK}:{ports.port},{LOOPBACK}:{ports.port + 1}", *relay,
         ]  # fmt: skip
         parts = [subprocess.Popen([*shared, "--part", f"{index}/3"], cwd=tmp_path) for index in range(3)]
         try:
@@ -64,6 +65,7 @@ def test_three_parts_write_one_report_through_a_fault_from_outside(tmp_path):
     ports.close()
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["promises_broken"] == 0 and report["contributions_audited"] > 50 * 25
+    assert (report["relay_cores"] > 0) == (report["relayed_share"] > 0.5) == bool(relay)
     assert 0 < report["clock_error_ms"] < 100
     assert 0 < report["gateway_cores"] < report["coordinator_cores"] < 8
     assert report["coordinator_rss_mb"] > 100 and report["disk_mb_per_s"] > 0

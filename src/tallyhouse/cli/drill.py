@@ -36,6 +36,9 @@ OUTPUT = click.Path(dir_okay=False, writable=True, path_type=Path)
 @click.option("--usage", type=OUTPUT, help="Write each process's CPU, memory and descriptors over time here.")
 @click.option("--tls", is_flag=True, help="Turn TLS on in the drill's own cluster.")
 @click.option(
+    "--relay", type=click.IntRange(1), metavar="N", help="Put every N workers behind a relay of their own."
+)
+@click.option(
     "--scale",
     type=click.FloatRange(0, 100, min_open=True),
     default=1.0,
@@ -56,7 +59,7 @@ OUTPUT = click.Path(dir_okay=False, writable=True, path_type=Path)
     "--auditors", metavar="HOST:PORT,...", help="With --profile: where parts 0, 1, ... listen for records."
 )
 def drill(
-    file: Path, report: Path | None, rounds: Path | None, usage: Path | None, tls: bool,
+    file: Path, report: Path | None, rounds: Path | None, usage: Path | None, tls: bool, relay: int | None,
     scale: float, keep: Path | None, profile: str | None, part: str | None, start_at: float | None,
     auditors: str | None,
 ) -> None:  # fmt: skip
@@ -71,7 +74,7 @@ def drill(
     for path in report, rounds, usage:
         if path and not path.absolute().parent.is_dir():
             raise Invalid(f"cannot write {path}: there is no folder {path.parent}")
-    plan = Plan(scenario)
+    plan = Plan(scenario, relay)
     with _folder(keep) as folder:
         run = (
             RemotePart(plan, share, folder, display, keep is not None).run()

@@ -9,7 +9,7 @@ from pathlib import Path
 from tallyhouse.drill.crew import Note, Post
 from tallyhouse.errors import TallyhouseError
 
-MODULES = {"fleet": "fleet.host", "driver": "driver", "proxy": "proxy"}
+MODULES = {"fleet": "fleet.host", "relays": "relays", "driver": "driver", "proxy": "proxy"}
 
 
 def main(role: str, folder: str, index: str) -> None:
