@@ -6,8 +6,8 @@ MIB = 1 << 20
 
 INPUT_BYTES = MIB  # one round's encoded input
 VALUE_BYTES = MIB  # one worker's encoded result
-RESULT_BYTES = 4 * MIB  # a seal's combined result
-ROUND_BYTES = 64 * MIB  # all values that one round holds
+RESULT_BYTES = 4 * MIB  # a combined result that its seal holds; a larger one is stored apart
+ROUND_BYTES = 64 * MIB  # the fresh values that one round holds; it may hold half as much again of late ones
 FANNED_INPUT_BYTES = 256 * MIB  # an input times its fan-out
 ERROR_BYTES = 2000  # the text of a handler's error
 NAME_CHARS = 200  # a job, key, handler, version, worker, tag or zone

@@ -23,7 +23,7 @@ from tallyhouse.aggregates import (
     Vote,
     coerce,
 )
-from tallyhouse.limits import RESULT_BYTES
+from tallyhouse.limits import RESULT_BYTES, ROUND_BYTES
 from tallyhouse.values import Scored, Weighted, encode, split, to_json
 
 seeded = settings(derandomize=True, deadline=None, max_examples=200)
@@ -48,7 +48,7 @@ def columns(items):
 def sealed(aggregate, items, missing=0):
     assert not any(aggregate.check(encode(item)) for item in items)
     result = aggregate.combine(columns(items), missing)
-    assert len(result) <= RESULT_BYTES
+    assert len(result) <= RESULT_BYTES + ROUND_BYTES * aggregate.grows
     value = aggregate.read(result, {worker: f"w{2**64 - 1 - worker}" for worker in aggregate.workers(result)})
     json.dumps(to_json(value), allow_nan=False)
     return value
@@ -162,8 +162,7 @@ def test_ties_do_not_depend_on_who_holds_which_seat():
 def test_a_vote_is_decided_when_the_missing_cannot_even_tie_it():
     vote = sealed(Vote(["a", "b", "c"]), list("aaab"), missing=1)
     assert (vote.winner, vote.counts, vote.decided) == ("a", {"a": 3, "b": 1, "c": 0}, True)
-    assert not Vote().decided(columns(list("aaab")), 2)
-    assert not coerce({"n": Sum()}).decided(columns([{"n": 1}]), 0)
+    assert not sealed(Vote(), list("aaab"), missing=2).decided
 
 
 def test_collect_keeps_every_kind_of_row():
@@ -194,7 +193,7 @@ def test_fields_combine_each_key():
     assert (value["score"].mean, value["more"]["vote"].winner) == (5, "a")
     assert [each.worker for each in value["more"]["best"]] == ["w2", "w1"]
     assert [each.item for each in value["more"]["note"]] == [2, 4.0, 9]
-    assert MIXED.decided(columns(items), 2) and not MIXED.decided(columns(items), 3)
+    assert MIXED.count_votes(columns(items).blobs) == [{"a": 3}]
 
 
 @pytest.mark.parametrize("size", [40, 100_000])
@@ -206,9 +205,19 @@ def test_fields_combine_each_key():
         (MIXED, lambda text: {"score": 1, "more": {"vote": "", "best": Scored(1, 1), "note": text}}),
     ],
 )
-def test_values_that_fit_the_room_fit_the_result(aggregate, make, size):
-    count = aggregate.room_bytes // aggregate.growth(len(encode(make("x" * size))))
-    sealed(aggregate, [make(f"{n:0{size}}") for n in range(count)])
+def test_no_value_adds_more_to_the_result_than_it_is_charged(aggregate, make, size):
+    items = [make(f"{n:0{size}}") for n in range(20)]
+    few, more = (len(aggregate.combine(columns(items[:count]), 0)) for count in (5, 20))
+    assert more - few <= 15 * aggregate.growth(len(encode(items[0])))
+
+
+def test_a_result_s_json_is_that_of_its_value():
+    items = [{"score": 1, "more": {"vote": "a", "best": Scored(1, b"x"), "note": {"$float": math.nan}}}] * 3
+    tagged = coerce({"$bytes": Collect()})
+    for aggregate, values in (MIXED, items), (Collect(), items), (tagged, [{"$bytes": b"x"}]):
+        result = aggregate.combine(columns(values), 0)
+        names = dict.fromkeys(aggregate.workers(result), "w")
+        assert json.loads(aggregate.as_json(result, names)) == to_json(aggregate.read(result, names))
 
 
 @pytest.mark.parametrize("k", [4, 1000])

@@ -95,16 +95,6 @@ def test_inputs_and_results_at_the_size_limit_and_one_byte_over(crew):
     assert "1,048,577 bytes; the limit is 1,048,576" in str(told)
 
 
-def test_items_that_pass_the_limit_only_together_get_no_receipt(crew):
-    crew.hire(lambda task, number: bytes(600_000) if task.input else 1)
-    big, small = crew.job(th.Collect(), quorum=1).submit(True), crew.job(th.Sum(), quorum=1).submit(False)
-    seal = big.result(timeout=10)
-    assert len(seal.value) == seal.fresh == 6 and seal.explain().failures == {"round_full": 4}
-    assert small.result(timeout=10).value == 10
-    eventually(lambda: len(crew.outcomes) == 20)
-    assert refusals(crew) == ["round_full"] * 4
-
-
 def test_slow_workers_are_named_as_the_cause_and_the_deadline_can_be_raised(crew):
     crew.hire(lambda task, number: asyncio.sleep(0.9, 1))
     job = crew.job(th.Sum(), deadline=0.3)

@@ -133,7 +133,7 @@ class Twins:
         reports = tuple(self.report(results) for _ in range(self.random.randrange(4)))
         sealing = {round_key(job, self.sealed[job] + 1) for job in JOBS if self.random.random() < 0.1}
         known = {JOBS[0]: {key: int(self.route(key)) for key in self.terms if key >> 32 == JOBS[0]}}
-        replies, runs, errors, *_ = _verdicts.decide(
+        replies, runs, errors = _verdicts.decide(
             self.native, sealing, reports, known, self.route, judge, self.clock
         )
         batch = Batch(self.plain, self.terms, sealing, self.route, judge, self.clock)
@@ -151,6 +151,7 @@ class Twins:
     def compare_readings(self, runs):
         wanted = {key: None for key, held in self.plain.items() if not held.sealed}
         assert _sheet.seats_by_outcome(runs, wanted) == run_rules.seats_by_outcome(runs, wanted)
+        assert _sheet.rounds_given_blobs(runs) == run_rules.rounds_given_blobs(runs)
         for key in wanted:
             some_blobs = self.random.choice([0, 0, 3]), self.random.choice([0, 22, 10**9])
             arguments = key, bytes(self.native[key].accepted_runs), runs, *some_blobs
@@ -162,6 +163,7 @@ class Twins:
             cells = np.frombuffer(native.cells, SEAT_OUTCOME).tolist()
             assert {seat: cell for seat, cell in enumerate(cells) if cell[1]} == plain.seats
             assert native.others == plain.others
+            assert plain.sealed or native.blob_bytes == plain.fresh.blob_bytes + plain.late.blob_bytes
             assert native.accepted_runs == b"".join(map(run_rules.pack_run, plain.accepted_runs))
             assert native.ledger(number) == plain.ledger(number)
             counted = [told.worker for told in plain.seats.values() if run_rules.is_receipt(told.outcome)]

@@ -167,12 +167,12 @@ def test_late_work_follows_its_job_as_rounds_open_seal_and_end():
     assert bench.send(1, [9]) == [Code.JOB_CLOSED]
 
 
-def test_fresh_work_takes_a_round_s_bytes_first_and_late_work_only_half(monkeypatch):
+def test_late_work_has_half_as_many_bytes_as_fresh_work_and_takes_none_of_them(monkeypatch):
     monkeypatch.setattr(limits, "ROUND_BYTES", 100)
     bench = one_sealed(aggregate=Collect(), late="carry")
     bench.submit()
     assert bench.send(1, [8, 9], "x" * 29) == [2, Code.LATE_SHARE]
-    assert bench.send(2, range(3), "x" * 29) == [2, 2, Code.ROUND_FULL]
+    assert bench.send(2, range(4), "x" * 29) == [2, 2, 2, Code.ROUND_FULL]
 
 
 @pytest.mark.parametrize(("kind", "word"), [(0, 0), (values.BLOB, 1), (values.BLOB, 2**63), (9, 5)])

@@ -21,8 +21,8 @@ from numpy.typing import NDArray
 
 from tallyhouse.aggregates._encoded import is_value
 from tallyhouse.aggregates.encoded import quoted, scalar
-from tallyhouse.limits import RESULT_BYTES, VALUE_BYTES
-from tallyhouse.values import decode
+from tallyhouse.limits import RESULT_BYTES, ROUND_BYTES, VALUE_BYTES
+from tallyhouse.values import decode, to_json
 
 LARGEST = sys.float_info.max
 FINITE = (-LARGEST, LARGEST)
@@ -69,6 +69,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def footprint(self) -> Footprint:
         raise NotImplementedError
 
+    @property
+    def grows(self) -> bool:
+        """Whether each value may add to the result, which can then pass RESULT_BYTES."""
+        return self.footprint.entries > 0
+
     @cached_property
     def max_value_bytes(self) -> int:
         """The largest blob accepted: small enough that all the values kept whole fit in a result."""
@@ -80,9 +85,9 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @cached_property
     def room_bytes(self) -> int:
-        """The most that `growth` may add up to in one round."""
+        """The most that `growth` may add up to in one round: all its values, and what surrounds them."""
         fixed_bytes, kept, _ = self.footprint
-        return RESULT_BYTES - fixed_bytes - kept * (self.max_value_bytes + ENTRY_BYTES)
+        return ROUND_BYTES + RESULT_BYTES - fixed_bytes - kept * (self.max_value_bytes + ENTRY_BYTES)
 
     @cached_property
     def passed(self) -> set[bytes]:
@@ -125,10 +130,6 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The ballots in these values, for each Vote that the aggregate has."""
         return []
 
-    def decided(self, values: Values, missing: int) -> bool:
-        """Whether this is a vote whose winner `missing` more votes could not change."""
-        return False
-
     def workers(self, result: bytes) -> list[int]:
         """The ids of the workers whose names `read` needs."""
         return []
@@ -136,6 +137,10 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def read(self, result: bytes, names: Mapping[int, str]) -> Any:
         """What `seal.value` gives."""
         return decode(result)
+
+    def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
+        """The JSON of what `read` gives, made without holding the objects of more than one value."""
+        return msgspec.json.encode(to_json(self.read(result, names)))
 
 
 def judge_number(value: Any, bounds: tuple[float, float] = FINITE) -> str | None:

@@ -16,9 +16,9 @@ from tallyhouse.aggregates.encoded_rules import Picked, Plan
 from tallyhouse.aggregates.items import MAX_K, Collect, TopK
 from tallyhouse.aggregates.numbers import Histogram, Stats, Sum
 from tallyhouse.aggregates.vector import VectorMean
-from tallyhouse.aggregates.vote import Vote, is_decided
+from tallyhouse.aggregates.vote import Vote
 from tallyhouse.limits import RESULT_BYTES
-from tallyhouse.values import shown
+from tallyhouse.values import shown, to_json
 
 MAX_FIELDS = 64
 MAX_NAME_BYTES = 128
@@ -118,9 +118,6 @@ class Fields(Base, frozen=True, tag="fields"):
         columns = zip(self._leaves, self._columns(blobs), strict=True)
         return [counts for leaf, column in columns for counts in leaf.count_votes(column)]
 
-    def decided(self, values: Values, missing: int) -> bool:
-        return self.votes and all(is_decided(counts, missing) for counts in self.count_votes(values.blobs))
-
     def workers(self, result: bytes) -> list[int]:
         results = _unpack_parts(result)
         named = (part.workers(bytes(results[name])) for name, part in self.fields.items())
@@ -129,6 +126,11 @@ class Fields(Base, frozen=True, tag="fields"):
     def read(self, result: bytes, names: Mapping[int, str]) -> dict[str, Any]:
         results = _unpack_parts(result)
         return {name: part.read(bytes(results[name]), names) for name, part in self.fields.items()}
+
+    def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
+        results = _unpack_parts(result)
+        parts = {name: part.as_json(bytes(results[name]), names) for name, part in self.fields.items()}
+        return msgspec.json.encode(to_json({name: msgspec.Raw(part) for name, part in parts.items()}))
 
     def _columns(self, blobs: list[bytes]) -> Iterator[list[bytes]]:
         """Each leaf's own values, cut from the blobs and not encoded again, so that none can swell."""

@@ -13,7 +13,7 @@ from msgspec.structs import force_setattr
 from tallyhouse.aggregates._encoded import normal_form
 from tallyhouse.aggregates.base import Base, Footprint, Values, judge_number, whole
 from tallyhouse.aggregates.encoded import batches, end_to_end, list_head, pair, scalar
-from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode
+from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode, to_json
 
 MAX_K = 1000
 
@@ -75,10 +75,15 @@ class Collect(_Keeper, frozen=True, tag="collect"):
             yield _entries(values, rows, items)
 
     def read(self, result: bytes, names: Mapping[int, str]) -> list[Collected]:
-        return [
-            Collected(decode(bytes(blob)), names[worker], origin, seat)
-            for worker, origin, seat, blob in _unpack_entries(result)
-        ]
+        return list(self._each(result, names))
+
+    def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
+        items = (msgspec.json.encode(to_json(each)) for each in self._each(result, names))
+        return msgspec.json.encode(list(map(msgspec.Raw, items)))
+
+    def _each(self, result: bytes, names: Mapping[int, str]) -> Iterator[Collected]:
+        for worker, origin, seat, blob in _unpack_entries(result):
+            yield Collected(decode(bytes(blob)), names[worker], origin, seat)
 
 
 class TopK(_Keeper, frozen=True, tag="top_k"):

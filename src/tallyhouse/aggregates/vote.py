@@ -97,9 +97,6 @@ class Vote(Base, frozen=True, tag="vote"):
             counts[_unpack_string(ballot)] += count
         return [counts]
 
-    def decided(self, values: Values, missing: int) -> bool:
-        return is_decided(self.count_votes(values.blobs)[0], missing)
-
     def read(self, result: bytes, names: Mapping[int, str]) -> VoteResult:
         counts, decided = decode(result)
         ranked = dict(Counter(counts).most_common())

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Iterable
 from functools import partial
 from time import monotonic
 from types import EllipsisType
@@ -24,6 +24,7 @@ from tallyhouse.model.contributors import Contributor, contributors_of, kept_val
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.question import hash_of_input
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.rounds.replicated import pages
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.calls import (
     ChangeJob,
@@ -31,6 +32,7 @@ from tallyhouse.wire.calls import (
     FindKey,
     ReadClock,
     ReadDetail,
+    ReadPage,
     ReadSeals,
     Seals,
     Submit,
@@ -102,7 +104,7 @@ class Job:
                 if record is None:
                     await mapper.wait()
                 else:
-                    yield Seal(record, self)
+                    yield await self._whole(record)
 
         running = asyncio.create_task(mapper.run())
         try:
@@ -135,11 +137,11 @@ class Job:
             page = await self._page(round - 1, 1, 0.0)
             if not page.seals:
                 raise NotFound(f"round {round} of {self.name!r} has not sealed")
-            return Seal(page.seals[0], self)
+            return await self._whole(page.seals[0])
         records = await self._next(round - 1, 1, self._connection.timeout if timeout is ... else timeout)
         if not records:
             raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
-        return Seal(records[0], self)
+        return await self._whole(records[0])
 
     async def seals(
         self, after: int = 0, *, follow: bool = True, timeout: float | None = None
@@ -153,7 +155,7 @@ class Job:
             caught_up = follow and monotonic() - asked > IDLE_S
             unhurried_until = monotonic() + (self.spec.every or 0) - records[-1].elapsed - IDLE_S
             for record in records:
-                yield Seal(record, self)
+                yield await self._whole(record)
             if caught_up and monotonic() < unhurried_until:
                 await self._connection.company()
             after, asked = records[-1].round, monotonic()
@@ -163,6 +165,10 @@ class Job:
         detail: Detail = await self._forward(
             ReadDetail(job=self.id, round=round, names=names, values=values), Detail
         )
+        if detail.values and detail.values.is_stored_apart:
+            detail.values = await asyncio.to_thread(
+                pages.kept_values, self.id, round, await self._pages(round)
+            )
         return detail
 
     async def details(self, rounds: Iterable[int], *, values: bool = True) -> list[Detail | None]:
@@ -218,6 +224,19 @@ class Job:
         submit, read = partial(self._forward, reply=Taken), partial(self._next, timeout=None)
         return Mapper(self.id, self.name, window, retry, submit, read)
 
+    async def _whole(self, record: SealRecord) -> "Seal":
+        """A large result is fetched only now, so that a page of seals never holds more than one."""
+        if record.is_stored_apart:
+            stored = await self._pages(record.round)
+            record = await asyncio.to_thread(pages.with_result, record, self.spec.aggregate, stored)
+        return Seal(record, self)
+
+    async def _pages(self, round: int) -> list[bytes]:
+        def read(page: int) -> Awaitable[bytes]:
+            return self._forward(ReadPage(job=self.id, round=round, page=page), bytes)
+
+        return [body async for body in pages.read_all(read)]
+
     async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
         if follow:
             return await self._next(after, PAGE, timeout)
@@ -256,7 +275,9 @@ class Job:
         reply: Any,
         deadline: Deadline | None = None,
     ) -> Any:
-        local = self._connection.pinned and isinstance(call, ReadSeals | ReadDetail)
+        local = isinstance(call, ReadPage) or (
+            self._connection.pinned and isinstance(call, ReadSeals | ReadDetail)
+        )
         attempts = itertools.count()
 
         def forward() -> Forward:

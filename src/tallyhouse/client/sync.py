@@ -16,7 +16,7 @@ from tallyhouse.client.window import Keyed, Window, pairs
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
-from tallyhouse.model.seal import Detail
+from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import Live, Status
 from tallyhouse.wire.calls import Call
 
@@ -123,7 +123,7 @@ class Job:
                 if record is None:
                     self._loop.run(mapper.wait())
                 else:
-                    yield Seal(aio_job.Seal(record, self._job), self._loop)
+                    yield self._whole(record)
 
         running = self._loop.start(mapper.run())
         try:
@@ -144,8 +144,14 @@ class Job:
         """Every seal after that round, with no gap or repeat, until the job is closed."""
         while records := self._loop.run(self._job._batch(after, follow, timeout)):
             for record in records:
-                yield Seal(aio_job.Seal(record, self._job), self._loop)
+                yield self._whole(record)
             after = records[-1].round
+
+    def _whole(self, record: SealRecord) -> "Seal":
+        """Only a result that is stored apart takes a trip to the loop."""
+        if record.is_stored_apart:
+            return Seal(self._loop.run(self._job._whole(record)), self._loop)
+        return Seal(aio_job.Seal(record, self._job), self._loop)
 
     def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         return self._loop.run(self._job.detail(round, names=names, values=values))

@@ -25,6 +25,7 @@ from tallyhouse.wire.calls import (
     ChangeJob,
     ForceRecover,
     ReadDetail,
+    ReadPage,
     ReadSeals,
     Submit,
     SubmitMany,
@@ -76,7 +77,7 @@ class Front:
             raise Invalid(f"shards are numbered from 1, not {shard}")
         if isinstance(call, ChangeJob):
             return await self.jobs.change(shard, call)
-        if forward.local and isinstance(call, ReadSeals | ReadDetail):
+        if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadPage):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
 

@@ -3,6 +3,7 @@
 Each result is in exactly one queue, and leaves the last of them only with a final outcome or with its worker:
 
     fresh, late   not yet sent. Late work is sent behind fresh work, and may fill only half of the window.
+    backlog       not yet sent, and too bulky to go without a grant from the leader
     in flight     sent in this session, in the order of their reports
     waiting       for their job's next round
     retired       too old for the shard's memory, and to be looked up in its history
@@ -16,17 +17,18 @@ import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.gateway.assignments import SeatAssignments
+from tallyhouse.gateway.backlog import Backlog, blob_bytes
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.values import BLOB
 from tallyhouse.wire.batches import Batch, join_results, split_results, take_results
 from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import RETELL_S
 
 FRESH_ROWS = 8192  # in one report
 LATE_ROWS = 1536  # in one report, behind those
-REPORT_BYTES = 2 * limits.MIB  # of blobs, for each of the two
+REPORT_BYTES = limits.MIB // 2  # of blobs in one report, besides those that have been granted room,
+FLIGHT_BYTES = limits.MIB  # and in all reports in flight
 FLIGHT_ROWS = 16_384
 FLIGHT_REPORTS = 24
 WAKE_S = 0.06  # between looks at the waiting results
@@ -39,7 +41,10 @@ class ResultQueue:
         self._roster, self._outbox, self._assignments = roster, outbox, assignments
         self._fresh: list[Batch] = []
         self._late: list[Batch] = []
+        self._backlog = Backlog()
+        self._granted = 0, 0  # bytes of fresh work and of late work, for the next report
         self._flight: deque[Batch] = deque()
+        self._ungranted: deque[int] = deque()  # the bytes of each report in flight that needed no grant
         self._waiting: list[Batch] = []
         self._retired: list[Batch] = []
         self._woken: set[int] = set()  # jobs whose waiting results should be sent again
@@ -56,7 +61,7 @@ class ResultQueue:
 
     @property
     def busy(self) -> bool:
-        return self.has_unsent or bool(self._woken)
+        return self.has_unsent or bool(self._woken) or any(self._granted)
 
     @property
     def has_retired(self) -> bool:
@@ -65,7 +70,15 @@ class ResultQueue:
     @property
     def blob_bytes(self) -> int:
         queues = self._fresh, self._late, self._flight, self._waiting, self._retired
-        return sum(sum(map(len, blobs)) for queue in queues for _, blobs in queue)
+        return self._backlog.bytes + sum(blob_bytes(batch) for queue in queues for batch in queue)
+
+    @property
+    def wanted_bytes(self) -> tuple[int, int]:
+        """How much fresh work, and how much late work, waits for a grant."""
+        return self._backlog.fresh_and_late_bytes(self._assignments.open)
+
+    def grant(self, fresh_bytes: int, late_bytes: int) -> None:
+        self._granted = fresh_bytes, late_bytes
 
     def joined(self, connection: int) -> None:
         self._told[connection] = -math.inf
@@ -79,11 +92,13 @@ class ResultQueue:
             self._told[rows["connection"]] = -math.inf
         self._fresh = [self._present(batch) for batch in (*self._flight, *self._fresh)]
         self._late += self._waiting
-        self._flight, self._waiting = deque(), []
+        self._flight, self._ungranted, self._waiting = deque(), deque(), []
 
     def settle(self, outcomes: list[bytes]) -> None:
         """The outcomes for the oldest reports in flight."""
         batch = join_results([self._flight.popleft() for _ in outcomes])
+        for _ in outcomes:
+            self._ungranted.popleft()
         self.answer(batch, np.frombuffer(b"".join(outcomes), "<u4"))
 
     def answer(self, batch: Batch, outcomes: Column) -> None:
@@ -113,6 +128,7 @@ class ResultQueue:
 
     def take_batch(self) -> Batch | None:
         """The results for the next report, which are then in flight."""
+        (fresh_bytes, late_bytes), self._granted = self._granted, (0, 0)
         room = FLIGHT_ROWS - sum(len(rows) for rows, _ in self._flight)
         if room <= 0 or len(self._flight) >= FLIGHT_REPORTS:
             return None
@@ -125,12 +141,18 @@ class ResultQueue:
         parts = [_take(self._fresh, FRESH_ROWS)] if self._fresh else []
         if self._late and room > FLIGHT_ROWS // 2 and len(self._flight) < FLIGHT_REPORTS // 2:
             parts.append(_take(self._late, LATE_ROWS))
+        room_bytes = min(REPORT_BYTES, FLIGHT_BYTES - sum(self._ungranted))
+        parts = [self._backlog.hold_back(_joined(parts), room_bytes)] if parts else []
+        ungranted_bytes = sum(map(blob_bytes, parts))
+        parts += self._backlog.take(fresh_bytes, self._assignments.open, fresh=True)
+        parts += self._backlog.take(late_bytes, self._assignments.open, fresh=False)
         if not parts:
             return None
-        batch = self._present(parts[0] if len(parts) == 1 else join_results(parts))
+        batch = self._present(_joined(parts))
         if not len(batch[0]):
             return None
         self._flight.append(batch)
+        self._ungranted.append(ungranted_bytes)
         return batch
 
     def take_names(self, rows: Column, now: float) -> dict[int, str]:
@@ -148,6 +170,7 @@ class ResultQueue:
             self._retried = now
             self._late += self._waiting
             self._waiting.clear()
+            self._late += [] if in_session else self._backlog.take_all()
             for queue in () if in_session else (self._fresh, self._late, self._retired):
                 queue[:] = [self._present(join_results(queue))] if queue else []
         if self._woken and now - self._woke >= min(WAKE_S, 3 * pace):
@@ -166,8 +189,12 @@ class ResultQueue:
         return batch if present.all() else take_results(batch, true_at(present))
 
 
+def _joined(parts: list[Batch]) -> Batch:
+    return parts[0] if len(parts) == 1 else join_results(parts)
+
+
 def _take(queue: list[Batch], most_rows: int) -> Batch:
-    """The head of a queue: at least one row if it has any, and blobs within REPORT_BYTES.
+    """The head of a queue.
 
     A long batch is cut up once, so that working through a flood does not copy it again for each report.
     """
@@ -179,13 +206,6 @@ def _take(queue: list[Batch], most_rows: int) -> Batch:
     parts, total = 1, len(queue[0][0])
     while parts < len(queue) and (total := total + len(queue[parts][0])) <= most_rows:
         parts += 1
-    rows, blobs = batch = queue[0] if parts == 1 else join_results(queue[:parts])
+    batch = _joined(queue[:parts])
     del queue[:parts]
-    if sum(map(len, blobs)) <= REPORT_BYTES:
-        return batch
-    sizes = np.zeros(len(rows), int)
-    sizes[rows["kind"] >= BLOB] = list(map(len, blobs))
-    count = max(1, int(np.searchsorted(np.cumsum(sizes), REPORT_BYTES)))
-    head, rest = split_results(batch, np.arange(len(rows)) < count)
-    queue.insert(0, rest)
-    return head
+    return batch

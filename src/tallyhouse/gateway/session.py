@@ -56,6 +56,7 @@ class ShardSession:
         self._out_of_step = False
         self._known_at = -math.inf  # on our clock
         self._supply: dict[Need, Supply] = {}  # as the leader has it
+        self._wanted_bytes = 0, 0  # likewise
         self._reported = self._tidied = -math.inf
 
     @property
@@ -92,6 +93,9 @@ class ShardSession:
             self.needs = update.needs
         if update.outcomes:
             self.results.settle(update.outcomes)
+        if update.grant:
+            self.results.grant(*update.grant)
+            self._wanted_bytes = 0, 0
         self.assignments.open.update(update.opened)
         for order in update.fills:
             self._dispatch.add(self.assignments.fill(order, -self.clock.offset))
@@ -116,8 +120,10 @@ class ShardSession:
             self.tick = None if batch is None or self.results.has_unsent else self.tick + TICK_S
         rounds = self.assignments.take_changes(REPORT_ROUNDS, now)
         supply, dropped = self._supply_news(supplies)
-        if not (is_due or batch or rounds or supply or dropped):
+        wanted_bytes = self.results.wanted_bytes
+        if not (is_due or batch or rounds or supply or dropped or wanted_bytes != self._wanted_bytes):
             return None
+        self._wanted_bytes = wanted_bytes
         more = bool(self.assignments.changed)
         if not more and not self.results.has_fresh:
             self._known_at = judged_at
@@ -133,6 +139,7 @@ class ShardSession:
             more=more,
             supply=supply,
             dropped=dropped,
+            wanted_bytes=wanted_bytes,
         )
         if batch is not None:
             rows, blobs = batch

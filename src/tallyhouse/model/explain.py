@@ -6,6 +6,7 @@ from textwrap import indent
 from msgspec import Struct
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec
+from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status
 from tallyhouse.text import columns, counted, printable, utc
 
@@ -149,7 +150,9 @@ def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
 def _out_of_the_base(seal: SealRecord, spec: JobSpec) -> Iterator[tuple[int, str]]:
     yield seal.silent, "lost to workers that went silent: they died, froze or were cut off."
     reasons = ", ".join(f"{count:,} {reason}" for reason, count in seal.failures.items())
-    yield seal.failed, f"failed: {reasons}."
+    too_large = any(code.reason in seal.failures for code in SIZE_REFUSALS) and seal.status != "complete"
+    advice = " A round that refuses a result for its size is never complete, so return smaller values."
+    yield seal.failed, f"failed: {reasons}.{advice if too_large else ''}"
     yield seal.unoffered, f"never offered: {_why_unoffered(seal, spec)}"
 
 

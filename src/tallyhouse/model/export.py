@@ -13,6 +13,7 @@ from tallyhouse import values
 from tallyhouse.aggregates import Aggregate, Values
 from tallyhouse.errors import Invalid
 from tallyhouse.model.contributors import contributors_of, kept_values
+from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, SealRecord, digest_of
 
 _COUNTS = "fresh", "late", "quorum", "floor", "fanout"
@@ -34,19 +35,30 @@ class _Evidence(Struct):
     contributors: list[Contribution] | None = None
 
 
-def summary(seal: SealRecord, aggregate: Aggregate) -> dict[str, Any]:
-    """A short round's `value` is null, so that a script cannot use it by accident."""
-    value = None if seal.result is None else values.to_json(aggregate.read(seal.result, seal.names))
+def summary(seal: SealRecord, aggregate: Aggregate, value: Any = None) -> dict[str, Any]:
+    """A short round's `value` is null, so that a script cannot use it by accident.
+
+    Give `value` if the result has already been read.
+    """
+    if value is None and seal.result is not None:
+        value = values.to_json(aggregate.read(seal.result, seal.names))
     shown = {"value": None, "unchecked_value": value} if seal.status == "short" else {"value": value}
     head = {name: getattr(seal, name) for name in ("job", "round", "key", "status")}
     facts = {name: getattr(seal, name) for name in (*_COUNTS, *_SINCE_FORMAT_2)}
     return {**head, **shown, **facts, "digest": seal.digest.hex()}
 
 
-def export(seal: SealRecord, aggregate: Aggregate, detail: Detail | None) -> dict[str, Any]:
+def export(
+    seal: SealRecord, aggregate: Aggregate, detail: Detail | None, value: Any = None
+) -> dict[str, Any]:
     """For msgspec's JSON encoder."""
     record = base64.b64encode(msgspec.msgpack.encode(seal)).decode()
-    line = {**summary(seal, aggregate), "cluster": seal.cluster, "aggregate": aggregate, "record": record}
+    line = {
+        **summary(seal, aggregate, value),
+        "cluster": seal.cluster,
+        "aggregate": aggregate,
+        "record": record,
+    }
     if detail is not None:
         line["contributors"] = contributions(detail)
     return line
@@ -103,7 +115,14 @@ def _check_counts(seal: SealRecord) -> None:
     within_owed = min(seal.waiting, seal.unknown) >= 0 and seal.waiting + seal.unknown <= seal.owed
     _check(within_owed, "the waiting and unknown seats are not among the owed ones")
     _check(seal.closed_by != "exhausted" or not seal.owed, "it closed as exhausted while seats were owed")
-    base = seal.fresh + seal.owed
+    refused = sum(seal.failures.get(code.reason, 0) for code in SIZE_REFUSALS)
+    if seal.sealed_at is None:  # release 0.1.0 did without them
+        refused = 0
+    _check(
+        not refused or seal.quorum >= seal.fresh + refused,
+        "the quorum leaves out results that were too large",
+    )
+    base = seal.fresh + max(seal.owed, refused)
     _check(
         seal.floor <= seal.quorum <= max(seal.floor, base), "the quorum does not fit the floor and the seats"
     )

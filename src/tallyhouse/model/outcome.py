@@ -46,3 +46,4 @@ class Code(IntEnum):
 
 LAST_FAILURE = Code.ROUND_FULL.value  # NumPy is slow to compare with an enum, so hot code uses `.value`
 BLAMELESS = Code.ABSTAINED, Code.ROUND_FULL  # failures that earn a worker no strike
+SIZE_REFUSALS = Code.TOO_LARGE, Code.ROUND_FULL  # a round that gave one is not complete

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from tallyhouse.limits import RESULT_BYTES
 from tallyhouse.model._packing import unpack
 
 Status = Literal["complete", "partial", "short"]
@@ -15,6 +16,7 @@ ClosedBy = Literal["quorum", "deadline", "decided", "exhausted"]
 SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
 CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial number
+_APART = b"\xc1"  # the one byte that no MessagePack starts with
 
 
 class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
@@ -55,13 +57,25 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     retried: int = 0  # seats that were offered to more than one worker
     sealed_at: float | None = None  # Unix time on the leader's machine, for people only
 
+    @property
+    def is_stored_apart(self) -> bool:
+        """Whether `result` is only the hash of a large result: see rounds/replicated/pages.py."""
+        return self.result is not None and self.result.startswith(_APART)
+
 
 _DIGEST_AT = SealRecord.__struct_fields__.index("digest")
 _FORMAT_1_DEFAULTS = SealRecord.__struct_defaults__[1:]
 
 
+def reference_to(result_hash: bytes) -> bytes:
+    """What a seal is stored with in place of a result past RESULT_BYTES."""
+    return _APART + result_hash
+
+
 def digest_of(seal: SealRecord) -> bytes:
     """SHA-256 over every other field that the seal was stored with."""
+    if seal.result is not None and len(seal.result) > RESULT_BYTES:
+        seal = msgspec.structs.replace(seal, result=reference_to(hashlib.sha256(seal.result).digest()))
     fields = msgspec.structs.astuple(seal)
     before, after = fields[:_DIGEST_AT], fields[_DIGEST_AT + 1 :]
     stored = before if after == _FORMAT_1_DEFAULTS else before + after
@@ -74,6 +88,14 @@ class KeptValues(Struct, array_like=True):
     kinds: bytes  # one byte each
     words: bytes  # eight bytes each
     blobs: list[bytes]  # one for each BLOB kind
+
+    @property
+    def is_stored_apart(self) -> bool:
+        """Whether this only stands for values that are in the round's pages."""
+        return self.kinds == _APART
+
+
+VALUES_APART = KeptValues(_APART, b"", [])
 
 
 class Detail(Struct, array_like=True):

@@ -16,7 +16,7 @@ from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.calls import ReadDetail, ReadSeals, Recall, Seals
+from tallyhouse.wire.calls import ReadDetail, ReadPage, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT
 
 PAGE_SEALS = 1024
@@ -70,11 +70,7 @@ class Reads:
         return Raw(encode(([Raw(body) for body in bodies], _ended(job, call.after + len(bodies)))))
 
     async def detail(self, call: ReadDetail) -> Detail:
-        job = await self.job(call.job)
-        if call.round > job.sealed:
-            await self._barrier()
-        if not 1 <= call.round <= job.sealed:
-            raise NotFound(f"job {job.name!r} has not sealed round {call.round}")
+        job = await self._job_that_sealed(call)
         await self._stored(job, call.round, call.round)
         body = await self._get(records.detail_key(job.id, call.round))
         if body is None:
@@ -85,6 +81,15 @@ class Reads:
         if call.names:
             detail.names = await self._names(np.unique(detail.rows()["worker"]).tolist())
         return detail
+
+    async def page(self, call: ReadPage) -> bytes:
+        if not 0 <= call.page < 1 << 16:
+            raise Invalid(f"no round has a page {call.page}")
+        job = await self._job_that_sealed(call)
+        body = await self._get(records.page_key(job.id, call.round, call.page))
+        if body is None:
+            raise Expired(f"the values of round {call.round} of job {job.name!r} have expired")
+        return body
 
     async def recall(self, call: Recall) -> bytes:
         rows = np.frombuffer(call.rows, RESULT)
@@ -102,6 +107,14 @@ class Reads:
             picked = rows["key"] == key
             outcomes[picked] = records.recall(number, stored[0], stored[1], rows[picked])
         return outcomes.tobytes()
+
+    async def _job_that_sealed(self, call: ReadDetail | ReadPage) -> Job:
+        job = await self.job(call.job)
+        if call.round > job.sealed:
+            await self._barrier()
+        if not 1 <= call.round <= job.sealed:
+            raise NotFound(f"job {job.name!r} has not sealed round {call.round}")
+        return job
 
     async def _next(self, job_id: int) -> list[SealRecord]:
         if not self._shard.leader:

@@ -38,6 +38,7 @@ from tallyhouse.wire.calls import (
     ListJobs,
     ReadClock,
     ReadDetail,
+    ReadPage,
     ReadSeals,
     Recall,
     ReplicaStatus,
@@ -64,7 +65,7 @@ class ShardApp(App):
         super().__init__(replica)
         config = replica.config
         self._anchor = Anchor(config.anchor(replica.group), lambda: self.service.machine.stood_still)
-        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name))
+        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name), monotonic)
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )
@@ -137,6 +138,8 @@ class ShardApp(App):
                 return await self._intake.find(call)
             case ReadDetail():
                 return await self._reads.detail(call)
+            case ReadPage():
+                return await self._reads.page(call)
             case Recall():
                 return await self._reads.recall(call)
             case CreateJob() | ChangeJob():

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
+from tallyhouse.web import large
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import HEADERS, Refused
 from tallyhouse.web.site import Site
@@ -37,6 +38,8 @@ class Exchange:
         self.response = web.StreamResponse(headers=HEADERS)
         self.between_writes = True  # no write was left half done
         self._held_bytes = 0
+        self._large: large.Rendered | None = None  # what `large.MARK` stands for in the next write
+        self._large_cleanup = contextlib.AsyncExitStack()
         self._why: TallyhouseError = Unavailable(_STUCK)
 
     @contextlib.asynccontextmanager
@@ -48,6 +51,7 @@ class Exchange:
             raise self._why from None
         finally:
             self.release()
+            await self._large_cleanup.aclose()
 
     def allow(self, seconds: float, otherwise: TallyhouseError) -> None:
         """End the request with that error in so many seconds, unless this is called again."""
@@ -70,6 +74,11 @@ class Exchange:
         self.hold(size)
         return await self.site.load.convert(size, work)
 
+    async def render_large(self, order: large.Order, pages: AsyncIterator[bytes]) -> None:
+        await self._large_cleanup.aclose()
+        await self._large_cleanup.enter_async_context(self.site.load.large_seals)
+        self._large = await self._large_cleanup.enter_async_context(large.rendered(order, pages))
+
     async def read(self, shape: type) -> None:
         """Take the body as that shape, with its `input` encoded."""
         limits.check_size("the body", self.request.content_length or 0, BODY_BYTES)
@@ -91,7 +100,7 @@ class Exchange:
 
     async def reply(self, body: bytes, media: str) -> None:
         self.hold(len(body))
-        self.response.content_length = len(body)
+        self.response.content_length = len(body) + (self._large.size - len(large.MARK) if self._large else 0)
         await self.begin(media)
         await self.write(body)
 
@@ -100,8 +109,20 @@ class Exchange:
         await self.response.prepare(self.request)
 
     async def write(self, data: bytes) -> None:
+        self.between_writes = False
+        if self._large:
+            before, _, data = data.partition(large.MARK)
+            await self._write(before)
+            async for chunk in self._large.chunks():
+                await self._write(chunk)
+            self._large = None
+            await self._large_cleanup.aclose()
+        await self._write(data, is_last=True)
+        self.between_writes = True
+        self.allow(ANSWER_S, Unavailable(_STUCK))
+
+    async def _write(self, data: bytes, is_last: bool = False) -> None:
         for start in range(0, len(data), CHUNK_BYTES):
             self.allow(UNREAD_S, Unavailable("cut off for not reading"))
-            self.between_writes = start + CHUNK_BYTES >= len(data)
+            self.between_writes = is_last and start + CHUNK_BYTES >= len(data)
             await self.response.write(data[start : start + CHUNK_BYTES])
-        self.allow(ANSWER_S, Unavailable(_STUCK))

@@ -15,6 +15,7 @@ INLINE_BYTES = 4 << 10  # converting more than this is left to a thread
 LARGE_BYTES = 256 << 10  # and more than this to another, so that a seal never queues behind an export
 THREAD_BODY_BYTES = 32 << 10  # a larger body is left to another process
 DETAILS = 2  # contributor lists being read at once; their size is not known until they are here
+LARGE_SEALS = 2  # being rendered or sent at once, each by a process of its own
 
 T = TypeVar("T")
 
@@ -23,6 +24,7 @@ class Load:
     def __init__(self) -> None:
         self.held_bytes = 0
         self.details = asyncio.Semaphore(DETAILS)
+        self.large_seals = asyncio.Semaphore(LARGE_SEALS)
         self._usual, self._large = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
         self.parser, self._piping = bodies.Parser(), ThreadPoolExecutor(1)
 

@@ -3,24 +3,26 @@
 import contextlib
 import re
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from msgspec import Raw
 from msgspec.json import encode
 from msgspec.structs import asdict
 
 from tallyhouse import limits
-from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound, Unavailable
+from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
 from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.rounds.replicated import pages
+from tallyhouse.web import large
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import PAGE
 from tallyhouse.wire.api import Forward
-from tallyhouse.wire.calls import FindKey, ReadDetail, ReadSeals, Seals, Submit, new_request
+from tallyhouse.wire.calls import FindKey, ReadDetail, ReadPage, ReadSeals, Seals, Submit, new_request
 from tallyhouse.wire.link import decoder
 
 KEEP_ALIVE_S = 10.0
@@ -73,7 +75,9 @@ async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
 async def explain_seal(x: Exchange) -> bytes:
     """What became of every seat of a round, and when its results arrived."""
     job = await find(x)
-    return await _seal(x, job, x.path.round, 0.0, lambda seal: encode(explain(seal, job.spec)))
+    return await _seal(
+        x, job, x.path.round, 0.0, lambda seal: encode(explain(seal, job.spec)), with_value=False
+    )
 
 
 @on_job
@@ -85,7 +89,9 @@ async def list_contributors(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def export_seal(x: Exchange, job: JobInfo) -> bytes:
     """A round with all that `tallyhouse verify` needs. Contributors that have expired are left out."""
-    seal = await _seal(x, job, x.path.round, 0.0, lambda seal: seal)
+    seal = await _seal(x, job, x.path.round, 0.0, lambda seal: seal, with_value=False)
+    if seal.is_stored_apart:
+        return await _export_large(x, job, seal)
 
     def render(detail: Detail | None = None) -> bytes:
         return encode(export(seal, job.spec.aggregate, detail))
@@ -131,19 +137,57 @@ def event(name: str, json: bytes) -> bytes:
 
 
 def _json(seal: SealRecord, job: JobInfo) -> bytes:
-    return encode(summary(seal, job.spec.aggregate))
+    return large.MARK if seal.is_stored_apart else encode(summary(seal, job.spec.aggregate))
+
+
+async def _export_large(x: Exchange, job: JobInfo, seal: SealRecord) -> bytes:
+    order = large.Order(seal, job.spec.aggregate, as_export=True)
+    if x.query.contributors:
+        with contextlib.suppress(Expired):
+            order.detail = await _detail(x, job, True, lambda detail: detail)
+    await _render_large(x, job, order)
+    return large.MARK
+
+
+async def _render_large(x: Exchange, job: JobInfo, order: large.Order) -> None:
+    async def read(page: int) -> bytes:
+        call = ReadPage(job=job.id, round=order.seal.round, page=page)
+        body: bytes = decoder(bytes).decode(await x.ask(Forward(shard=job.shard, call=call, local=True)))
+        return body
+
+    await x.render_large(order, pages.read_all(read))
 
 
 async def _page(
-    x: Exchange, job: JobInfo, after: int, limit: int, wait: float, render: Callable[[Seals], T]
+    x: Exchange,
+    job: JobInfo,
+    after: int,
+    limit: int,
+    wait: float,
+    render: Callable[[Seals], T],
+    with_value: bool = True,
 ) -> T:
+    """The page ends with its first seal whose result is stored apart, which `x` renders by itself."""
     raw = await x.ask(
         Forward(shard=job.shard, call=ReadSeals(job=job.id, after=after, limit=limit, wait=wait))
     )
-    return await x.convert(len(raw), lambda: render(decoder(Seals).decode(raw)))
+    page: Seals = await x.convert(len(raw), lambda: decoder(Seals).decode(raw))
+    for count, seal in enumerate(page.seals if with_value else [], 1):
+        if seal.is_stored_apart:
+            page = Seals(page.seals[:count], page.ended and count == len(page.seals))
+            await _render_large(x, job, large.Order(seal, job.spec.aggregate))
+            break
+    return await x.site.load.convert(len(raw), lambda: render(page))
 
 
-async def _seal(x: Exchange, job: JobInfo, round: int, wait: float, render: Callable[[SealRecord], T]) -> T:
+async def _seal(
+    x: Exchange,
+    job: JobInfo,
+    round: int,
+    wait: float,
+    render: Callable[[SealRecord], T],
+    with_value: bool = True,
+) -> T:
     def first(page: Seals) -> T:
         if page.seals:
             return render(page.seals[0])
@@ -151,16 +195,22 @@ async def _seal(x: Exchange, job: JobInfo, round: int, wait: float, render: Call
             raise JobClosed(f"job {job.name!r} was closed before round {round} could open")
         raise NotFound(f"round {round} of {job.name!r} has not sealed")
 
-    return await _page(x, job, round - 1, 1, wait, first)
+    return await _page(x, job, round - 1, 1, wait, first, with_value)
 
 
-async def _detail(x: Exchange, job: JobInfo, values: bool, render: Callable[[Detail], Any]) -> bytes:
+async def _detail(x: Exchange, job: JobInfo, values: bool, render: Callable[[Detail], T]) -> T:
     """It is read from this node's own replica if that has it, which spares the leader."""
+
+    def convert(raw: bytes) -> T:
+        detail: Detail = decoder(Detail).decode(raw)
+        if values and (len(raw) > DETAIL_BYTES or (detail.values and detail.values.is_stored_apart)):
+            raise TooLarge(
+                f"with its values the list is over the limit of {DETAIL_BYTES:,} bytes; "
+                "`tallyhouse job export` has no such limit"
+            )
+        return render(detail)
+
     call = ReadDetail(job=job.id, round=x.path.round, values=values)
     async with x.site.load.details:
         raw = await x.ask(Forward(shard=job.shard, call=call, local=True))
-        if values:
-            what = "with its values (`tallyhouse job export` has no such limit), the list"
-            limits.check_size(what, len(raw), DETAIL_BYTES)
-        body: bytes = await x.convert(len(raw), lambda: render(decoder(Detail).decode(raw)))
-    return body
+        return await x.convert(len(raw), lambda: convert(raw))

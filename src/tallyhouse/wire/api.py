@@ -18,6 +18,7 @@ from tallyhouse.wire.calls import (
     FindKey,
     ReadClock,
     ReadDetail,
+    ReadPage,
     ReadSeals,
     ReplicaStatus,
     Submit,
@@ -29,7 +30,9 @@ IDLE_BEAT_S = 1.0
 SILENT_S = 0.15
 
 Role = Literal["worker", "reader", "submitter", "admin"]
-Forwarded = Submit | SubmitMany | FindKey | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ReadClock
+Forwarded = (
+    Submit | SubmitMany | FindKey | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ReadPage | ReadClock
+)
 
 
 class OpenJob(Call, kw_only=True):
@@ -50,7 +53,7 @@ class Forward(Call, kw_only=True):
 
     shard: int
     call: Forwarded
-    local: bool = False  # ReadSeals and ReadDetail: try this node's own replica before the leader
+    local: bool = False  # for reads of history: try this node's own replica before the leader
     resent: bool = False  # an earlier attempt may have taken effect, so Overloaded could be untrue
 
 

@@ -123,6 +123,13 @@ class ReadDetail(JobCall, kw_only=True):
     values: bool = False
 
 
+class ReadPage(JobCall, kw_only=True):
+    """bytes: one page of the values of a sealed round that has them stored apart. As for ReadDetail."""
+
+    round: int
+    page: int
+
+
 class ReadClock(Call, kw_only=True):
     """float: the shard's clock as the call arrives."""
 
@@ -168,6 +175,7 @@ ShardCall = (
     | DescribeJob
     | ReadSeals
     | ReadDetail
+    | ReadPage
     | ListJobs
     | Recall
     | AbandonGaps

@@ -117,6 +117,7 @@ class Update(Notice):
     pace: float = 0.0  # seconds between the leader's entries; results may gather for about as long
     hurry: list[tuple[int, bytes, float]] = []  # each slow round's key, unanswered seats and start
     tick: float | None = None  # when to send the next report, with news or without; the leader waits for it
+    grant: tuple[int, int] | None = None  # bytes of bulky results that the next report may carry: fresh, late
 
 
 class RoundSeats(Struct, array_like=True, gc=False):
@@ -164,6 +165,7 @@ class Report(Notice):
     more: bool = False  # other rounds have changed too, and come next
     supply: list[tuple[Need, Supply]] = []  # those that changed
     dropped: list[Need] = []  # whose supply it no longer counts, such as a version with no workers left
+    wanted_bytes: tuple[int, int] = 0, 0  # of bulky results that wait for a grant: fresh, late
 
 
 class LiveWorkers(Notice):

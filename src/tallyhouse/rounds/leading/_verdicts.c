@@ -28,11 +28,11 @@ typedef struct {
 } Item;
 
 typedef struct {
-    PyObject *sheets, *sealing, *known, *route, *judge, *errors, *spares;
+    PyObject *sheets, *sealing, *known, *route, *judge, *errors;
     double clock;
-    char *end;       /* of the runs written so far */
-    uint64_t target; /* the round that took the last receipt, */
-    Load load;       /* and what it would hold after this entry */
+    char *end;        /* of the runs written so far */
+    uint64_t target;  /* the round that took the last receipt, */
+    Load fresh, late; /* and what it would hold after this entry */
 } Batch;
 
 static PyTypeObject *sheet_type;
@@ -100,12 +100,11 @@ static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, 
         if (item->result->seat < sheet->fanout)
             __builtin_prefetch(cells_of(sheet) + item->result->seat);
     for (Item *item = items; item < items + count && !PyErr_Occurred(); item++) {
-        uint32_t seat = item->result->seat, outcome;
+        uint32_t seat = item->result->seat, outcome, told;
         if (seat >= sheet->fanout) {
             outcome = NOT_OFFERED;
-        } else if ((outcome = told_before(sheet, item->result))) {
-            if (outcome == SECOND_SEAT)
-                append_new(batch->spares, Py_BuildValue("(KI)", (unsigned long long)item->result->origin, seat));
+        } else if ((told = told_before(sheet, item->result))) {
+            outcome = told;
         } else if (goes == AGAIN || seen[seat / 8] >> seat % 8 & 1) {
             outcome = AGAIN;
         } else {
@@ -163,14 +162,14 @@ static void check_workers(const RoundResults *sheet, Item *items, size_t count) 
     PyMem_Free(table);
 }
 
-/* Late work gets only half of a round's bytes, so that it cannot crowd out fresh work. */
+/* Late work has room of its own, half as large, so that it takes none from fresh work. */
 static bool has_room(const RoundResults *target, Load load, size_t more_bytes, bool late) {
-    if (late && load.late >= target->late_room)
+    if (late && load.count >= target->late_room)
         return false;
     Py_ssize_t share = late ? 2 : 1, size = load.blob_bytes + more_bytes;
-    if (more_bytes && size * share > target->blob_room)
+    if (size * share > target->blob_room)
         return false;
-    return !target->growth || (size + (load.fresh + load.late + 1) * target->growth) * share <= target->result_room;
+    return !target->growth || (size + (load.count + 1) * target->growth) * share <= target->result_room;
 }
 
 static void check_room(Batch *batch, uint64_t origin, uint32_t receipt, Item *items, size_t count) {
@@ -181,14 +180,15 @@ static void check_room(Batch *batch, uint64_t origin, uint32_t receipt, Item *it
         return;
     }
     if (batch->target != key)
-        batch->target = key, batch->load = target->load;
+        batch->target = key, batch->fresh = target->fresh, batch->late = target->late;
     bool late = key != origin;
+    Load *load = late ? &batch->late : &batch->fresh;
     for (Item *item = items; item < items + count; item++) {
         if (!would_count(item))
             continue;
-        if (has_room(target, batch->load, blob_bytes(item), late)) {
-            ++*(late ? &batch->load.late : &batch->load.fresh);
-            batch->load.blob_bytes += blob_bytes(item);
+        if (has_room(target, *load, blob_bytes(item), late)) {
+            load->count++;
+            load->blob_bytes += blob_bytes(item);
         } else {
             *item->outcome = late ? LATE_SHARE : ROUND_FULL;
         }
@@ -370,10 +370,10 @@ static PyObject *decide(PyObject *module, PyObject *args) {
         return NULL;
     BUFFER(items);
     PyObject *replies = PyList_New(0);
-    batch.errors = PyList_New(0), batch.spares = PyList_New(0);
-    if (replies && batch.errors && batch.spares && list_items(reports, &items, replies) == 0)
+    batch.errors = PyList_New(0);
+    if (replies && batch.errors && list_items(reports, &items, replies) == 0)
         runs = decide_all(&batch, (Item *)items.data, items.size / sizeof(Item));
-    return Py_BuildValue("(NNNN)", replies, runs, batch.errors, batch.spares);
+    return Py_BuildValue("(NNN)", replies, runs, batch.errors);
 }
 
 static PyMethodDef functions[] = {

@@ -13,5 +13,5 @@ def decide(
     judge: Callable[[int, bytes], int],
     clock: float,
     /,
-) -> tuple[list[bytes], bytes, list[tuple[int, int, bytes]], list[tuple[int, int]]]:
+) -> tuple[list[bytes], bytes, list[tuple[int, int, bytes]]]:
     """As verdict_rules.decide. `known` has some of `route`'s answers, by job and origin, to save the call."""

@@ -34,6 +34,11 @@ class Session:
     supply: dict[Need, Supply] = field(default_factory=dict)
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
     unread_inputs: list[tuple[int, int]] = field(default_factory=list)  # an update's serial, and bytes
+    fresh_bytes: int = 0  # of bulky results for which it wants a grant,
+    late_bytes: int = 0
+    granted: int = 0  # and for which it has one that it has yet to answer
+    granted_at: float = -math.inf
+    granted_in: int = 0  # that update's serial
 
     @property
     def number(self) -> int:
@@ -59,6 +64,9 @@ class Session:
         self.known_at = max(self.known_at, min(clock, report.known_at))
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
+        self.fresh_bytes, self.late_bytes = report.wanted_bytes
+        if report.applied >= self.granted_in:
+            self.granted = 0
         for need, supply in report.supply:
             self.promised.pop(need, None)
             self.supply[need] = supply
@@ -66,6 +74,10 @@ class Session:
             del self.supply[need]
         if self.unread_inputs:
             self.unread_inputs = [sent for sent in self.unread_inputs if sent[0] > report.applied]
+
+    def grant(self, fresh_bytes: int, late_bytes: int, clock: float) -> None:
+        self.next_update.grant = fresh_bytes, late_bytes
+        self.granted, self.granted_at, self.granted_in = fresh_bytes + late_bytes, clock, self.updates + 1
 
     def offers(self, need: Need) -> Supply:
         """The workers of a gateway that is closing are on their way to others."""

@@ -17,6 +17,7 @@ from tallyhouse.rounds.leading import capacity
 from tallyhouse.rounds.leading.admission import Admission
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Name, Session
+from tallyhouse.rounds.leading.grants import Grants
 from tallyhouse.rounds.leading.hurry import slow_at
 from tallyhouse.rounds.leading.offers import Offers, Orders
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
@@ -72,6 +73,7 @@ class Leader:
         self._schedule = Schedule(machine.jobs)
         self._admission = Admission(machine.jobs, self.fleet, self._must_wait)
         self._pacer = Pacer(machine, surroundings, clock)
+        self._grants = Grants()
         self._review_jobs()
         self._reports: deque[tuple[Session, Report]] = deque()
         self._commands: deque[tuple[Command, Reply]] = deque()
@@ -88,7 +90,7 @@ class Leader:
         self.sessions.attach(gateways, clock)
 
     def report(self, name: Name, report: Report, clock: float) -> bool:
-        """Returns whether its session has been replaced, so that the gateway is now due an update."""
+        """Returns whether the gateway may now be due an update: for a new session, or with a grant."""
         session = self.sessions[name]
         if not self.sessions.hear(session, report, clock):
             return session.lost
@@ -100,7 +102,7 @@ class Leader:
         may_admit = report.supply and self._admission.has_jobs
         if report.results or report.rounds or may_admit or self.sessions.takeover_ends:
             self._next_look = 0.0
-        return False
+        return any(report.wanted_bytes)
 
     def check_room(self, new: JobSpec, old: JobSpec | None, shards: int) -> None:
         jobs = [job.spec for job in self._machine.jobs.values() if not job.ended]
@@ -123,6 +125,7 @@ class Leader:
 
     def updates(self, clock: float) -> list[tuple[Name, Update]]:
         """While rounds are open each gateway gets one now and then, since it dates its reports by them."""
+        self._grants.give(self.sessions, sum(len(report.blobs) for _, report in self._reports), clock)
         stale_at = clock - IDLE_BEAT_S if self.rounds.by_key else -math.inf
         due = [session for session in self.sessions if session.update or session.updated_at < stale_at]
         updates = [(session.name, session.take_update(clock)) for session in due]
@@ -244,7 +247,8 @@ class Leader:
                 entry.names |= report.names
         if not taken:
             return
-        verdicts = decide(self._machine, [report for _, report in taken], self._routes, entry.clock)
+        reports, stopwatch = [report for _, report in taken], self._surroundings.stopwatch
+        verdicts = decide(self._machine, reports, self._routes, self._tending.sealing, stopwatch, entry.clock)
         entry.runs, entry.errors = verdicts.runs, verdicts.errors
         self.rounds.settle(verdicts.runs)
         pending.outcomes = list(zip([session for session, _ in taken], verdicts.outcomes, strict=True))

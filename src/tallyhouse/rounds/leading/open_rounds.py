@@ -30,6 +30,7 @@ class OpenRound:
     slow_at: float = math.inf  # when to hurry its workers
     quorum_at: float | None = None  # when it first had its quorum
     look_at: float = math.inf
+    worked_at: float = 0.0  # when its seal was last worked on
     lacks: Need | None = None  # the workers of which it could last have used more
 
 

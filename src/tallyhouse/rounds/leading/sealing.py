@@ -1,41 +1,48 @@
 """When a round closes, and what its seal says."""
 
-import hashlib
 import math
 
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
-from tallyhouse.model._packing import pack
 from tallyhouse.model.outcome import BLAMELESS, Code
 from tallyhouse.model.seal import ClosedBy, SealRecord, Status, digest_of
+from tallyhouse.rounds.leading.combining import Combined
 from tallyhouse.rounds.leading.labels import Labels
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.sheets import Contributions, contributions
+from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import Sealed, job_of
 
 
-def why_close(machine: Machine, open_round: OpenRound, labels: Labels, entry: Entry) -> ClosedBy | None:
-    round_, clock = open_round.round, entry.clock
+def why_close(open_round: OpenRound, labels: Labels, clock: float, is_decided: bool) -> ClosedBy | None:
+    round_ = open_round.round
     spec = round_.spec
     if clock >= round_.due:
         return "deadline"
     if spec.close == "deadline":
         return None
-    fresh, owed = labels.fresh.bit_count(), labels.owed.bit_count()
-    if fresh < spec.floor_count:
+    if is_decided:
+        return "decided"
+    if labels.fresh.bit_count() < quorum_of(open_round, labels):
         return "exhausted" if labels.fresh | labels.failed == open_round.seats.seats else None
     if spec.close == "decided":
-        if spec.aggregate.decided(_held(machine, round_.key, entry).values, spec.fanout - fresh):
-            return "decided"
-        return None if owed else "quorum"
-    if fresh < spec.quorum_count(fresh + owed):
-        return None
+        return None if labels.owed else "quorum"
     if open_round.quorum_at is None:
         open_round.quorum_at = clock
-    return "quorum" if clock >= open_round.quorum_at + spec.grace or not owed else None
+    return "quorum" if clock >= open_round.quorum_at + spec.grace or not labels.owed else None
+
+
+def quorum_of(open_round: OpenRound, labels: Labels) -> int:
+    """A round needs every result that it had to refuse for its size, so after one it is never complete.
+
+    The values refused are the largest or the slowest, so the rest are no fair sample.
+    """
+    fresh = labels.fresh.bit_count()
+    usual = open_round.round.spec.quorum_count(fresh + labels.owed.bit_count())
+    refused = open_round.seats.refused_for_size & labels.failed
+    return max(usual, fresh + refused.bit_count()) if refused else usual
 
 
 def closes_by(open_round: OpenRound, clock: float) -> float:
@@ -45,27 +52,17 @@ def closes_by(open_round: OpenRound, clock: float) -> float:
     return min(at for at in (round_.due, graced, math.inf) if at > clock)
 
 
-def add_seal(
-    cluster: str,
-    machine: Machine,
-    open_round: OpenRound,
-    labels: Labels,
-    entry: Entry,
-    cause: ClosedBy,
-    wall_time: float,
+def draft_seal(
+    cluster: str, machine: Machine, open_round: OpenRound, labels: Labels, entry: Entry, cause: ClosedBy
 ) -> SealRecord:
-    """Seal a round in this entry, as it will stand once the entry's own contributions are applied."""
+    """What a seal says of its seats. `combining.combine` adds what comes of its values."""
     round_, seats = open_round.round, open_round.seats
     spec = round_.spec
-    people, values, arrivals = _held(machine, round_.key, entry)
     fresh, owed = labels.fresh.bit_count(), labels.owed.bit_count()
-    assert fresh == sum(arrivals)
-    quorum = spec.quorum_count(fresh + owed)
+    quorum = quorum_of(open_round, labels)
     status: Status = "complete" if fresh >= quorum else "partial" if fresh >= spec.floor_count else "short"
-    result = spec.aggregate.combine(values, spec.fanout - fresh) if people else None
-    named = spec.aggregate.workers(result) if result else []
     failures = ((code, failed & labels.failed) for code, failed in sorted(seats.failures.items()))
-    seal = SealRecord(
+    return SealRecord(
         cluster=cluster,
         job=machine.jobs[job_of(round_.key)].name,
         job_id=job_of(round_.key),
@@ -82,27 +79,30 @@ def add_seal(
         silent=labels.silent.bit_count(),
         failed=labels.failed.bit_count(),
         unoffered=labels.unoffered.bit_count(),
-        late=len(values.kind) - fresh,
+        late=0,
         started=round_.started + round_.stood_still,
-        elapsed=entry.clock - round_.started,
+        elapsed=0.0,
         deadline=float(spec.deadline),
         skipped=round_.skipped,
         eligible=round_.eligible,
-        arrivals=arrivals,
+        arrivals=[],
         zones=_count_by_zone(open_round, labels),
         failures={Code(code).reason: failed.bit_count() for code, failed in failures if failed},
         errors=round_.errors_with(entry.errors.get(round_.key, [])),
-        result=result,
-        names={worker: entry.names.get(worker) or machine.names.get(worker)[0] for worker in named},
-        contributors=hashlib.sha256(people).digest(),
+        result=None,
+        names={},
+        contributors=b"",
         version=round_.version or None,
         waiting=labels.waiting.bit_count(),
         unknown=labels.unknown.bit_count(),
         retried=seats.retried.bit_count(),
-        sealed_at=wall_time,
     )
+
+
+def add_seal(combined: Combined, round_: Round, entry: Entry, wall_time: float) -> SealRecord:
+    seal = replace(combined.seal, elapsed=entry.clock - round_.started, sealed_at=wall_time)
     force_setattr(seal, "digest", digest_of(seal))
-    entry.contributors.append(pack(people))
+    entry.contributors.append(combined.contributors)
     entry.seals.append(seal)
     return seal
 
@@ -118,10 +118,6 @@ def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_e
     if seal.fresh and failures:
         sealed.failure = Code(max(failures, key=lambda code: failures[code].bit_count())).reason
     return sealed
-
-
-def _held(machine: Machine, key: int, entry: Entry) -> Contributions:
-    return contributions(machine.sheets[key], key, entry.runs)
 
 
 def _count_by_zone(open_round: OpenRound, labels: Labels) -> dict[str, list[int]]:

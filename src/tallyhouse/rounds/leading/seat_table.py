@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, SIZE_REFUSALS, Code
 from tallyhouse.rounds.leading.labels import Evidence
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.replicated._sheet import RoundResults
@@ -23,7 +23,7 @@ from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, unpack
 from tallyhouse.wire.mesh import RoundSeats
 
-FINAL_FAILURES = Code.ABSTAINED, Code.TOO_LARGE, Code.ROUND_FULL  # another worker would fare no better
+FINAL_FAILURES = Code.ABSTAINED, *SIZE_REFUSALS  # another worker would fare no better
 
 
 @dataclass(slots=True)
@@ -52,8 +52,8 @@ class SeatTable:
     def __init__(self, fanout: int, attempts: int) -> None:
         self.seats = bitmaps.every(fanout)
         self.shares: dict[int, Share] = {}  # by session number
-        self.fresh = self.failed = self.failed_for_good = 0
-        self.failures: dict[int, Bitmap] = {}  # each failed seat under the code of its first failure
+        self.fresh = self.failed = self.failed_for_good = self.refused_for_size = 0
+        self.failures: dict[int, Bitmap] = {}  # each failed seat under its first code, or one for its size
         self._attempts = attempts
         self._retries: list[Bitmap] = []  # item n has the seats that were dealt again more than n times
         self._unsent = self.seats  # sure not to have reached a worker since their last attempt was counted
@@ -79,7 +79,11 @@ class SeatTable:
         if outcome < FIRST_CODE:
             self.fresh |= seats
         elif outcome <= LAST_FAILURE:
-            self.failures[outcome] = self.failures.get(outcome, 0) | seats & ~self.failed
+            moved = seats & ~self.refused_for_size if outcome in SIZE_REFUSALS else 0
+            if moved:
+                self.failures = {code: others & ~moved for code, others in self.failures.items()}
+                self.refused_for_size |= moved
+            self.failures[outcome] = self.failures.get(outcome, 0) | seats & ~self.failed | moved
             self.failed |= seats
             if outcome in FINAL_FAILURES:
                 self.failed_for_good |= seats

@@ -3,12 +3,14 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from tallyhouse.rounds.leading.allowance import Stopwatch
 from tallyhouse.rounds.leading.gateways import Name
 
 
 @dataclass(slots=True)
 class Surroundings:
     is_gone: Callable[[Name], bool]  # whether a silent gateway is beyond the other replicas' reach too
+    stopwatch: Stopwatch = lambda: 0.0
     blocked: str = ""  # why no round may open
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock

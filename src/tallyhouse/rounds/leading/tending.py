@@ -1,12 +1,16 @@
 """Looks at each open round that needs it: labels its seats, then seals it or deals the seats that wait."""
 
 import math
+from collections.abc import Generator
 from dataclasses import dataclass, field
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading import sealing
 from tallyhouse.rounds.leading.admission import Demand
+from tallyhouse.rounds.leading.allowance import STEP_S, Allowance
+from tallyhouse.rounds.leading.ballots import Ballots
+from tallyhouse.rounds.leading.combining import Combined, combine
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.hurry import hurry
 from tallyhouse.rounds.leading.labels import Labels
@@ -22,6 +26,7 @@ from tallyhouse.wire.mesh import Sealed, job_of
 
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_SEALS = 500
+ENTRY_SEALING_S = 3 * STEP_S  # however many jobs have seals to work out
 RELOOK_S = 0.02  # at a round whose labels may change with no news of its own,
 RELOOK_ROUNDS = 200  # and as long again for each so many open rounds, which bounds the work
 
@@ -53,6 +58,14 @@ class Tending:
             Need, dict[int, None]
         ] = {}  # the rounds that could use more workers than there are
         self._able: dict[Need, int] = {}  # how many there were for those
+        self._ballots: dict[int, Ballots] = {}  # by round
+        self._sealing: dict[int, tuple[Labels, Generator[bytes, None, Combined]]] = {}  # begun, by round
+        self._allowance = Allowance(surroundings.stopwatch)  # this entry's
+
+    @property
+    def sealing(self) -> set[int]:
+        """The rounds that may take no more results."""
+        return set(self._sealing)
 
     def start(self, open_round: OpenRound, clock: float) -> Orders:
         """A new round's seats are dealt at once. Its opening stands for that deal in the log."""
@@ -67,7 +80,7 @@ class Tending:
     def tend(self, entry: Entry) -> Tended:
         """Adds seals to the entry, and what the log must know of seats."""
         self._notice_new_workers()
-        tended = Tended()
+        tended, self._allowance = Tended(), Allowance(self._surroundings.stopwatch)
         for open_round in self._rounds.take_due(entry.clock):
             key = open_round.round.key
             while key in self._rounds.by_key and key not in tended.sealed and key not in tended.orders:
@@ -97,15 +110,17 @@ class Tending:
     def _look(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
         """Returns whether it sealed the round."""
         round_, offers, clock = open_round.round, self._offers, entry.clock
+        if round_.key in self._sealing:
+            return self._go_on_sealing(open_round, entry, tended)
         is_in_time = clock < round_.due
         if open_round.need.version == UNDECIDED and is_in_time:
             offers.decide_version(open_round)
         labels = offers.labels(open_round)
         wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
         tries = offers.with_workers(open_round, labels, wanted_again) if wanted_again else 0
-        if self._try_to_seal(open_round, labels, tries, entry, tended):
+        if self._begin_sealing(open_round, labels, tries, entry, tended):
             self._forget(open_round)
-            return True
+            return self._go_on_sealing(open_round, entry, tended)
         if is_in_time:
             undealt = (labels.waiting | tries) & ~open_round.seats.queued
             if undealt and (orders := offers.deal(open_round, undealt)):
@@ -119,7 +134,7 @@ class Tending:
         )
         return False
 
-    def _try_to_seal(
+    def _begin_sealing(
         self, open_round: OpenRound, labels: Labels, tries: Bitmap, entry: Entry, tended: Tended
     ) -> bool:
         """Seats that are about to be tried again count as owed, unless the round can do without them."""
@@ -131,21 +146,59 @@ class Tending:
             if tries
             else labels
         )
-        cause = sealing.why_close(self._machine, open_round, hoped, entry)
+        is_decided = self._is_decided(open_round, labels, entry)
+        if is_decided is None:
+            self._rounds.look_again(open_round, clock)
+            return False
+        cause = sealing.why_close(open_round, hoped, clock, is_decided)
         if cause is None:
             return False
         if self._sessions.expects_results(round_.due, clock):
             self._rounds.look_again(open_round, clock + TAKEOVER_STEP_S)
             return False
-        if len(entry.seals) >= ENTRY_SEALS or tended.result_bytes > ENTRY_BYTES:
-            self._rounds.look_again(open_round, clock)
+        if not self._has_room(open_round, entry, tended):
             return False
-        wall_time = clock - self._surroundings.phase
-        seal = sealing.add_seal(self._cluster, self._machine, open_round, labels, entry, cause, wall_time)
-        job = self._machine.jobs[job_of(round_.key)]
+        draft = sealing.draft_seal(self._cluster, self._machine, open_round, labels, entry, cause)
+        self._sealing[round_.key] = labels, combine(draft, self._machine, entry)
+        self._ballots.pop(round_.key, None)
+        return True
+
+    def _is_decided(self, open_round: OpenRound, labels: Labels, entry: Entry) -> bool | None:
+        """Whether its job closes rounds so, and its votes are. None if the count needs another step."""
+        round_, fresh = open_round.round, labels.fresh.bit_count()
+        spec, key = round_.spec, round_.key
+        if spec.close != "decided" or fresh < spec.floor_count or entry.clock >= round_.due:
+            return False
+        if key not in self._ballots:
+            self._ballots[key] = Ballots(round_, self._machine.sheets[key])
+        return self._ballots[key].are_decided(entry.runs, spec.fanout - fresh, self._allowance)
+
+    def _has_room(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
+        """Whether this entry may work on its seal. If not, it goes ahead of those that had a turn."""
+        is_full = len(entry.seals) >= ENTRY_SEALS or tended.result_bytes > ENTRY_BYTES
+        is_long = self._allowance.total_s >= ENTRY_SEALING_S
+        if is_full or is_long or not self._allowance.has_time(job_of(open_round.round.key)):
+            self._rounds.look_again(open_round, open_round.worked_at)
+            return False
+        return True
+
+    def _go_on_sealing(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
+        """Returns whether the seal is done, and in the entry."""
+        key = open_round.round.key
+        if not self._has_room(open_round, entry, tended):
+            return False
+        labels, pieces = self._sealing[key]
+        open_round.worked_at = entry.clock
+        combined = self._allowance.advance(job_of(key), pieces)
+        if combined is None:
+            self._rounds.look_again(open_round, entry.clock)
+            return False
+        del self._sealing[key]
+        seal = sealing.add_seal(combined, open_round.round, entry, entry.clock - self._surroundings.phase)
+        job = self._machine.jobs[job_of(key)]
         is_last = job.ended and seal.round == job.opened and not job.queue
-        tended.sealed[round_.key] = sealing.tell_gateways(open_round, labels, seal, is_last)
-        tended.result_bytes += len(seal.result or b"")
+        tended.sealed[key] = sealing.tell_gateways(open_round, labels, seal, is_last)
+        tended.result_bytes += len(seal.result or b"") + sum(map(len, seal.names.values()))
         return True
 
     def _follow(self, open_round: OpenRound, labels: Labels, unmet: Bitmap, clock: float) -> None:

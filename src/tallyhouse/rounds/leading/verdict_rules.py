@@ -103,22 +103,22 @@ class Batch:
 def decide(batch: Batch, results: list[Result]) -> tuple[bytes, list[Sample]]:
     """Sets each result's outcome. Returns the runs to log, and samples of what failed seats.
 
-    Origins go from the newest down, so a round takes its fresh results before any late ones.
+    Origins go from the newest down, so a job's fresh results are judged before its late ones.
     """
     by_origin = defaultdict(list)
     for result in results:
         by_origin[result.origin].append(result)
-    loads: dict[int, Load] = {}  # what each round would hold after this entry
+    late_loads: dict[int, Load] = {}  # what each round would hold of late work after this entry
     runs, errors = [], []
     for origin, some in sorted(by_origin.items(), reverse=True):
-        decide_origin(batch, origin, some, loads)
+        decide_origin(batch, origin, some, late_loads)
         if origin in batch.rounds:
             runs += runs_of(batch, origin, some)
             errors += [] if batch.rounds[origin].sealed else error_samples(some)
     return b"".join(map(pack_run, runs)), errors
 
 
-def decide_origin(batch: Batch, origin: int, results: list[Result], loads: dict[int, Load]) -> None:
+def decide_origin(batch: Batch, origin: int, results: list[Result], late_loads: dict[int, Load]) -> None:
     """Starts from where the origin's results would go, and takes away what may not go there."""
     goes = route(batch, origin)
     for result in results:
@@ -129,8 +129,9 @@ def decide_origin(batch: Batch, origin: int, results: list[Result], loads: dict[
     if is_receipt(goes):
         check_workers(batch.rounds[origin], results)
         target = target_of(origin, goes)
-        load = loads.setdefault(target, replace(batch.rounds[target].load))
-        check_room(batch.terms[target], load, results, late=target != origin)
+        held, late = batch.rounds[target], target != origin
+        load = late_loads.setdefault(target, replace(held.late)) if late else replace(held.fresh)
+        check_room(batch.terms[target], load, results, late)
 
 
 def route(batch: Batch, origin: int) -> int:
@@ -215,21 +216,18 @@ def check_room(target: Terms, load: Load, results: list[Result], late: bool) -> 
             result.outcome = Code.LATE_SHARE if late else Code.ROUND_FULL
             continue
         load.blob_bytes += result.value_bytes
-        if late:
-            load.late += 1
-        else:
-            load.fresh += 1
+        load.count += 1
 
 
 def has_room(target: Terms, load: Load, more_bytes: int, late: bool) -> bool:
-    """Late work may fill a round only to half of its bytes, so that it cannot crowd out fresh work."""
-    if late and load.late >= target.late_room:
+    """Late work has room of its own, half as large, so that it takes none from fresh work."""
+    if late and load.count >= target.late_room:
         return False
     share = 0.5 if late else 1
     blob_bytes = load.blob_bytes + more_bytes
-    if more_bytes and blob_bytes > share * target.blob_room:
+    if blob_bytes > share * target.blob_room:
         return False
-    result_bytes = blob_bytes + (load.fresh + load.late + 1) * target.growth
+    result_bytes = blob_bytes + (load.count + 1) * target.growth
     return not target.growth or result_bytes <= share * target.result_room
 
 

@@ -10,22 +10,32 @@ from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading import _verdicts
+from tallyhouse.rounds.leading.allowance import Allowance, Stopwatch
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import ERROR_SAMPLES, UNDECIDED, Round
-from tallyhouse.wire.mesh import Report, round_key
+from tallyhouse.wire.mesh import Report, job_of, round_key
 
 
 class Verdicts(NamedTuple):
     outcomes: list[bytes]  # for each report: 32 bits a result
     runs: bytes  # all that is to be logged
     errors: dict[int, list[str]]  # samples, for open rounds that want more
-    spares: list[tuple[int, int]]  # second seats that were answered again, by round
 
 
 Routes = dict[int, dict[int, int]]  # destinations, by job and origin. Drop a job's whenever it changes.
 
 
-def decide(machine: Machine, reports: list[Report], known: Routes, clock: float) -> Verdicts:
+def decide(
+    machine: Machine,
+    reports: list[Report],
+    known: Routes,
+    sealing: set[int],
+    stopwatch: Stopwatch,
+    clock: float,
+) -> Verdicts:
+    """`sealing` has the rounds whose seals were begun in earlier entries."""
+    allowance = Allowance(stopwatch)
+
     def route(key: int) -> int:
         if origin := machine.rounds.get(key):
             goes = known.setdefault(key >> 32, {})[key] = int(destination(machine, origin))
@@ -34,15 +44,18 @@ def decide(machine: Machine, reports: list[Report], known: Routes, clock: float)
         return Code.RETIRED if job is None or key & 0xFFFFFFFF <= job.retired else Code.UNKNOWN
 
     def judge(key: int, blob: bytes) -> int:
-        return fault_in(machine.rounds[key].spec.aggregate, blob)
+        if not allowance.has_time(job_of(key)):
+            return Code.AGAIN
+        began = stopwatch()
+        fault = fault_in(machine.rounds[key].spec.aggregate, blob)
+        allowance.charge(job_of(key), began)
+        return fault
 
     if len(known) > len(machine.jobs):  # some are of jobs that have been forgotten
         known.clear()
     batches = tuple([(report.results, report.blobs) for report in reports])
-    outcomes, runs, failures, spares = _verdicts.decide(
-        machine.sheets, set(), batches, known, route, judge, clock
-    )
-    return Verdicts(outcomes, runs, _error_samples(machine, failures), spares)
+    outcomes, runs, failures = _verdicts.decide(machine.sheets, sealing, batches, known, route, judge, clock)
+    return Verdicts(outcomes, runs, _error_samples(machine, failures))
 
 
 def _error_samples(machine: Machine, failures: list[tuple[int, int, bytes]]) -> dict[int, list[str]]:

@@ -5,21 +5,34 @@
 #include "runs.h"
 #include <structmember.h>
 
+/* With no view of it, a large buffer grows by moving pages and not by copying them. */
+static int make_room(RoundResults *sheet, Py_ssize_t size) {
+    if (sheet->accepted_bytes && Py_REFCNT(sheet->accepted_runs) == 1) {
+        if (_PyBytes_Resize(&sheet->accepted_runs, size) < 0)
+            Py_FatalError("out of memory");
+        return 0;
+    }
+    PyObject *larger = PyBytes_FromStringAndSize(NULL, size);
+    if (!larger)
+        return -1;
+    memcpy(PyBytes_AS_STRING(larger), PyBytes_AS_STRING(sheet->accepted_runs), sheet->accepted_bytes);
+    Py_SETREF(sheet->accepted_runs, larger);
+    return 0;
+}
+
 /* Accepted runs are only added at the end, so whoever has a view of them sees no change. */
 static int accept_run(RoundResults *sheet, const Run *run) {
     Py_ssize_t size = sheet->accepted_bytes + run_bytes(run);
     if (size > PyBytes_GET_SIZE(sheet->accepted_runs)) {
         Py_ssize_t usual = sheet->fanout * sizeof(Row) * 5 / 4;
-        PyObject *larger = PyBytes_FromStringAndSize(NULL, Py_MAX(usual, size * 2));
-        if (!larger)
+        if (make_room(sheet, Py_MAX(usual, size * 2)) < 0)
             return -1;
-        memcpy(PyBytes_AS_STRING(larger), PyBytes_AS_STRING(sheet->accepted_runs), sheet->accepted_bytes);
-        Py_SETREF(sheet->accepted_runs, larger);
     }
     memcpy(PyBytes_AS_STRING(sheet->accepted_runs) + sheet->accepted_bytes, run, run_bytes(run));
     sheet->accepted_bytes = size;
-    *(run->outcome == (uint32_t)run->origin ? &sheet->load.fresh : &sheet->load.late) += run->count;
-    sheet->load.blob_bytes += run->blob_bytes;
+    Load *load = run->outcome == (uint32_t)run->origin ? &sheet->fresh : &sheet->late;
+    load->count += run->count;
+    load->blob_bytes += run->blob_bytes;
     return 0;
 }
 
@@ -52,6 +65,10 @@ static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keyword
 static PyObject *sheet_accepted_runs(RoundResults *sheet, void *unused) {
     OWNED all = PyMemoryView_FromObject(sheet->accepted_runs);
     return all ? PySequence_GetSlice(all, 0, sheet->accepted_bytes) : NULL;
+}
+
+static PyObject *sheet_blob_bytes(RoundResults *sheet, void *unused) {
+    return PyLong_FromSsize_t(sheet->fresh.blob_bytes + sheet->late.blob_bytes);
 }
 
 static PyObject *sheet_seal(RoundResults *sheet, PyObject *unused) {
@@ -89,7 +106,11 @@ static PyMemberDef members[] = {
     {0},
 };
 
-static PyGetSetDef properties[] = {{"accepted_runs", (getter)sheet_accepted_runs}, {0}};
+static PyGetSetDef properties[] = {
+    {"accepted_runs", (getter)sheet_accepted_runs},
+    {"blob_bytes", (getter)sheet_blob_bytes},
+    {0},
+};
 
 static PyMethodDef methods[] = {
     {"seal", (PyCFunction)sheet_seal, METH_NOARGS},
@@ -307,7 +328,19 @@ static PyObject *seats_by_outcome(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(found);
 }
 
+static PyObject *rounds_given_blobs(PyObject *module, PyObject *args) {
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "y*", &runs))
+        return NULL;
+    OWNED keys = PyList_New(0);
+    for (const Run *run = NULL; keys && (run = next_run(&runs, run));)
+        if (run->blob_bytes && append_new(keys, PyLong_FromUnsignedLongLong(target_of(run->origin, run->outcome))) < 0)
+            return NULL;
+    return PyErr_Occurred() ? NULL : Py_NewRef(keys);
+}
+
 static PyMethodDef functions[] = {
+    {"rounds_given_blobs", rounds_given_blobs, METH_VARARGS},
     {"record", record, METH_VARARGS},
     {"gather", gather, METH_VARARGS},
     {"seats_by_outcome", seats_by_outcome, METH_VARARGS},

@@ -23,6 +23,9 @@ class RoundResults:
     @property
     def accepted_runs(self) -> memoryview:
         """The runs that this round counts, fresh and late."""
+    @property
+    def blob_bytes(self) -> int:
+        """Of the values in those runs."""
     def seal(self) -> None:
         """Let go of the accepted runs."""
     def ledger(self, number: int, /) -> bytes:
@@ -41,3 +44,6 @@ def seats_by_outcome(runs: bytes, wanted: dict[int, Any], /) -> list[tuple[int, 
 
     Seat s is bit s of `int.from_bytes(bitmap, "little")`.
     """
+
+def rounds_given_blobs(runs: bytes, /) -> list[int]:
+    """For each run that holds blobs, the key of the round that counts it."""

@@ -9,8 +9,8 @@ from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
-from tallyhouse.model.seal import Detail, KeptValues, SealRecord
-from tallyhouse.rounds.replicated import _sheet, records
+from tallyhouse.model.seal import VALUES_APART, Detail, SealRecord
+from tallyhouse.rounds.replicated import _sheet, pages, records
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Open, Skip
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
@@ -44,12 +44,16 @@ class Machine:
         self.clock, self.jobs.format = entry.clock, entry.format
         self._store_names(self.names.tell(entry.names, self.clock))
         _sheet.record(self.sheets, entry.runs)
+        has_pages = entry.format > 1
+        for key in _sheet.rounds_given_blobs(entry.runs) if has_pages else ():
+            for page in pages.take_filled(self.open[key], self.sheets[key]):
+                self._store(*page)
         for key, errors in entry.errors.items():
             self.open[key].errors = self.open[key].errors_with(errors)
         for key, seats in entry.seats.items():
             self._log_seats(self.open[key], seats)
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
-            self._seal(seal, contributors)
+            self._seal(seal, contributors, has_pages)
         for skip in entry.skips:
             self._skip(skip)
         for opening in entry.opens:
@@ -83,13 +87,17 @@ class Machine:
             round_.version = seats.version
             round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
 
-    def _seal(self, seal: SealRecord, contributors: bytes) -> None:
+    def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool) -> None:
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
         kept = None
-        if spec.keep_values:
-            values = contributions(sheet, round_.key).values
-            kept = KeptValues(values.kind.tobytes(), values.word.tobytes(), values.blobs)
+        kept_apart = has_pages and pages.keeps_values_apart(round_, sheet)
+        if kept_apart:
+            kept = VALUES_APART
+        elif spec.keep_values:
+            kept = contributions(round_.key, sheet.accepted_runs).kept_values()
+        for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, self.clock):
+            self._store(*page)
         job.retire_at = max(job.retire_at, self.clock, self._needed_until(round_, seal))
         job.late_until = max(job.late_until, round_.expires)
         heapq.heappush(self.retiring, (job.retire_at, round_.key))

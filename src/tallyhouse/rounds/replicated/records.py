@@ -51,6 +51,14 @@ def ledger_key(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"l", number)
 
 
+def pages_prefix(job: int, number: int) -> bytes:
+    return _KEY.pack(job, b"p", number)
+
+
+def page_key(job: int, number: int, page: int) -> bytes:
+    return pages_prefix(job, number) + page.to_bytes(2)
+
+
 def label_key(job: int, label: bytes) -> bytes:
     return job.to_bytes(4) + label
 
@@ -79,8 +87,8 @@ def is_seal(key: bytes) -> bool:
 def round_of(record: Record) -> int | None:
     """The sealed round that a job's record describes. A ledger is about deliveries, and describes none."""
     match record.key[4:5]:
-        case b"s" | b"d":
-            return int.from_bytes(record.key[5:])
+        case b"s" | b"d" | b"p":
+            return int.from_bytes(record.key[5:9])
         case b"k" | b"r":
             return label_decoder.decode(record.body).round
     return None

@@ -56,10 +56,9 @@ class SeatOutcome(NamedTuple):
 
 @dataclass
 class Load:
-    """What a round has accepted."""
+    """What a round has accepted of fresh work, or of late work."""
 
-    fresh: int = 0
-    late: int = 0
+    count: int = 0
     blob_bytes: int = 0
 
 
@@ -69,7 +68,8 @@ class RoundResults:
     seats: dict[int, SeatOutcome] = field(default_factory=dict)
     others: dict[tuple[int, int], int] = field(default_factory=dict)  # further outcomes, by seat and worker
     accepted_runs: list[Run] = field(default_factory=list)  # fresh and late, until the seal
-    load: Load = field(default_factory=Load)
+    fresh: Load = field(default_factory=Load)
+    late: Load = field(default_factory=Load)
     sealed: bool = False
 
     def seal(self) -> None:
@@ -136,11 +136,9 @@ def _note_outcome(origin: RoundResults, seat: int, new: SeatOutcome) -> None:
 
 def _accept(target: RoundResults, run: Run) -> None:
     target.accepted_runs.append(run)
-    target.load.blob_bytes += sum(len(row.blob) for row in run.rows)
-    if run.target == run.origin:
-        target.load.fresh += len(run.rows)
-    else:
-        target.load.late += len(run.rows)
+    load = target.fresh if run.target == run.origin else target.late
+    load.count += len(run.rows)
+    load.blob_bytes += sum(len(row.blob) for row in run.rows)
 
 
 def gather(
@@ -177,3 +175,8 @@ def seats_by_outcome(runs: bytes, wanted: Container[int]) -> list[tuple[int, int
             bitmap = sum(1 << row.seat for row in run.rows)
             found.append((run.origin, run.outcome, bitmap.to_bytes((bitmap.bit_length() + 7) // 8, "little")))
     return found
+
+
+def rounds_given_blobs(runs: bytes) -> list[int]:
+    """For each run that holds blobs, the key of the round that counts it."""
+    return [run.target for run in unpack_runs(runs) if run.target and any(row.blob for row in run.rows)]

@@ -33,7 +33,7 @@ typedef struct PACKED {
 } Person; /* model.seal.CONTRIBUTOR, and a ledger's row */
 
 typedef struct {
-    Py_ssize_t fresh, late, blob_bytes;
+    Py_ssize_t count, blob_bytes;
 } Load;
 
 typedef struct {
@@ -42,7 +42,7 @@ typedef struct {
     Py_ssize_t accepted_bytes;
     Py_ssize_t fanout;
     bool sealed;
-    Load load; /* of the accepted runs */
+    Load fresh, late; /* of the accepted runs */
     double started, deadline, expires, low, high;
     Py_ssize_t late_room, blob_room, result_room, growth;
     PyObject *passed;

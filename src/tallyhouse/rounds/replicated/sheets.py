@@ -1,6 +1,7 @@
 """Makes a round's sheet of results, and reads contributions back out of runs."""
 
 import math
+from collections.abc import Generator
 from typing import NamedTuple
 
 import numpy as np
@@ -9,11 +10,13 @@ from msgspec import Struct
 from tallyhouse import limits
 from tallyhouse.aggregates import Values
 from tallyhouse.model.job import share_of
-from tallyhouse.model.seal import CONTRIBUTOR
+from tallyhouse.model.seal import CONTRIBUTOR, KeptValues
 from tallyhouse.rounds.replicated._sheet import RoundResults, gather
 from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.values import BLOB
 
 SEAT_OUTCOME = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
+GATHER_BYTES = 4 * limits.MIB  # of values, in one piece
 
 
 class Image(Struct, array_like=True):
@@ -31,6 +34,9 @@ class Contributions(NamedTuple):
     values: Values
     arrivals: list[int]
 
+    def kept_values(self) -> KeptValues:
+        return KeptValues(self.values.kind.tobytes(), self.values.word.tobytes(), self.values.blobs)
+
 
 def new_sheet(round_: Round, image: Image, cells: bytes) -> RoundResults:
     spec, aggregate = round_.spec, round_.spec.aggregate
@@ -46,14 +52,27 @@ def image_of(sheet: RoundResults) -> Image:
     return Image(dict(sheet.others), sheet.accepted_runs)
 
 
-def contributions(sheet: RoundResults, key: int, runs: bytes = b"") -> Contributions:
-    """What a round holds, with its share of runs that have yet to be recorded."""
-    people, kinds, words, blobs, arrivals = gather(key, sheet.accepted_runs, runs, 0, limits.ROUND_BYTES)
+def contributions(key: int, runs: bytes | memoryview, more_runs: bytes = b"") -> Contributions:
+    """What a round counts of these runs."""
+    return _read(key, runs, more_runs, len(runs) + len(more_runs))
+
+
+def gathering(key: int, runs: memoryview, more_runs: bytes) -> Generator[bytes, None, Contributions]:
+    """The same in pieces, as an aggregate's `pieces` are, since copying a full round's values takes long."""
+    found = _read(key, runs, more_runs, GATHER_BYTES)
+    blobs, count = found.values.blobs, found.values.kind.tobytes().count(BLOB)
+    while len(blobs) < count:
+        yield b""
+        blobs += gather(key, runs, more_runs, len(blobs), GATHER_BYTES)[3]
+    return found
+
+
+def _read(key: int, runs: bytes | memoryview, more_runs: bytes, room_bytes: int) -> Contributions:
+    people, kinds, words, blobs, arrivals = gather(key, runs, more_runs, 0, room_bytes)
     rows, kind, word = (
         np.frombuffer(people, CONTRIBUTOR),
         np.frombuffer(kinds, "u1"),
         np.frombuffer(words, "<u8"),
     )
-    return Contributions(
-        people, Values(kind, word, rows["worker"], rows["origin"], rows["seat"], blobs), arrivals
-    )
+    values = Values(kind, word, rows["worker"], rows["origin"], rows["seat"], blobs)
+    return Contributions(people, values, arrivals)

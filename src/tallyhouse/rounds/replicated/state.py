@@ -124,6 +124,7 @@ class Round(Struct, array_like=True):
     seats: SeatLog | bytes = b""  # as last logged, until the seal; see Entry.seats
     version: str | None = ANY_VERSION  # of its workers; None is that of a handler that states no version
     stood_still: float = 0.0  # the shard's clock had, for this long in all, when it opened
+    pages: int = 0  # of its values that are in history already
 
     @property
     def number(self) -> int:
