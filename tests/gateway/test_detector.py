@@ -2,6 +2,7 @@ from random import Random
 
 import numpy as np
 
+from tallyhouse.liveness import _detector
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.wire.worker import BEAT_S
 
@@ -81,3 +82,18 @@ def test_workers_that_missed_a_beat_are_live_but_not_prompt():
     fleet.silent = 3
     assert fleet.run(0.4) == 100
     assert fleet.detector.prompt(100).tolist() == [False] * 3 + [True] * 97
+
+
+def test_the_native_passes_agree_with_their_plain_statements():
+    rng = np.random.default_rng(0)
+    for _ in range(200):
+        heard, (connected, live) = rng.uniform(8.8, 10, 50), rng.random((2, 40)) < 0.8
+        silence, (overdue_s, other_s) = 10 - heard[:40], rng.uniform(0, 1, 2)
+        overdue, alive = silence > overdue_s, np.empty(40, bool)
+        counts = live, live & overdue & (silence < other_s), connected & overdue & (silence < 1)
+        assert _detector.count(heard, connected, live, 10, overdue_s, other_s, 1) == tuple(map(sum, counts))
+        _detector.judge(heard, connected, live, alive, 10, overdue_s, other_s)
+        assert (alive == connected & (~overdue | live & (silence <= other_s))).all()
+        gaps = np.frombuffer(_detector.hear(heard, np.flatnonzero(live), 10, overdue_s, 1))
+        assert gaps.tolist() == silence[live & overdue & (silence < 1)].tolist()
+        assert ((heard[:40] == 10) == live).all()

@@ -1,4 +1,4 @@
-"""Judges which of a gateway's workers are silent.
+"""Judges which of a gateway's or a relay's workers are silent.
 
 Workers are short-lived, so the margin for a late beat is learned from all of them together. One worker's
 silence is given a few beats. Many silences at once confirm each other, and are believed after one,
@@ -7,6 +7,7 @@ provided that someone else is heard meanwhile: a gateway that hears nobody suspe
 
 import numpy as np
 
+from tallyhouse.liveness import _detector
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.worker import BEAT_S
 
@@ -28,23 +29,23 @@ class Detector:
         self._stall_s, self._crowd_least = stall_s, crowd_least
         self.heard = np.zeros(connections)
         self.margin = FIRST_MARGIN_S
-        self._lateness: list[Column] = []
+        self._gaps = bytearray()  # doubles: the late beats since the margin was last learned
         self.current_at = 0.0  # the last verdict that rested on recent frames only
         self._looked = self._unsure_until = self._blind_until = self._heard_any = 0.0
 
-    def hear(self, connections: Column, now: float) -> None:
-        gaps = now - self.heard[connections]
-        self.heard[connections] = now
+    def hear(self, connections: Column | bytes, now: float) -> None:
+        """The connections' numbers have 64 bits."""
         if len(connections):
             self._heard_any = now
         if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
-            self.heard[connections] = now - CAP_S + 1.5 * BEAT_S
-            return
-        self._lateness.append(gaps[(gaps > BEAT_S) & (gaps < CAP_S)])  # an outage says nothing about jitter
+            _detector.hear(self.heard, connections, now - CAP_S + 1.5 * BEAT_S, 0, 0)
+        else:  # an outage says nothing about jitter
+            self._gaps += _detector.hear(self.heard, connections, now, BEAT_S, CAP_S)
 
     def judge(self, connected: Column, live: Column, now: float) -> Column:
         """Who is live now. Call it only once everything that had arrived by `now` has been heard."""
-        self._learn()
+        if len(self._gaps) >= 8 * SAMPLES:
+            self._learn()
         if now - self._looked > self._stall_s:
             self._unsure_until = now + BEAT_S  # whatever stalled us may have stalled them
         if now - self._looked > LONG_STALL_S:
@@ -52,17 +53,20 @@ class Detector:
         if now > self._blind_until:
             self.current_at = now
         self._looked = now
-        silence = now - self.heard[: len(connected)]
-        overdue = silence > min(CAP_S, BEAT_S + self.margin)
-        crowd = max(self._crowd_least, CROWD_SHARE * np.count_nonzero(live))
-        due_since_any = silence < now - self._heard_any + BEAT_S
-        if now - self._heard_any > self.margin and np.count_nonzero(live & overdue & due_since_any) >= crowd:
+        overdue_s = min(CAP_S, BEAT_S + self.margin)
+        deaf_s = now - self._heard_any
+        # A missed beat is unconfirmed if nobody at all has been heard since it was due.
+        living, unconfirmed, lately = _detector.count(
+            self.heard, connected, live, now, overdue_s, deaf_s + BEAT_S, CAP_S
+        )
+        crowd = max(self._crowd_least, CROWD_SHARE * living)
+        if deaf_s > self.margin and unconfirmed >= crowd:
             self._unsure_until = now + DEAF_S
         patience = CAP_S if now < self._unsure_until else min(CAP_S, LONE_BEATS * BEAT_S + self.margin)
-        lately = np.count_nonzero(connected & overdue & (silence < CAP_S))
         if now >= self._unsure_until and lately >= crowd:
             patience = 0.0
-        alive: Column = connected & (~overdue | (live & (silence <= patience)))
+        alive = np.empty(len(live), bool)
+        _detector.judge(self.heard, connected, live, alive, now, overdue_s, patience)
         return alive
 
     def prompt(self, connections: int) -> Column:
@@ -71,10 +75,8 @@ class Detector:
         return prompt
 
     def _learn(self) -> None:
-        gaps = np.concatenate([np.zeros(0), *self._lateness])
-        self._lateness = [gaps]
-        if len(gaps) >= SAMPLES:
-            self._lateness = []
-            rank = len(gaps) * 9 // 10
-            wanted = LEAST_MARGIN_S + 2 * (float(np.partition(gaps, rank)[rank]) - BEAT_S)
-            self.margin += (wanted - self.margin) * (0.2 if wanted > self.margin else 0.05)
+        gaps, self._gaps = np.frombuffer(self._gaps), bytearray()
+        rank = len(gaps) * 9 // 10
+        gaps.partition(rank)
+        wanted = LEAST_MARGIN_S + 2 * (float(gaps[rank]) - BEAT_S)
+        self.margin += (wanted - self.margin) * (0.2 if wanted > self.margin else 0.05)

@@ -14,7 +14,7 @@ typedef struct {
     double written;
     int64_t kept_bytes;
     uint16_t given, done_at_join;
-    uint8_t greeted, welcomed, ready, filled;
+    uint8_t greeted, welcomed, filled;
 } Worker;
 
 /* A worker's dict of kept tasks, or NULL with an exception. */
@@ -186,14 +186,16 @@ static PyObject *collect(PyObject *module, PyObject *args) {
 }
 
 static PyObject *describe(PyObject *module, PyObject *args) {
-    BORROWED(workers); BORROWED(done); BORROWED(draining); BORROWED(live); BORROWED(heard); BORROWED(states);
+    BORROWED(workers); BORROWED(done); BORROWED(draining); BORROWED(ready); BORROWED(live); BORROWED(heard);
+    BORROWED(states);
     Py_ssize_t top;
     double now;
-    if (!PyArg_ParseTuple(args, "ny*y*y*y*y*w*d", &top, &workers, &done, &draining, &live, &heard, &states, &now))
+    if (!PyArg_ParseTuple(args, "ny*y*y*y*y*y*w*d", &top, &workers, &done, &draining, &ready, &live, &heard, &states, &now))
         return NULL;
     size_t most = COUNT(workers, Worker);
     REQUIRE((size_t)top <= most && COUNT(done, uint16_t) == most && COUNT(heard, double) == most);
-    REQUIRE((size_t)draining.len == most && (size_t)live.len == most && COUNT(states, WorkerState) == most);
+    REQUIRE((size_t)draining.len == most && ready.len == draining.len && live.len == draining.len);
+    REQUIRE(COUNT(states, WorkerState) == most);
     int changed = 0;
     long long kept_bytes = 0;
     for (Py_ssize_t number = 0; number < top; number++) {
@@ -203,7 +205,7 @@ static PyObject *describe(PyObject *module, PyObject *args) {
             double silence = (now - AT(heard, double, number)) * SILENCE_UNITS_PER_S;
             state.done = AT(done, uint16_t, number) - worker->done_at_join;
             state.silence = silence > 0 ? Py_MIN(silence, UINT8_MAX) : 0;
-            state.flags = WELCOMED | (worker->ready ? READY : 0) | (AT(live, uint8_t, number) ? LIVE : 0) |
+            state.flags = WELCOMED | (AT(ready, uint8_t, number) ? READY : 0) | (AT(live, uint8_t, number) ? LIVE : 0) |
                           (AT(draining, uint8_t, number) ? DRAINING : 0);
         }
         changed |= state.done != last->done || state.flags != last->flags;

@@ -50,6 +50,7 @@ def describe(
     workers: Column,
     done: Column,
     draining: Column,
+    ready: Column,
     live: Column,
     heard: Column,
     states: bytearray,

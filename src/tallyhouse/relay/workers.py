@@ -45,7 +45,6 @@ WORKER = np.dtype(
         ("done_at_join", "u2"),  # a gateway counts a worker's finished tasks from its JOIN
         ("greeted", "?"),
         ("welcomed", "?"),
-        ("ready", "?"),  # it has answered its first welcome
         ("filled", "u1"),  # outcomes in its box
     ],
     align=True,
@@ -70,7 +69,9 @@ class Workers:
         self.counters: Counter[str] = Counter()
         self.live = np.zeros(size, bool)
         self._rows = np.zeros(size, WORKER)
-        self._greeted, self._welcomed, self._ready = (self._rows[n] for n in ("greeted", "welcomed", "ready"))
+        self._greeted, self._welcomed = self._rows["greeted"], self._rows["welcomed"]
+        self._ready = np.zeros(size, bool)  # it has answered its first welcome
+        self._unready: set[int] = set()  # greeted, and has not
         self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
         self._everyone = np.ones(size, bool)
         self._boxes = np.zeros(size * _tasks.BOX_BYTES, "u1")
@@ -114,13 +115,15 @@ class Workers:
     def receive(self, reads: Spans, now: float) -> None:
         """All that had arrived by `now`, with each connection at most once. Also judges who is live."""
         heard, rests = self._take(reads, self._streams.between_frames, now)
-        if rests:
+        if rests.table:
             whole = Spans.of([(number, self._split(number, data)) for number, data in rests])
             heard += self._take(whole, self._everyone, now)[0]
-        numbers = np.frombuffer(heard, np.intp)
+        if self._unready:
+            answered = self._unready.intersection(memoryview(heard).cast("q"))
+            self._ready[list(answered)] = True
+            self._unready -= answered
         top = self.numbers.top
-        self._ready[numbers] = self._greeted[numbers]
-        self._detector.hear(numbers, now)
+        self._detector.hear(heard, now)
         self.live[:top] = self._detector.judge(self._ready[:top], self.live[:top], now)
         if now - self._looked > STALL_S:
             self._doubted_until = now + STALL_S
@@ -130,7 +133,7 @@ class Workers:
         """Each worker's WORKER_STATE, and before that whether a gateway would act on a change in them."""
         top, heard = self.numbers.top, self._detector.heard
         changed, self.kept_bytes = _tasks.describe(
-            top, self._rows, self._done, self._draining, self.live, heard, self._states, now
+            top, self._rows, self._done, self._draining, self._ready, self.live, heard, self._states, now
         )
         if self.kept_bytes > limits.RELAY_KEPT_BYTES:
             largest = int(self._rows["kept_bytes"].argmax())
@@ -253,6 +256,7 @@ class Workers:
         self._streams.trust(number)
         self.hellos[number].identity = welcome.identity
         self._greeted[number] = True
+        self._unready.add(number)
         self._detector.heard[number] = self.stirred_at = now
         return b""
 
@@ -282,4 +286,5 @@ class Workers:
         self.hellos.pop(number, None)
         self._tasks[number] = {}
         self._rows[number] = self._done[number] = 0
-        self.live[number] = self._draining[number] = False
+        self._unready.discard(number)
+        self.live[number] = self._ready[number] = self._draining[number] = False
