@@ -69,6 +69,20 @@ def test_a_stalled_gateway_is_left_in_150_ms_with_every_seat_and_result():
     assert not new.gateway.roster.busy_slots(slice(None)).any()
 
 
+def test_a_gateway_that_keeps_falling_behind_keeps_its_relays():
+    machine = Machine()
+    machine.ask(1, 4, deadline=30)
+    node = machine.active
+    for stall_s in 0.08, 0.1, 0.12, 0.14, 0.18, 0.22, 0.3, 0.3:
+        machine.down = b""
+        machine.until(lambda: machine.down)
+        node.stalled = True
+        machine.run(stall_s)
+        node.stalled = False
+        machine.run(0.02)
+    assert machine.active is node and not machine.relay.links.counters
+
+
 def test_a_cancelled_task_is_not_held_after_a_switch():
     machine = Machine()
     tasks, old, new = machine.ask(1, 4), machine.active, machine.standby

@@ -265,9 +265,9 @@ static PyObject *flush(PyObject *module, PyObject *args) {
     BORROWED(links); BORROWED(members); BORROWED(boxes); BORROWED(filled);
     PyObject *outboxes;
     int prompt;
-    double tick, gather, busy_s, idle_s, now, next = INFINITY;
-    if (!PyArg_ParseTuple(args, "w*y*O!y*w*p(dd)(dd)d", &links, &members, &PyList_Type, &outboxes, &boxes, &filled, &prompt,
-                          &tick, &gather, &busy_s, &idle_s, &now))
+    double tick, gather, busy_s, idle_s, allowance_s, now, next = INFINITY;
+    if (!PyArg_ParseTuple(args, "w*y*O!y*w*p(dd)(ddd)d", &links, &members, &PyList_Type, &outboxes, &boxes, &filled, &prompt,
+                          &tick, &gather, &busy_s, &idle_s, &allowance_s, &now))
         return NULL;
     REQUIRE(COUNT(members, Members) == COUNT(links, Link) && (size_t)PyList_GET_SIZE(outboxes) <= COUNT(links, Link));
     REQUIRE(COUNT(boxes, Box) == (size_t)filled.len);
@@ -286,11 +286,11 @@ static PyObject *flush(PyObject *module, PyObject *args) {
             append(&data, PyByteArray_AS_STRING(outbox), PyByteArray_GET_SIZE(outbox));
             if (PyByteArray_Resize(outbox, 0)) return NULL;
             add_header(&data, sizeof(Pulse), PULSE, 0);
-            append(&data, &(Pulse){now, tick - link->transit, gather, within}, sizeof(Pulse));
+            append(&data, &(Pulse){now, tick - link->transit, gather, within + allowance_s}, sizeof(Pulse));
             add_span(&table, link->connection, start, data.size);
             link->written = now;
         }
-        next = fmin(next, link->written + within);
+        next = Py_MIN(next, link->written + within);
     }
     return Py_BuildValue("y#y#d", BYTES(table), BYTES(data), next);
 }

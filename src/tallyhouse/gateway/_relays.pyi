@@ -55,11 +55,12 @@ def flush(
     filled: Column,
     prompt: bool,
     tick_and_gather_s: tuple[float, float],
-    busy_and_idle_s: tuple[float, float],
+    pulses_s: tuple[float, float, float],
     now: float,
     /,
 ) -> tuple[bytes, bytes, float]:
     """One span for each link that has frames waiting or is due a pulse: its outcomes, those frames, a PULSE.
 
+    `pulses_s` is the time between pulses on a busy link, that on an idle one, and what to add to a promise.
     If `prompt`, outcomes alone are worth a write. Returns Spans' fields, and when a link is next due.
     """

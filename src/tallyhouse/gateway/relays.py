@@ -26,6 +26,11 @@ from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
 LAG_S = 0.1  # past the time that a relay promised, its link lags
+# A gateway that has lately been late with its pulses promises less, or its relays would all leave it, and the
+# greetings would make the next one late too.
+USUAL_LATENESS_S = 0.03
+MOST_ALLOWANCE_S = 0.4
+LATENESS_HALF_LIFE_S = 2.0
 
 LINK = np.dtype(
     [
@@ -72,6 +77,7 @@ class Relays:
         self._routes = np.zeros(numbers.limit, ROUTE)
         self._flags = np.zeros(numbers.limit, "u1")  # from each relayed worker's last WORKER_STATE
         self.is_relayed = np.zeros(numbers.limit, bool)
+        self._lateness_s = self._flushed = 0.0
         self._gone: list[int] = []  # relayed connections whose numbers are to be given back
         self._gone_links: list[int] = []
 
@@ -190,7 +196,10 @@ class Relays:
     def flush(self, boxes: Column, filled: Column, rhythm: Rhythm, now: float) -> Spans:
         """At most one write for each link. While the shards are busy, outcomes wait for other frames."""
         prompt = rhythm.gather_s < wire.BUSY_GATHER_S
-        pulses_s = wire.BUSY_PULSE_S, wire.IDLE_PULSE_S
+        remembered_s = self._lateness_s * 0.5 ** ((now - self._flushed) / LATENESS_HALF_LIFE_S)
+        self._lateness_s = min(max(remembered_s, now - self.due_at - USUAL_LATENESS_S), MOST_ALLOWANCE_S)
+        self._flushed = now
+        pulses_s = wire.BUSY_PULSE_S, wire.IDLE_PULSE_S, min(2 * self._lateness_s, MOST_ALLOWANCE_S)
         table, data, self.due_at = _relays.flush(
             self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, pulses_s, now
         )

@@ -66,7 +66,7 @@ class Links:
         wake_at = min(active.give_up_at, standby.give_up_at)
         if standby.node is None:
             return wake_at
-        switch_at = active.heard + active.within + self._patience_s
+        switch_at = self._switch_at(active, standby)
         if self._pinged < switch_at - PING_S:
             return min(wake_at, switch_at - PING_S)
         return min(wake_at, switch_at if standby.heard >= self._pinged else math.inf, self._pinged + PING_S)
@@ -130,10 +130,14 @@ class Links:
             self.standby = Link(dial, now + CONNECT_S + dial.patience_s, [self._hello])
             self.to_open.append(self.standby)
 
+    def _switch_at(self, active: Link, standby: Link) -> float:
+        """A standby that promises less than usual is lagging too, and is no better a home."""
+        return active.heard + active.within + self._patience_s + max(0.0, standby.within - IDLE_PULSE_S)
+
     def _watch(self, active: Link, standby: Link, now: float) -> None:
         if now - self._switched > CALM_S:
             self._patience_s = LEAST_PATIENCE_S
-        switch_at = active.heard + active.within + self._patience_s
+        switch_at = self._switch_at(active, standby)
         if now < switch_at - PING_S:
             return
         answered = switch_at - PING_S <= self._pinged <= standby.heard and now - standby.heard < ANSWER_S
