@@ -52,7 +52,7 @@ FACTS = {
         *equal(relay, "LINK JOIN LEAVE STATE ROWS PING TELL OFFERS ANSWERS PULSE"),
         *equal(relay, "WELCOMED READY LIVE DRAINING LONGEST_PROMISE_S"),
         f"SILENCE_UNITS_PER_S == {round(1 / relay.SILENCE_UNIT_S)} && LINK_OFFERS >= {dispatch.STACK}",
-        *laid_out("StateHead", packed(relay.STATE_HEAD), "stamp within busy"),
+        *laid_out("StateHead", packed(relay.STATE_HEAD), "stamp echo within busy"),
         *laid_out("WorkerState", packed(relay.WORKER_STATE), "done silence flags"),
         *laid_out("OfferHead", packed(relay.OFFER_HEAD), "size due_ms"),
         *laid_out("Pulse", packed(relay.PULSE_BODY), "clock tick gather within"),

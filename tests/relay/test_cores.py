@@ -83,6 +83,30 @@ def test_a_gateway_that_keeps_falling_behind_keeps_its_relays():
     assert machine.active is node and not machine.relay.links.counters
 
 
+def test_a_link_that_turns_idle_is_not_taken_for_silent():
+    machine = Machine()
+    for number in range(1, 6):
+        machine.finish(machine.ask(number, 4))
+        machine.active.answer(number)
+        machine.run(1)
+    assert not machine.relay.links.counters
+
+
+def test_a_seat_whose_task_was_lost_with_its_link_is_given_back():
+    machine = Machine()
+    machine.ask(1, 4, wait_s=0.2)
+    node = machine.active
+    machine.frozen.add("relay")
+    assert not machine.ask(2, 4, wait_s=0.02)
+    node.hang_up(*node.links)
+    machine.run(0.02)
+    assert (node.seats(1, "unsure"), node.seats(1, "returned")) == (EVERY_SEAT, [])
+    assert (node.seats(2, "offered"), node.seats(2, "returned")) == ([], EVERY_SEAT)
+    assert node.live() == 4  # until the next gateway has had time to count them
+    machine.run(0.8)
+    assert node.live() == 0
+
+
 def test_a_cancelled_task_is_not_held_after_a_switch():
     machine = Machine()
     tasks, old, new = machine.ask(1, 4), machine.active, machine.standby

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from tallyhouse.config.profile import RELAY_VARIABLE, Profile
 from tallyhouse.errors import Invalid, Unauthorized, Unavailable
-from tallyhouse.wire.worker import Welcome
+from tallyhouse.wire.worker import DRAIN, Hello, Welcome
+from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, Moved
+from tests.worker.scripted import frames, tasks, welcome
 
 NODES = {"a": "10.0.0.1:7000", "b": "10.0.0.2:7000", "c": "10.0.0.3:7000"}
 WELCOME = Welcome(identity=b"i", worker=1, node="a", nodes=NODES)
@@ -42,6 +44,18 @@ def test_a_relay_that_passes_probes_and_gives_no_welcome_is_tried_ever_less_ofte
         dialer.welcomed(WELCOME)
         tries += 1
     assert 5 < tries < 15
+
+
+def test_a_returning_worker_stops_its_offers_and_takes_those_on_their_way():
+    core = WorkerCore(Hello(protocol=1, token="", name="w", handlers=[]), lambda _: None)
+    core.connect(1)
+    core.receive(welcome(), 0)
+    core.return_to_relay(0)
+    assert frames(core.flush(0))[0][0] == DRAIN
+    started, _ = core.receive(tasks(1), 0.01)
+    assert len(started) == 1 and not core.hangup
+    core.flush(core.wake_at)
+    assert core.hangup.nodes == [RELAY]
 
 
 def test_only_the_nodes_can_refuse_a_worker_for_good():

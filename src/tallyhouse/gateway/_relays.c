@@ -13,7 +13,7 @@
 #define LONGEST_TRANSIT_S 0.5
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 
-typedef struct { double transit, promised, written; uint16_t connection, top; uint8_t busy; } Link;
+typedef struct { double transit, promised, acknowledged, written, pulse_by; uint16_t connection, top; uint8_t busy; } Link;
 typedef struct { uint16_t connections[LINK_WORKERS]; } Members;
 typedef struct { uint32_t serial; uint16_t link, number; } Route;
 
@@ -39,6 +39,7 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     link->transit = took < link->transit ? took : link->transit + (took - link->transit) * TRANSIT_GAIN;
     double sent = fmin(head.stamp, intake->now); /* or a little later */
     link->promised = sent + link->transit + head.within;
+    link->acknowledged = head.echo;
     link->busy = head.busy != 0;
     const WorkerState *states = (const WorkerState *)(payload + sizeof head);
     for (size_t number = 0; number < header.count; number++) {
@@ -278,8 +279,10 @@ static PyObject *flush(PyObject *module, PyObject *args) {
         REQUIRE(PyByteArray_Check(outbox));
         if (!link->connection) continue;
         double within = link->busy ? busy_s : idle_s;
-        /* Idle links are written a little early, so that they come to share wake-ups. */
-        int due = PyByteArray_GET_SIZE(outbox) || now >= link->written + (link->busy ? within : 0.8 * within);
+        /* A link that has turned idle still has its last promise to keep. One that was idle is written a little
+         * early, so that idle links come to share wake-ups. */
+        link->pulse_by = Py_MIN(link->pulse_by, link->written + within);
+        int due = PyByteArray_GET_SIZE(outbox) || now >= Py_MIN(link->pulse_by, link->written + 0.8 * idle_s);
         size_t start = data.size;
         if (due || prompt) add_answers(&data, link, &AT(members, Members, index), boxes, filled);
         if (due || data.size > start) {
@@ -289,8 +292,9 @@ static PyObject *flush(PyObject *module, PyObject *args) {
             append(&data, &(Pulse){now, tick - link->transit, gather, within + allowance_s}, sizeof(Pulse));
             add_span(&table, link->connection, start, data.size);
             link->written = now;
+            link->pulse_by = now + within;
         }
-        next = Py_MIN(next, link->written + within);
+        next = Py_MIN(next, link->pulse_by);
     }
     return Py_BuildValue("y#y#d", BYTES(table), BYTES(data), next);
 }

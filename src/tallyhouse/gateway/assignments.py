@@ -52,6 +52,7 @@ class Assignment:
     zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
     blamed: set[int] = field(default_factory=set)  # the workers that failed their seats by their own fault
     offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
+    gives: list[tuple[float, int]] = field(default_factory=list)  # when tasks were sent, and their first hold
     # Its holds.
     workers: Column = field(default_factory=_no_rows)
     leases: Column = field(default_factory=_no_rows)
@@ -71,6 +72,11 @@ class Assignment:
         self.zones[zone] = self.zones.get(zone, 0) | seats
         self.offered |= seats
         self.waiting &= ~seats
+
+    def return_unless_held(self, seat: int) -> None:
+        if not self.leases[self.seats == seat].any():
+            self.offered &= ~(1 << seat)
+            self.returned |= 1 << seat
 
     def hold_of(self, worker: int, seat: int) -> int:
         """The row of this hold, which is made if there is none."""
@@ -135,9 +141,18 @@ class SeatAssignments:
     def give_back(self, rows: Column) -> None:
         """Seats that their workers could not take, which is no news of any worker's death."""
         for round_, _, seat in self._end_holds(rows):
-            if not round_.leases[round_.seats == seat].any():
-                round_.offered &= ~(1 << seat)
-                round_.returned |= 1 << seat
+            round_.return_unless_held(seat)
+
+    def take_back(self, leases: Column, since: float) -> None:
+        """Tasks sent under these leases after that time may be lost, so their seats are dealt again."""
+        for round_ in self._rounds.values():
+            if round_.gives and round_.gives[-1][0] > since:
+                first = next(row for sent, row in round_.gives if sent > since)
+                rows = first + true_at(np.isin(round_.leases[first:], leases))
+                round_.leases[rows] = NO_LEASE
+                for seat in round_.seats[rows].tolist():
+                    round_.return_unless_held(seat)
+                round_.note_change()
 
     def fail(self, rows: Column, outcomes: Column) -> None:
         """Results that failed their seats. Another worker may be given each of them."""

@@ -178,6 +178,10 @@ class Gateway:
         if self.relays.hellos:
             self._intake.has_relayed_news = False
             self.leases.note_lag(self.relays.judge(now), now)
+        while self.leases.undelivered:
+            leases, since = self.leases.undelivered.pop()
+            for session in self.sessions.values():
+                session.assignments.take_back(leases, since)
         changed = self.leases.review(now)
         has_changed = changed.any()
         for session in self.sessions.values():

@@ -166,6 +166,7 @@ class Dispatch:
             if workers:
                 round_.mark_offered(bitmaps.lowest(round_.waiting, workers), roster.zones[zone])
         workers = roster.worker[connections].view("i8")
+        round_.gives.append((now, len(round_.workers)))
         round_.add_holds(workers, self._leases.of_connection[connections], seats)
         round_.offered_late |= now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
         round_.note_change()

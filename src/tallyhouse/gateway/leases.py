@@ -48,6 +48,7 @@ class Leases:
         self.of_connection = np.zeros(size, "i8")
         self.reconnecting: Counter[Kind] = Counter()
         self.graces = Graces()
+        self.undelivered: list[tuple[Column, float]] = []  # see `doubt_delivery`; the owner takes them
         self._roster = roster
         self._serial = 0
         self._closed: dict[int, _Closed] = {}  # the leases that are UNSURE for that reason
@@ -80,6 +81,11 @@ class Leases:
     def lose_relay(self, connections: Column, since: float) -> None:
         """Their link has closed. Call it before `close`."""
         self.graces.begin(self.of_connection[connections[self._roster.live[connections]]], since)
+
+    def doubt_delivery(self, connections: Column, since: float) -> None:
+        """The tasks given to these workers after that time may have been lost with their link."""
+        if len(connections):
+            self.undelivered.append((self.of_connection[connections], since))
 
     def note_lag(self, silent_since: Column, now: float) -> None:
         """By connection: when its relay's link fell silent, or infinity. This sets the roster's `unsure`."""

@@ -36,7 +36,9 @@ LINK = np.dtype(
     [
         ("transit", "f8"),  # the round trip, when nothing holds a frame up
         ("promised", "f8"),  # when the next STATE is due
+        ("acknowledged", "f8"),  # the relay has had all that was written until then
         ("written", "f8"),
+        ("pulse_by", "f8"),
         ("connection", "u2"),  # its socket's; 0 if the row is unused
         ("top", "u2"),  # none of its workers has a number from here up
         ("busy", "?"),  # its workers have tasks or results in hand
@@ -87,7 +89,7 @@ class Relays:
         if link == len(self._outboxes):
             self._outboxes.append(bytearray())
         self.hellos[connection], self._link_at[connection] = hello, link
-        self._links[link] = math.inf, now + wire.LONGEST_PROMISE_S, now, connection, 0, False
+        self._links[link] = math.inf, now + wire.LONGEST_PROMISE_S, now, now, now, connection, 0, False
 
     def close(self, connection: int) -> None:
         """Its members must have been detached."""
@@ -111,6 +113,10 @@ class Relays:
     def promised(self, connection: int) -> float:
         """When a link's next STATE is due, or was."""
         return float(self._links["promised"][self._link_at[connection]])
+
+    def acknowledged(self, connection: int) -> float:
+        """A task that was sent on the link later than this may not have reached the relay."""
+        return float(self._links["acknowledged"][self._link_at[connection]])
 
     def carrier(self, member: int) -> int:
         """The connection of the link that a relayed worker is on."""
@@ -136,7 +142,7 @@ class Relays:
         self._outboxes[self._link_at[connection]] += data
 
     def pulse(self, connection: int) -> None:
-        self._links["written"][self._link_at[connection]] = -math.inf
+        self._links["pulse_by"][self._link_at[connection]] = -math.inf
 
     def parse(self, reads: Spans, between_frames: Column, now: float) -> Taken:
         roster = self._roster

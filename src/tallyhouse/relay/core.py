@@ -140,7 +140,7 @@ class Relay:
             raise errors.ProtocolError("a pulse's times are out of range")
         # The pulse that was held up least gives the largest offset.
         link.offset = max(clock - now, link.offset - DRIFT * (now - link.pulsed))
-        link.pulsed = now
+        link.pulsed, link.echo = now, clock
         if link is self.links.active:
             self._gather_s = gather_s
             self._tick = tick - link.offset if abs(tick - link.offset - now) < 1 else math.nan
@@ -187,7 +187,7 @@ class Relay:
         if link.offset == -math.inf:
             return
         link.reported = now
-        head = wire.STATE_HEAD.pack(now + link.offset, within, within == BUSY_REPORT_S)
+        head = wire.STATE_HEAD.pack(now + link.offset, link.echo, within, within == BUSY_REPORT_S)
         link.outbox.append(frame(wire.STATE, head + states, len(states) // wire.WORKER_STATE.size))
 
     def _plan(self, now: float) -> None:

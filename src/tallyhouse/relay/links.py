@@ -39,6 +39,7 @@ class Link:
     within: float = IDLE_PULSE_S  # of that, the gateway has promised another frame
     offset: float = -math.inf  # the gateway's clock less ours, and less the time that its frames take
     pulsed: float = 0.0  # when that was last worked out
+    echo: float = 0.0  # the gateway's clock in that pulse
     reported: float = -math.inf  # when it was last sent a STATE
 
 

@@ -29,9 +29,9 @@ ANSWERS = 50  # ANSWER rows
 PULSE = 51  # PULSE_BODY. It ends each write.
 
 SERIAL = struct.Struct("<I")
-# The gateway's clock, counted on from its pulses; the seconds to the next STATE at most; whether any task or
-# result is in hand. By the first, the gateway sees how long the frame was held up.
-STATE_HEAD = struct.Struct("<dfI")
+# The gateway's clock, counted on from its pulses, which shows how long this frame was held up; its clock in
+# the last PULSE, which shows what has arrived; the seconds to the next STATE at most; whether it has work.
+STATE_HEAD = struct.Struct("<ddfI")
 # The count in the worker's last frame, from its JOIN; its silence in SILENCE_UNIT_S; flags.
 WORKER_STATE = struct.Struct("<HBB")
 SENT = struct.Struct("<22sHQI")  # a worker's row (ticket, kind and word), then its number

@@ -22,13 +22,14 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, decode, frame
 from tallyhouse.worker import results
-from tallyhouse.worker.dialer import Moved, NoWelcome
+from tallyhouse.worker.dialer import RELAY, Moved, NoWelcome
 from tallyhouse.worker.results import NO_WORD, Result, pack_row
 from tallyhouse.worker.task import Task
 
 STALL_S = 0.2  # woken this late, the worker doubts itself before it doubts the gateway
 LATE_GAP_S = 0.02  # between two loads of late results
 LATE_LOAD_BYTES = 32 << 10
+PARTING_S = 0.2  # for the tasks that are on their way to a worker that is returning to its relay
 FEW_TASKS = 4  # an idle worker with fewer than this, unanswered ones included, has no frames to save
 SHARED_OFFERS_BYTES = 16 << 10
 
@@ -56,7 +57,7 @@ class WorkerCore:
     """Keeps each task from its offer to its outcome, across any number of connections."""
 
     __slots__ = (
-        "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_on_welcome",
+        "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at", "_on_welcome",
         "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "running",
         "tasks", "wake_at", "welcome",
     )  # fmt: skip
@@ -76,7 +77,7 @@ class WorkerCore:
     def _reset(self) -> None:
         self.welcome: wire.Welcome | None = None  # of this connection
         self.hangup: errors.TallyhouseError | None = None  # why the host must close this connection
-        self.wake_at = self._give_up_at = inf
+        self.wake_at = self._give_up_at = self._move_at = inf
         self._splitter = Splitter(limits.LINK_FRAME_BYTES)
         self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
         self._controls: list[bytes] = []  # HELD and RELEASED rows
@@ -156,6 +157,8 @@ class WorkerCore:
             self._give_up_at = max(self._give_up_at, now + STALL_S)
         elif now >= self._give_up_at:
             self.hangup = errors.Unavailable("the node went silent") if self.welcome else NoWelcome()
+        elif now >= self._move_at:
+            self.hangup = Moved([RELAY])
         self.first_sent = []
         if self.welcome is None or self.hangup:
             self.wake_at = self._give_up_at
@@ -168,7 +171,16 @@ class WorkerCore:
             data = HEADER.pack(0, wire.BEAT, done)
         wake_at = now + (LATE_GAP_S if self._late else wire.BEAT_S)
         self.wake_at = wake_at if wake_at < self._give_up_at else self._give_up_at
-        return frame(wire.DRAIN, b"", done) + data if self.draining else data
+        if self._move_at < inf:
+            self.wake_at = min(self.wake_at, self._move_at)
+        elif not self.draining:
+            return data
+        return frame(wire.DRAIN, b"", done) + data
+
+    def return_to_relay(self, now: float) -> None:
+        """Ask for no more tasks on this connection, and hang up once those on their way have arrived."""
+        self._move_at = min(self._move_at, now + PARTING_S)
+        self._hurry(now)
 
     def drain(self, now: float) -> None:
         """Take no more tasks. The drain is over when `tasks` is empty and the last flush is written."""

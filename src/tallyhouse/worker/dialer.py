@@ -88,7 +88,7 @@ class Dialer:
             self.probe_at = self._relay_at
 
     def probed(self, reply: bytes, now: float) -> bool:
-        """Whether to leave the node now, by hanging up with `Moved([RELAY])`. No reply is an empty one."""
+        """Whether to call `WorkerCore.return_to_relay`. No reply is an empty one."""
         if self.probe_at == inf:  # the node's connection ended meanwhile
             return False
         self._rest_relay(now)

@@ -136,7 +136,7 @@ class Session:
             if monotonic() >= self._dialer.probe_at and not self._core.draining:
                 reply = await self._probe(relay)
                 if self._dialer.probed(reply, monotonic()):
-                    self._core.hangup = Moved([RELAY])
+                    self._core.return_to_relay(monotonic())
                     self._follow()
 
     async def _probe(self, relay: Dial) -> bytes:

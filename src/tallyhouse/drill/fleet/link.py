@@ -10,7 +10,7 @@ from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.site import Site
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, Moved, NoWelcome
+from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, NoWelcome
 
 PROBE_POLL_S = 0.05
 
@@ -221,8 +221,8 @@ class Link:
         if attempt != self._attempt or self.dead:
             return
         if self.dialer.probed(b"" if self.frozen else reply, now):
-            self.core.hangup = Moved([RELAY])
-            self.hang_up(now)
+            self.core.return_to_relay(now)
+            self.arm(now)
         else:
             self._plan_probe()
 
