@@ -95,3 +95,6 @@ that is starting or far behind does that. Replay applies at most 4 MiB of entrie
 
 History that waited for its disk was shed at 128 MiB, to be copied from a peer. Three large seals at once would do that on
 every replica, leaving no peer with them. Records are now shed only while the disk fails or has stalled for 10 s.
+
+`tests/operations/test_large_states.py` has a slow test with 132 MB of inputs and three rounds of 66 MB of values. It counts
+no election through the snapshots, the seals and a backup. Before kept values were stored as pages, it counted one.

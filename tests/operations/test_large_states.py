@@ -2,19 +2,25 @@
 
 import hashlib
 import itertools
+import shutil
 import time
 import tracemalloc
 from random import Random
+
+import numpy as np
+import pytest
 
 import tallyhouse as th
 from tallyhouse.backup import file, take
 from tallyhouse.backup.restore import survey
 from tallyhouse.model.job import JobSpec
+from tallyhouse.node.local import LocalCluster
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.backup import ExportInputs, ReadIndex
-from tests.operations.helpers import fleet, job_of, restored
+from tests.operations.helpers import fleet, is_ready, job_of, restored, run
+from tests.worker.hosts import eventually, serving
 
 WAIT_S = 60
 
@@ -81,3 +87,57 @@ def test_inputs_are_backed_up_in_small_pages_while_rounds_seal_and_more_come(clu
             for number in range(1, 8):
                 seal = job.seal(number, timeout=WAIT_S)
                 assert (seal.key, seal.value) == (str(number), checksum(large(number)))
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+def test_a_shard_at_its_limits_keeps_its_leader_and_is_backed_up(tmp_path):
+    """Two jobs hold all the inputs that they may, and three rounds have nearly all the values."""
+
+    async def vector(task):
+        return np.random.default_rng(task.seat).random(250_000, np.float32)
+
+    def elections():
+        return sum(cluster.log(name).read_text().count("leading in term") for name in cluster.names)
+
+    def snapshot_sizes():
+        return [path.stat().st_size for path in cluster.dir.glob("*/data/group-1/snapshot")]
+
+    cluster = LocalCluster(tmp_path / "old", shards=1, gateways=1)
+    with (
+        cluster,
+        fleet(cluster.profile("worker"), 66, handler=vector),
+        th.connect(cluster.profile()) as client,
+    ):
+        client.wait_for_workers(66, timeout=WAIT_S)
+        eventually(lambda: client.status().leaders == ["a", "b"], WAIT_S)  # the preferred nodes
+        before = elections()
+        for name, number in itertools.product(["first", "second"], range(1, 67)):
+            job_of(client, name, 1, handler="later", deadline=3600).submit(large(number), key=str(number))
+        settings = {"aggregate": th.VectorMean(250_000), "close": "deadline", "keep_values": True}
+        vectors = job_of(client, "vectors", 66, deadline=20, **settings)
+        rounds = [vectors.submit(number) for number in range(3)]
+        eventually(lambda: len(sizes := snapshot_sizes()) == 3 and min(sizes) > 150e6, WAIT_S)
+        assert elections() == before
+        seals = [each.result(WAIT_S) for each in rounds]
+        assert [seal.fresh for seal in seals] == [66] * 3
+        assert elections() == before
+        run("backup", tmp_path / "backup", "--profile", cluster.profile("admin"), "--rate", 1000)
+        assert elections() == before
+
+        cluster.kill("c")
+        shutil.rmtree(cluster.config("c").data)
+        cluster.restart("c")
+        cluster.restart("a")  # one replica is sent the snapshot, and another replays its log
+        eventually(lambda: is_ready(cluster, "a") and is_ready(cluster, "c"), WAIT_S)
+
+    with restored(tmp_path / "backup", tmp_path / "new", names="x") as new:
+        new.start()
+        worker = th.Worker(new.profile("worker"))
+        worker.handler("later")(check)
+        with serving(worker), th.connect(new.profile()) as client:
+            assert list(client.job("vectors").seals(follow=False)) == seals
+            assert len(client.job("vectors").seal(3).values()) == 66
+            for name, number in itertools.product(["first", "second"], range(1, 67)):
+                assert client.job(name).seal(number, timeout=WAIT_S).value == checksum(large(number))
+    shutil.rmtree(tmp_path)

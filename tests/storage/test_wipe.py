@@ -83,3 +83,14 @@ def test_a_wipe_survives_a_restart_and_covers_rows_deleted_insecurely(writer, mo
     while writer.history.write(writer.now):
         pass
     writer.check()
+
+
+@pytest.mark.parametrize("writer", [4], indirect=True)
+def test_an_order_for_part_of_a_job_starts_no_wipe(writer):
+    for _ in range(10):
+        writer.step([1, 2, 3])
+    writer.history.add([Record(writer.history.head + 1, DROP + DOOMED + b"p", b"", writer.now)])
+    assert not writer.history.write(writer.now)
+    writer.drop()
+    assert writer.history.write(writer.now)
+    writer.history.close()

@@ -20,6 +20,7 @@ from tallyhouse.storage.history_file import PAGE_ROWS
 from tallyhouse.storage.history_work import MAX_REPLY_BYTES
 from tallyhouse.wire.history import (
     DROP,
+    JOB_BYTES,
     Copy,
     HistoryCall,
     HistoryReply,
@@ -37,7 +38,6 @@ RETRY_S = 0.25
 STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
 READ_PATIENCE_S = 0.5
 MAX_GAPS_ASKED = 256
-JOB_BYTES = 4  # a key starts with its job's id
 
 T = TypeVar("T")
 
@@ -61,7 +61,7 @@ class Archive:
         self._wrote_at = time.monotonic()
         self._no_peer_helps = False
         self._abandoned: Spans = ()
-        self.prefix_bytes = JOB_BYTES  # of the keys that one drop order takes
+        self.prefix_bytes = JOB_BYTES  # of the keys that a job's drop order takes
         self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether one has; from any thread
         self._measure_disk()
         with contextlib.suppress(OSError):  # `run` tries again, and raises the alarm

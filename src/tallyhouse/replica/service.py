@@ -11,7 +11,6 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.history import DROP
 
 log = logging.getLogger(__name__)
 
@@ -51,7 +50,7 @@ class StoredShard(Shard):
 
     def store(self) -> None:
         if self.machine.records:
-            self.needs_purge |= any(record.key.startswith(DROP) for record in self.machine.records)
+            self.needs_purge |= any(record.drops_a_job for record in self.machine.records)
             self.archive.add(self.machine.records)
             self.recent.add(self.machine.records)
             self.machine.records = []

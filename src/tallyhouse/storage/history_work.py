@@ -80,8 +80,6 @@ def drop(file: HistoryFile, prefix: bytes, before: int) -> int:
             file.delete(seq)
             deleted += 1
         start = page[-1][0] + b"\0"
-    if deleted:
-        file.start_wipe()
     return deleted
 
 
@@ -102,6 +100,7 @@ def sweep(
         prefix = row.key[:prefix_bytes]
         if is_orphan(row) and not orders(file, [row.key]):  # an order that is here may not be due
             drop(file, prefix, LAST_SEQ)
+            file.start_wipe()
             break
         start = _after(prefix)
     return start
@@ -109,9 +108,9 @@ def sweep(
 
 def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
     """Delete some of an order's rows, and in the end the order."""
-    if order.due == order.expires:  # its rows may have expired already, and left copies
-        file.start_wipe()
     deleted = drop(file, order.key[len(DROP) :], order.seq)
+    if order.drops_a_job and (deleted or order.due == order.expires):  # rows that expired left copies too
+        file.start_wipe()
     if deleted >= EXPIRY_ROWS:
         return deleted
     more_may_come = spans.gaps(file.state.held, order.seq)

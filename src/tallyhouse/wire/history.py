@@ -3,6 +3,7 @@
 import msgspec
 
 DROP = b"\xff"
+JOB_BYTES = 4  # a key starts with its job's id
 
 Spans = tuple[tuple[int, int], ...]
 """A set of sequence numbers, as rising half-open ranges that do not touch."""
@@ -19,6 +20,11 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
     key: bytes
     body: bytes
     expires: float
+
+    @property
+    def drops_a_job(self) -> bool:
+        """Such an order also has the disk wiped, which is too costly for one that only frees space."""
+        return self.key.startswith(DROP) and len(self.key) <= len(DROP) + JOB_BYTES
 
 
 class Row(Record, frozen=True):
