@@ -90,6 +90,8 @@ workers were dropped, and balancing moved 100 to 700 more a second while others 
 
 ## The audit
 
+[drill-audit.md](drill-audit.md) has how seats are judged now.
+
 - Jobs are independent, so the process that reads a job also audits it. The storm's 36 million contributions
   need no central pass, and the same split works across machines.
 - The drill cannot know whether a muted worker was suspected. So each worker's time is steady, gone or neither,
