@@ -11,6 +11,7 @@ the lease whenever the round is reported, so the report is always the whole trut
 
 import itertools
 import math
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -78,6 +79,18 @@ class Assignment:
             self.offered &= ~(1 << seat)
             self.returned |= 1 << seat
 
+    def renew_holds(self, leases: dict[tuple[int, int], int]) -> None:
+        """Put the hold of each worker and seat under this lease. Those that are new are added together."""
+        known, new = set(self.workers.tolist()), []
+        for (worker, seat), lease in leases.items():
+            if worker in known:
+                row = self.hold_of(worker, seat)
+                self.leases[row] = lease
+            else:
+                new.append((worker, lease, seat))
+        if new:
+            self.add_holds(*np.array(new, "i8").T)
+
     def hold_of(self, worker: int, seat: int) -> int:
         """The row of this hold, which is made if there is none."""
         for row in true_at(self.workers == worker).tolist():
@@ -120,17 +133,24 @@ class SeatAssignments:
 
     def adopt(self, rows: Column, now: float) -> None:
         """Seats that workers say they still hold. Each RESULT row's word is the milliseconds that it has."""
-        roster = self._roster
-        named = zip(*(rows[name].tolist() for name in ("key", "worker", "seat", "connection")), strict=True)
-        distinct = dict(zip(named, rows["word"].tolist(), strict=True))
-        for (key, worker, seat, connection), left_ms in distinct.items():
-            round_, due = self._round(key), now + min(left_ms / 1000, DAY)
-            row = round_.hold_of(worker, seat)
-            round_.leases[row] = self._leases.of_connection[connection]
-            round_.mark_offered(1 << seat, roster.zones[roster.zone[connection]])
+        roster, connections = self._roster, rows["connection"]
+        dues = now + np.minimum(rows["word"] / 1000, DAY)
+        np.maximum.at(roster.busy_until, connections, dues)
+        columns = rows["key"], rows["worker"], rows["seat"], self._leases.of_connection[connections]
+        leases: dict[int, dict[tuple[int, int], int]] = defaultdict(dict)  # by round, then worker and seat
+        zones: dict[tuple[int, int], Bitmap] = defaultdict(int)  # seats, by round and zone
+        for key, worker, seat, lease, zone in zip(
+            *(column.tolist() for column in (*columns, roster.zone[connections])), strict=True
+        ):
+            leases[key][worker, seat] = lease
+            zones[key, zone] |= 1 << seat
+        for key, due in dict(zip(rows["key"].tolist(), dues.tolist(), strict=True)).items():
+            round_ = self._round(key)
+            round_.renew_holds(leases[key])
             round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
-            roster.busy_until[connection] = max(roster.busy_until[connection], due)
             round_.note_change()
+        for (key, zone), seats in zones.items():
+            self._rounds[key].mark_offered(seats, roster.zones[zone])
 
     def release(self, rows: Column) -> None:
         """Seats that workers give up. One that is not draining does so because it has another."""
