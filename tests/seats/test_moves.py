@@ -250,3 +250,14 @@ def test_a_leader_names_zones_however_many_have_come_and_gone():
         worker.hang_up()
         bench.run(0.02)
     assert [list(seal.zones) for seal in bench.seals] == [[f"zone-{number}"] for number in range(70)]
+
+
+def test_a_worker_that_its_gateway_sent_away_gets_the_whole_grace():
+    bench, slow = waiting_for_one(deadline=20)
+    bench.nodes["a"].gateway.connections.move(slow.connection, [], bench.now)
+    bench.run(0.01)
+    slow.hang_up()
+    bench.run(1.9)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.run(0.3)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]

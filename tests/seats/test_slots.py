@@ -1,9 +1,12 @@
 """Seats wait for busy workers, and inputs for busy slots."""
 
 from collections import Counter
+from random import Random
 
+import numpy as np
 import pytest
 
+from tallyhouse.rounds.leading.gateways import Session, deal_by_node
 from tests.seats.bench import FAIL, Bench, counts
 
 
@@ -201,3 +204,21 @@ def test_a_round_s_key_goes_only_to_workers_that_ask_for_it():
     [asks], [does_not] = bench.hire("a", keys=True), bench.hire("a")
     bench.submit(key="k")
     assert (asks.tasks[0].key, does_not.tasks[0].key) == ("k", None)
+
+
+def test_failures_among_good_results_bench_nobody_though_their_rounds_seal_together():
+    bench = Bench(fanout=2, quorum=0.5, close="deadline", deadline=3)
+    [flaky], _ = bench.hire("a", work_s=0), bench.hire("b", work_s=0)
+    for number in range(12):
+        flaky.value = FAIL if number % 2 else 1
+        bench.submit()
+    bench.run(3)
+    assert len(bench.seals) == 12 and not bench.nodes["a"].gateway.census(bench.now).benched
+
+
+def test_a_wide_round_goes_to_few_gateways_of_each_node_and_all_get_their_share():
+    sessions = [Session((index, node), (1, 1), 0, 0) for index in range(4) for node in "abc"]
+    room, random = [3000] * 9 + [6000] * 3, Random(0)
+    deals = np.array([deal_by_node(sessions, room, 2000, random) for _ in range(2000)])
+    assert set(deals.sum(axis=1)) == {2000} and set(np.count_nonzero(deals, axis=1)) == {3}
+    assert deals.mean(axis=0) == pytest.approx([2000 * some / sum(room) for some in room], rel=0.15)

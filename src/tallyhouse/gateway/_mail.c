@@ -7,13 +7,13 @@
 #include "tickets.h"
 
 static PyObject *post(PyObject *module, PyObject *args) {
-    BORROWED(results); BORROWED(outcomes); BORROWED(workers); BORROWED(strikes); BORROWED(unanswered);
+    BORROWED(results); BORROWED(outcomes); BORROWED(workers); BORROWED(watched); BORROWED(unanswered);
     BORROWED(boxes); BORROWED(filled);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*", &results, &outcomes, &workers, &strikes, &unanswered, &boxes, &filled))
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*", &results, &outcomes, &workers, &watched, &unanswered, &boxes, &filled))
         return NULL;
     size_t connections = filled.len;
     REQUIRE(COUNT(workers, uint64_t) == connections && COUNT(boxes, Box) == connections);
-    REQUIRE(COUNT(strikes, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
+    REQUIRE(COUNT(watched, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
     REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result));
     BUFFER(table); BUFFER(data); BUFFER(redeemed);
     for (size_t at = 0; at < COUNT(results, Result); at++) {
@@ -22,7 +22,7 @@ static PyObject *post(PyObject *module, PyObject *args) {
         Py_ssize_t connection = result.connection;
         REQUIRE(result.connection < connections);
         if (AT(workers, uint64_t, connection) != result.worker) continue;
-        if (AT(strikes, int32_t, connection) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
+        if (AT(watched, int32_t, connection) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
             append(&redeemed, &connection, sizeof connection);
         if (outcome >= WAIT) continue;
         AT(unanswered, int32_t, connection) -= outcome != CANCELLED;

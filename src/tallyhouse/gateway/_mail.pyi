@@ -10,7 +10,7 @@ def post(
     results: Column,
     outcomes: Column,
     workers: Column,
-    strikes: Column,
+    watched: Column,
     unanswered: Column,
     boxes: Column,
     filled: Column,
@@ -18,7 +18,7 @@ def post(
 ) -> tuple[bytes, bytes, bytes]:
     """Puts final outcomes in the boxes of the workers that are still here, and counts `unanswered` down.
 
-    Returns frames for the boxes that were full, then the connections with strikes whose result did not fail.
+    Returns frames for the boxes that were full, then the watched connections whose result did not fail.
     """
 
 def collect(connections: Column, boxes: Column, filled: Column, /) -> tuple[bytes, bytes]:

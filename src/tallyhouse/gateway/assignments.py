@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from tallyhouse.gateway.leases import NO_LEASE, Leases, Standing, connections_of
+from tallyhouse.gateway.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.fairness import Rank
 from tallyhouse.model.job import DAY
@@ -51,9 +51,10 @@ class Assignment:
     returned: Bitmap = 0
     withdrawn: Bitmap = 0
     zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
-    blamed: set[int] = field(default_factory=set)  # the workers that failed their seats by their own fault
+    blamed: dict[int, int] = field(default_factory=dict)  # workers that failed seats, and their pardons then
     offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
     gives: list[tuple[float, int]] = field(default_factory=list)  # when tasks were sent, and their first hold
+    loose: list[int] = field(default_factory=list)  # connections of workers whose holds have no LIVE lease
     # Its holds.
     workers: Column = field(default_factory=_no_rows)
     leases: Column = field(default_factory=_no_rows)
@@ -176,10 +177,13 @@ class SeatAssignments:
 
     def fail(self, rows: Column, outcomes: Column) -> None:
         """Results that failed their seats. Another worker may be given each of them."""
-        blameless = np.logical_or.reduce([outcomes == code.value for code in BLAMELESS])
-        self._end_holds(rows[blameless])
-        for round_, worker, _ in self._end_holds(rows[~blameless]):
-            round_.blamed.add(worker)
+        named = zip(rows[["key", "worker"]].tolist(), outcomes.tolist(), strict=True)
+        blameless = {who for who, outcome in named if outcome in BLAMELESS}
+        for round_, worker, _ in self._end_holds(rows):
+            connection = self._roster.connection_of.get(worker)
+            if connection and (round_.key, worker) not in blameless:
+                round_.blamed[worker] = int(self._roster.pardons[connection])
+                self._roster.watched[connection] = 1
 
     def note_workers(self, changed: Column) -> None:
         """Some workers' standings have changed. The mask is by connection number."""
@@ -190,9 +194,9 @@ class SeatAssignments:
         rows = true_at(changed[connections_of(np.concatenate(leases))])
         ends = np.cumsum([len(some) for some in leases])
         touched = set(np.searchsorted(ends, rows, "right").tolist())
+        numbers = set(true_at(changed).tolist())
         for index, round_ in enumerate(rounds):
-            # A worker that has let its seat go, or has a new connection, still counts as seated.
-            if index in touched or round_.waiting or round_.blamed or round_.returned:
+            if index in touched or round_.waiting or not numbers.isdisjoint(round_.loose):
                 round_.note_change()
 
     def note_time(self, now: float) -> None:
@@ -211,6 +215,14 @@ class SeatAssignments:
         rows = true_at(self._leases.is_open(round_.leases))
         rows = rows[np.isin(round_.seats[rows], bitmaps.numbers(seats), kind="table")]
         return connections_of(round_.leases[rows]), round_.seats[rows]
+
+    def culprits(self, round_: Assignment) -> Column:
+        """The connections of workers that failed a seat in it, and have given no good result since."""
+        roster = self._roster
+        here = ((roster.connection_of.get(worker, 0), pardons) for worker, pardons in round_.blamed.items())
+        return np.array(
+            [number for number, pardons in here if number and roster.pardons[number] == pardons], int
+        )
 
     def get(self, key: int) -> Assignment | None:
         return self._rounds.get(key)
@@ -243,10 +255,12 @@ class SeatAssignments:
         return ended
 
     def _describe(self, round_: Assignment, now: float) -> RoundSeats:
-        standing = self._leases.standing(round_.leases)
-        running = bitmaps.of_numbers(round_.seats[standing == Standing.LIVE.value])
-        unsure = bitmaps.of_numbers(round_.seats[standing == Standing.UNSURE.value])
-        if self._leases.graces:
+        are_live = self._leases.are_live(round_.leases)
+        live, rest = true_at(are_live), true_at(~are_live)
+        running, unsure = bitmaps.of_numbers(round_.seats.take(live)), 0
+        if len(rest) and self._leases.reconnecting:
+            unsure = bitmaps.of_numbers(round_.seats[rest[self._leases.are_unsure(round_.leases[rest])]])
+        if len(rest) and self._leases.graces:
             unsure |= self._in_grace(round_, now)
         return RoundSeats(
             key=round_.key,
@@ -257,7 +271,7 @@ class SeatAssignments:
             offered=bitmaps.pack(round_.offered),
             returned=bitmaps.pack(round_.returned),
             withdrawn=bitmaps.pack(round_.withdrawn),
-            seated=self._count_seated(round_),
+            seated=self._count_seated(round_, live, rest),
             zones={zone: bitmaps.pack(seats) for zone, seats in round_.zones.items()},
         )
 
@@ -269,14 +283,12 @@ class SeatAssignments:
             self._grace_ends[round_.key] = float(ends[rows].min())
         return bitmaps.of_numbers(round_.seats[rows])
 
-    def _count_seated(self, round_: Assignment) -> int:
-        roster = self._roster
-        seated = np.zeros(roster.top, bool)
-        is_open = self._leases.is_open(round_.leases)
-        seated[connections_of(round_.leases[is_open])] = True
-        for worker in round_.workers[~is_open].tolist():
-            seated[roster.connection_of.get(worker, 0)] = True
-        seated &= self._leases.able
-        if round_.terms:  # without them, every worker here brought its seat, and so meets the need
-            seated &= roster.matches(round_.terms.need)
-        return int(np.count_nonzero(seated))
+    def _count_seated(self, round_: Assignment, live: Column, rest: Column) -> int:
+        """A worker that has let its seat go, or has a new connection, still counts."""
+        seated = np.zeros(self._roster.top, bool)
+        seated[connections_of(round_.leases.take(live))] = True
+        if len(rest) or round_.loose:
+            connections = map(self._roster.connection_of.get, round_.workers.take(rest).tolist())
+            round_.loose = [connection for connection in connections if connection]
+            seated[round_.loose] = True
+        return int(np.count_nonzero(seated & self._leases.able))

@@ -100,10 +100,10 @@ class Connections:
             reject = Reject(error=type(error).__name__, message=str(error))
             self._outbox.writes.append(Spans.of([(connection, frame(REJECT, encode(reject)))]))
             self.counters["rejected"] += 1
-            self.close(connection)
+            self.close(connection, is_our_doing=isinstance(error, Overloaded | Unavailable))
             self.drops.append(connection)
 
-    def close(self, connection: int, may_return: bool = True) -> None:
+    def close(self, connection: int, may_return: bool = True, is_our_doing: bool = False) -> None:
         """Unless `may_return`, the caller has evidence that the worker is dead."""
         if connection not in self.streams:
             return
@@ -112,7 +112,7 @@ class Connections:
         if connection in self._relays.hellos:
             self._close_link(connection)
         elif connection in self._identities:
-            self._close_worker(connection, may_return)
+            self._close_worker(connection, may_return, is_our_doing)
         if self._relays.is_relayed[connection]:
             self._relays.detach(connection)
 
@@ -197,12 +197,12 @@ class Connections:
             self.close(member)
         self._relays.close(connection)
 
-    def _close_worker(self, connection: int, may_return: bool) -> None:
+    def _close_worker(self, connection: int, may_return: bool, is_our_doing: bool) -> None:
         roster = self._roster
         fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
         self.counters[fate] += 1
         has_finished = fate == "drained" and not roster.busy_slots(np.array([connection]))[0]
-        self._leases.close(connection, may_return and not has_finished)
+        self._leases.close(connection, may_return and not has_finished, is_our_doing)
         del self._identities[connection]
         roster.leave(connection)
         self._outbox.discard(connection)

@@ -1,6 +1,6 @@
-"""Promise 4's grace for workers whose relay lags or is lost.
+"""Promise 4's grace for workers that their gateway sent away, or whose relay lags or is lost.
 
-A relay's trouble is no evidence about its workers, so their seats are unknown until the grace is over. Its
+None of that is evidence about the workers, so their seats are unknown until the grace is over. Its
 length depends on each round's deadline. So only the moment at which it began is kept here, by lease.
 """
 

@@ -11,11 +11,10 @@ A closed connection is not yet evidence of a death, since the worker may be on i
 A worker that comes back takes out a new lease and says which seats it still has. So a task that was lost
 with the old connection lapses with the old lease.
 
-A lease whose relay lags or is lost is not LIVE, but its seats are unknown for a grace (see graces.py).
+When the cause is not the worker's own, its seats are unknown for a grace as well (see graces.py).
 """
 
 from collections import Counter
-from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -27,12 +26,6 @@ from tallyhouse.wire.worker import RECONNECT_S
 
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
 NO_LEASE = 0  # always LOST
-
-
-class Standing(IntEnum):
-    LOST = 0
-    UNSURE = 1
-    LIVE = 2
 
 
 class _Closed(NamedTuple):
@@ -55,8 +48,10 @@ class Leases:
         self._closed_numbers = np.zeros(0, "i8")  # the same, sorted
         self._lapses: dict[int, float] = {}  # when each will be LOST, soonest first
         self._just_closed: list[int] = []
-        self._standing = np.zeros(size, "i1")  # of each open connection, at the last review
-        self._able = np.zeros(size, bool)  # likewise
+        self._excused: list[int] = []  # those of them that this gateway closed
+        # As of the last review, by connection.
+        self._is_live, self._able = np.zeros(size, bool), np.zeros(size, bool)
+        self._live = np.full(size, -1)  # its lease, if that is LIVE
 
     @property
     def needs_review(self) -> bool:
@@ -66,7 +61,7 @@ class Leases:
         self._serial += 1
         self.of_connection[connection] = self._serial << CONNECTION_BITS | connection
 
-    def close(self, connection: int, may_return: bool) -> None:
+    def close(self, connection: int, may_return: bool, is_our_doing: bool) -> None:
         """Call it while the worker is still on the roster."""
         roster, lease = self._roster, int(self.of_connection[connection])
         self.of_connection[connection] = NO_LEASE
@@ -77,6 +72,8 @@ class Leases:
             kind = Kind.of(roster.hellos[connection])
             self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until)
             self.reconnecting[kind] += 1
+            if roster.moving[connection] or is_our_doing:
+                self._excused.append(lease)
 
     def lose_relay(self, connections: Column, since: float) -> None:
         """Their link has closed. Call it before `close`."""
@@ -100,14 +97,16 @@ class Leases:
     def review(self, now: float) -> Column:
         """Bring standings up to date with the roster. Returns a mask of connection numbers with a change."""
         roster, top = self._roster, slice(self._roster.top)
-        standing = (roster.live[top] & ~roster.unsure[top]) * np.int8(Standing.LIVE.value)
+        is_live = roster.live[top] & ~roster.unsure[top]
         self.graces.expire(now)
         able = roster.able(now)
-        changed: Column = (standing != self._standing[top]) | (able != self._able[top])
-        self._standing[top], self._able[top] = standing, able
+        changed: Column = (is_live != self._is_live[top]) | (able != self._able[top])
+        self._is_live[top], self._able[top] = is_live, able
         if ended := self._time_closed_leases(now):
             changed[connections_of(np.array(ended))] = True
             self._closed_numbers = np.array(sorted(self._closed), "i8")
+        if changed.any():
+            self._live[top] = np.where(is_live, self.of_connection[top], -1)
         return changed
 
     def is_open(self, leases: Column) -> Column:
@@ -115,12 +114,13 @@ class Leases:
         is_open: Column = (self.of_connection[connections_of(leases)] == leases) & (leases != NO_LEASE)
         return is_open
 
-    def standing(self, leases: Column) -> Column:
+    def are_live(self, leases: Column) -> Column:
         """As of the last review."""
-        standing: Column = self._standing[connections_of(leases)] * self.is_open(leases)
-        if self._closed:
-            standing[among(leases, self._closed_numbers)] = Standing.UNSURE.value
-        return standing
+        are_live: Column = self._live.take(connections_of(leases)) == leases
+        return are_live
+
+    def are_unsure(self, leases: Column) -> Column:
+        return among(leases, self._closed_numbers)
 
     @property
     def able(self) -> Column:
@@ -136,6 +136,9 @@ class Leases:
     def _time_closed_leases(self, now: float) -> list[int]:
         """Returns the leases that have closed or lapsed since the last review."""
         closed, self._just_closed = self._just_closed, []
+        if self._excused:
+            self.graces.begin(np.array(self._excused), now)
+            self._excused = []
         self._lapses.update((lease, now + RECONNECT_S) for lease in closed if lease in self._closed)
         lapsed = []
         for lease, lapses_at in self._lapses.items():

@@ -57,7 +57,7 @@ class Outbox:
         """Outcomes that are not final are passed over."""
         roster = self._roster
         table, data, redeemed = _mail.post(
-            rows, outcomes, roster.worker, roster.strikes, roster.unanswered, self._boxes, self._filled
+            rows, outcomes, roster.worker, roster.watched, roster.unanswered, self._boxes, self._filled
         )
         if table:
             self.writes.append(Spans(table, data))

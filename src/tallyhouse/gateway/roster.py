@@ -56,6 +56,8 @@ class Roster:
         self.busy_until = np.zeros(size)  # the last deadline among its tasks
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
         self.strikes = np.zeros(size, "i4")
+        self.watched = np.zeros(size, "i4")  # not 0 if it has a strike, or a failure that may become one
+        self.pardons = np.zeros(size, "i8")  # counts its good results while it was watched
         self.rests_until = np.zeros(size)
         self._struck = np.zeros(size)
         self._stuck = np.zeros(size, bool)
@@ -82,7 +84,7 @@ class Roster:
         self.capacity[connection], self.wants_keys[connection] = hello.slots, hello.keys
         self.given[connection], self.done[connection] = hello.busy, 0
         self.busy_until[connection] = now + CAP_S  # until it says which tasks it has brought
-        for column in self.leaving, self.moving, self.strikes, self.rests_until:
+        for column in self.leaving, self.moving, self.strikes, self.watched, self.rests_until:
             column[connection] = 0
         self._last_pool += 1
         self._pool[connection] = self._pools.setdefault(Kind.of(hello), self._last_pool)
@@ -157,6 +159,7 @@ class Roster:
 
     def strike(self, connections: Column, cause: str, now: float) -> None:
         self.strikes[connections] += 1
+        self.watched[connections] = 1
         self._stuck[connections] = cause == NO_ANSWER
         self._struck[connections[self.strikes[connections] == 1]] = now
         benched = connections[self.strikes[connections] == STRIKES]
@@ -165,7 +168,8 @@ class Roster:
         self.causes.update(dict.fromkeys(benched.tolist(), cause))
 
     def forgive(self, connections: Column) -> None:
-        self.strikes[connections] = self._stuck[connections] = 0
+        self.strikes[connections] = self.watched[connections] = self._stuck[connections] = 0
+        self.pardons[connections] += 1
         if self.causes:
             self.rests_until[connections] = 0
             self.causes = {number: cause for number, cause in self.causes.items() if self.strikes[number]}

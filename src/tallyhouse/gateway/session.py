@@ -9,7 +9,6 @@ detector's verdicts are current and no fresh result or changed round is left beh
 
 import math
 
-import numpy as np
 from msgspec.msgpack import encode
 
 from tallyhouse.gateway.assignments import Assignment, SeatAssignments
@@ -178,6 +177,4 @@ class ShardSession:
             connections, _ = self.assignments.holders(round_, bitmaps.unpack(sealed.overdue))
             self._roster.strike(connections, NO_ANSWER, now)
         if sealed.failure and round_.blamed:
-            here = self._roster.connection_of
-            connections = np.array([here[worker] for worker in round_.blamed if worker in here], int)
-            self._roster.strike(connections, sealed.failure, now)
+            self._roster.strike(self.assignments.culprits(round_), sealed.failure, now)

@@ -11,6 +11,7 @@ from tallyhouse.wire.mesh import Report, Supply, Update
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
 SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
+PART_SEATS = 700  # of one round that one gateway is dealt, unless all have more
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 NO_SUPPLY = Supply()
 INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,
@@ -118,6 +119,34 @@ def preferred(sessions: list[Session], need: Need, seats: int, place: tuple[int,
         if len(chosen) >= end - start and supply >= 2 * seats:
             break
     return chosen
+
+
+def deal_by_node(sessions: list[Session], room: list[int], seats: int, rng: random.Random) -> list[int]:
+    """As `deal`, but each node's share goes to few of its gateways, drawn in proportion to their room.
+
+    A gateway's part in a round costs it and the leader about as much as 300 seats do, whatever its size.
+    Spreading a round over a node's gateways buys nothing, since they are lost together.
+    """
+    nodes: dict[str, list[int]] = {}
+    for index, session in enumerate(sessions):
+        if room[index]:
+            nodes.setdefault(session.name[1], []).append(index)
+    rooms = [[room[index] for index in members] for members in nodes.values()]
+    counts = [0] * len(sessions)
+    for members, theirs, share in zip(
+        nodes.values(), rooms, deal(list(map(sum, rooms)), seats, rng), strict=True
+    ):
+        for index, count in zip(members, _deal_in_parts(theirs, share, rng), strict=True):
+            counts[index] = count
+    return counts
+
+
+def _deal_in_parts(room: list[int], seats: int, rng: random.Random) -> list[int]:
+    """In parts of up to PART_SEATS, unless one would take over half of some gateway's room."""
+    parts = math.ceil(seats / PART_SEATS)
+    if not 0 < parts < len(room) or 2 * seats > min(room):
+        return deal(room, seats, rng)
+    return deal([drawn * seats for drawn in deal(room, parts, rng)], seats, rng)
 
 
 def deal(room: list[int], seats: int, rng: random.Random) -> list[int]:

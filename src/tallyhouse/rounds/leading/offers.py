@@ -16,7 +16,7 @@ import numpy as np
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
 from tallyhouse.rounds.leading.fleet import Fleet
-from tallyhouse.rounds.leading.gateways import Session, deal, preferred
+from tallyhouse.rounds.leading.gateways import Session, deal, deal_by_node, preferred
 from tallyhouse.rounds.leading.hurry import hold_s, lull_at
 from tallyhouse.rounds.leading.labels import Labels, label
 from tallyhouse.rounds.leading.open_rounds import OpenRound
@@ -105,7 +105,7 @@ class Offers:
         ]
         nearby = set(preferred(sessions, need, wanted, self._surroundings.place))
         idle = [self._idle(open_round, session) if session in nearby else 0 for session in sessions]
-        counts = deal(idle, wanted, self._rng)
+        counts = deal_by_node(sessions, idle, wanted, self._rng)
         if (rest := wanted - sum(counts)) and not self._awaits_window(open_round, sessions):
             spare = [
                 self._spare(open_round, each) - count for each, count in zip(sessions, counts, strict=True)
@@ -171,7 +171,8 @@ class Offers:
         share = open_round.seats.shares.get(session.number, _NO_SHARE)
         if share.waiting or share.withdrawn:
             return 0
-        return min(self._spare(open_round, session), session.idle_workers(open_round.need))
+        idle = session.idle_workers(open_round.need)
+        return idle if share is _NO_SHARE else min(self._spare(open_round, session), idle)
 
     def _awaits_window(self, open_round: OpenRound, able: list[Session]) -> bool:
         """Whether a gateway with idle workers will be able to take the input in a moment."""

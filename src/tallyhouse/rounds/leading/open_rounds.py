@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from tallyhouse.model.job import Need
+from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.rounds.leading.outlook import HORIZON_SLACK_S, loss_grace_s
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.replicated import _sheet
@@ -30,6 +31,7 @@ class OpenRound:
     slow_at: float = math.inf  # when to hurry its workers
     quorum_at: float | None = None  # when it first had its quorum
     look_at: float = math.inf
+    fresh_to_close: int = 0  # as of the last look, fewer results than this are no reason for another
     worked_at: float = 0.0  # when its seal was last worked on
     lacks: Need | None = None  # the workers of which it could last have used more
 
@@ -109,8 +111,10 @@ class OpenRounds:
 
     def settle(self, runs: bytes) -> None:
         for key, outcome, seats in _sheet.seats_by_outcome(runs, self.by_key):
-            self.by_key[key].seats.settle(outcome, bitmaps.unpack(seats))
-            self._changed[key] = None
+            open_round = self.by_key[key]
+            open_round.seats.settle(outcome, bitmaps.unpack(seats))
+            if outcome >= FIRST_CODE or open_round.seats.fresh.bit_count() >= open_round.fresh_to_close:
+                self._changed[key] = None
 
     def take_logs(self, dealt: Iterable[int], sealed: Iterable[int]) -> dict[int, SeatLog]:
         """For the rounds with news that a later leader would need, and those whose seats are being dealt."""

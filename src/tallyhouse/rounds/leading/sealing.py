@@ -45,6 +45,13 @@ def quorum_of(open_round: OpenRound, labels: Labels) -> int:
     return max(usual, fresh + refused.bit_count()) if refused else usual
 
 
+def fresh_to_close(open_round: OpenRound, labels: Labels) -> int:
+    """The fewest fresh results with which it could close, while no other label changes."""
+    spec = open_round.round.spec
+    quorum = spec.floor_count if spec.close == "decided" else quorum_of(open_round, labels)
+    return min(quorum, spec.fanout - labels.failed.bit_count())
+
+
 def closes_by(open_round: OpenRound, clock: float) -> float:
     """The next moment at which time alone may close it."""
     round_ = open_round.round

@@ -206,11 +206,16 @@ class Tending:
         key, need = open_round.round.key, open_round.need
         self._forget(open_round)
         look_at = min(sealing.closes_by(open_round, clock), open_round.slow_at)
+        open_round.fresh_to_close = sealing.fresh_to_close(open_round, labels)
         if labels.waiting:
             blocked = (labels.waiting & open_round.seats.blocked).bit_count()
             self._waiting[key] = need, labels.waiting.bit_count() - blocked, blocked
-        if labels.waiting or labels.unknown or open_round.seats.blocked:
+        seats = open_round.seats
+        is_on_its_way = clock < open_round.round.started and not labels.waiting & ~seats.queued
+        if (labels.waiting and not is_on_its_way) or labels.unknown or seats.blocked:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
+        elif labels.waiting:
+            look_at = min(look_at, open_round.round.started + RELOOK_S)
         if labels.unoffered or unmet:
             open_round.lacks = open_round.round.spec.need if need.version == UNDECIDED else need
             self._lacking.setdefault(open_round.lacks, {})[key] = None
