@@ -17,7 +17,8 @@ test-slow: .venv/.dev
 # The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
 # The interpreter keeps memory until it exits, so leaks are not looked for.
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
-NATIVE_TESTS := tests/aggregates tests/rounds tests/gateway tests/drill/test_desk.py tests/fuzz/test_parsers.py
+NATIVE_TESTS := tests/aggregates tests/rounds tests/gateway tests/seats tests/wire tests/relay/test_cores.py \
+	tests/drill/test_desk.py tests/fuzz/test_parsers.py
 sanitize: .venv/.dev
 	rm -rf build/sanitize && mkdir -p build/sanitize
 	cp -r pyproject.toml README.md src build/sanitize

@@ -20,8 +20,8 @@ cannot be skipped, because a resend must be looked up before it is judged.
 ## Keeping it behind fresh work
 
 A report carries up to 8,192 fresh rows and at most 1,536 late ones, and late rows may use only half of the rows in flight.
-The worker also sends results that are still before their deadline first. In a round, late work may take only half
-of the bytes, so that a `Collect` job cannot be filled by stragglers.
+The worker also sends results that are still before their deadline first. In a round, late work has bytes of
+its own, so that a `Collect` job cannot be filled by stragglers. [Bulky results](bulky-results.md) covers floods of large values.
 
 ## Policy details that the contract leaves open
 

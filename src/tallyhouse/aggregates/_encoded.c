@@ -224,11 +224,14 @@ static bool write_extension(Token token, Buffer *out) {
 }
 
 typedef struct {
+    uint64_t prefix; /* the key's first bytes, which settle most comparisons without a look elsewhere */
     const uint8_t *key;
     uint32_t key_bytes, start, stop; /* the last two are where the member is in its map's buffer */
 } Member;
 
 static int compare_keys(const Member *first, const Member *second) {
+    if (first->prefix != second->prefix)
+        return first->prefix < second->prefix ? -1 : 1;
     int order = memcmp(first->key, second->key, Py_MIN(first->key_bytes, second->key_bytes));
     return order ? order : (int)first->key_bytes - (int)second->key_bytes;
 }
@@ -249,7 +252,9 @@ static bool write_map(Reader *reader, uint64_t count, Buffer *out) {
         write_token(&written, key);
         if (!write_values(reader, 1, &written))
             return false;
-        append(&listed, &(Member){key.data, key.word, start, written.size}, sizeof(Member));
+        uint64_t prefix = 0;
+        memcpy(&prefix, key.data, Py_MIN(key.word, sizeof prefix));
+        append(&listed, &(Member){__builtin_bswap64(prefix), key.data, key.word, start, written.size}, sizeof(Member));
     }
     Member *members = (Member *)listed.data;
     if (count > 1)

@@ -4,7 +4,7 @@
 
 typedef struct PACKED { uint64_t low, high; } Block;
 
-/* The first half of this block, once encrypted, is the ticket's MAC: see tickets.py. */
+/* The first half of this block, once encrypted, is the ticket's MAC: see ticket_rules.py. */
 static inline Block block_of(Ticket ticket, Block seed) {
     seed.low ^= ticket.job | (uint64_t)ticket.origin << 32;
     seed.high ^= ticket.seat | (uint64_t)ticket.shard << 32;

@@ -7,7 +7,7 @@
 
 #define EVENTS (EPOLLIN | EPOLLRDHUP | EPOLLET)
 #define READ_BYTES (256 << 10)
-#define POLL_BYTES (16 << 20) /* past this, each further socket gets only a small read */
+#define POLL_BYTES (4 << 20) /* past this, each further socket gets only a small read */
 #define SMALL_BYTES 4096
 
 enum { OTHER, DIRECT, BACKLOGGED };

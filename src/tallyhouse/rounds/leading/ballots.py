@@ -36,9 +36,10 @@ class Ballots:
             if allowance.advance(job, self._counting) is None:
                 return None
             self._counting = None
-        copies = [counts.copy() for counts in self._counts]
-        with_new = allowance.advance(job, self._count(memoryview(new_runs), copies))
-        return None if with_new is None else all(is_decided(counts, missing) for counts in with_new)
+        new = allowance.advance(job, self._count(memoryview(new_runs), [Counter() for _ in self._counts]))
+        if new is None:
+            return None
+        return all(is_decided(counts, missing) for counts in map(_added, self._counts, new))
 
     def _count(self, runs: memoryview, totals: Counts) -> Generator[bytes, None, Counts]:
         found = yield from gathering(self._round.key, runs, b"")
@@ -48,3 +49,10 @@ class Ballots:
                 total.update(more)
             yield b""
         return totals
+
+
+def _added(counts: Counter[str], more: Counter[str]) -> Counter[str]:
+    """Far quicker than `+`, where `counts` is large."""
+    total = counts.copy()
+    total.update(more)
+    return total

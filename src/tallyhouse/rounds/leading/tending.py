@@ -26,7 +26,7 @@ from tallyhouse.wire.mesh import Sealed, job_of
 
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_SEALS = 500
-ENTRY_SEALING_S = 3 * STEP_S  # however many jobs have seals to work out
+ENTRY_SEALING_S = 2 * STEP_S  # however many jobs have seals to work out
 RELOOK_S = 0.02  # at a round whose labels may change with no news of its own,
 RELOOK_ROUNDS = 200  # and as long again for each so many open rounds, which bounds the work
 

@@ -16,7 +16,7 @@ from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.values import BLOB
 
 SEAT_OUTCOME = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
-GATHER_BYTES = 4 * limits.MIB  # of values, in one piece
+GATHER_BYTES = 2 * limits.MIB  # of values, in one piece
 
 
 class Image(Struct, array_like=True):
