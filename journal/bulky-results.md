@@ -30,7 +30,8 @@ HTTP renders such a seal in a child process, an item at a time. Its JSON is 89 M
 | One round of 64 values of 1 MiB | Seconds | Bystander's longest, ms |
 | --- | --- | --- |
 | From submitting to the seal | 0.85 to 1.25 | 240 to 400 |
-| Then fetching the pages, and combining them | 0.7, 0.3 | |
+| Then fetching the pages, one at a time; four at a time | 0.3 to 0.7; 0.15 to 0.25 | |
+| Combining them | 0.3 | |
 | Reading it over HTTP | 1.7 to 2.1 | 54 |
 
 ## The status of a round that refused a result
@@ -76,4 +77,4 @@ A gateway reading 16 MiB from its sockets in one step stopped for up to 160 ms, 
 - With five full rounds at once, the leader changed in 6 runs of 9. Replicas stopped for 100 to 200 ms, mostly while a snapshot
   of the 320 MiB of open values was being written. I did not find which call holds the interpreter. No round was spoilt.
 - Late values that wait for a round cross to the leader again at each try, as grants allow. A row without its value could ask first.
-- Pages are fetched one at a time, so a full round that closes at its deadline reaches its reader about 1.3 s after it.
+- Hashing, fetching and combining add up to about 0.8 s, so a full round that closes at its deadline uses nearly all of its second.

@@ -35,7 +35,8 @@ def wide_fields():
 
 def stored_pages(bench, number=1):
     prefix = records.pages_prefix(1, number)
-    return [record for record in bench.follower.machine.records if record.key.startswith(prefix)]
+    found = [record for record in bench.follower.machine.records if record.key.startswith(prefix)]
+    return [page for page in found if page.key != records.page_key(1, number, 0)]
 
 
 def test_every_job_gets_its_share_of_a_step_whoever_goes_first():

@@ -6,12 +6,12 @@ values, as the round's accepted runs, and cuts those into pages. A reader fetche
 values itself and checks the hash. With `keep_values`, many values are read from the same pages.
 
 - Pages are stored as they fill, so the disk's work is spread over the round, at the pace of the log.
-- Every page is `PAGE_BYTES` long but the last, which is shorter and may be empty.
-- The last page is stored with the seal. Until then a round's pages mean nothing.
+- Pages count from 1, and each but the last is `PAGE_BYTES` long.
+- Page 0 says how many there are. It is stored with the seal, and until then a round's pages mean nothing.
 """
 
+import asyncio
 import hashlib
-import itertools
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
@@ -26,11 +26,12 @@ from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire.history import DROP
-from tallyhouse.wire.mesh import round_key
+from tallyhouse.wire.mesh import job_of, round_key
 
 PAGE_BYTES = limits.MIB
 MANY_BYTES = 8 * limits.MIB  # of values. With fewer, a round's pages can wait for its seal.
 SEALED_WITHIN_S = 600.0  # of its deadline, or else pages stored earlier would expire too soon
+READ_AT_ONCE = 4  # twice as quick as one, and still leaves a replica's other readers their turns
 
 Stored = tuple[bytes, bytes, float]  # a record's key, body and expiry
 
@@ -53,16 +54,21 @@ def at_seal(round_: Round, results: RoundResults, are_needed: bool, clock: float
     if are_needed:
         last_in_time = round_.due + SEALED_WITHIN_S
         first = round_.pages if clock <= last_in_time or _kept_s(round_) == math.inf else 0
-        last = len(results.accepted_runs) // PAGE_BYTES
-        yield from _pages(round_, results, range(first, last + 1), max(last_in_time, clock))
+        count, sealed_by = math.ceil(len(results.accepted_runs) / PAGE_BYTES), max(last_in_time, clock)
+        yield from _pages(round_, results, range(first, count), sealed_by)
+        yield _page(round_, 0, count.to_bytes(2), sealed_by)
     elif round_.pages:
-        yield DROP + records.pages_prefix(round_.key >> 32, round_.number), b"", clock
+        yield DROP + records.pages_prefix(job_of(round_.key), round_.number), b"", clock
 
 
-def _pages(round_: Round, results: RoundResults, pages: range, sealed_by: float) -> Iterator[Stored]:
-    for page in pages:
-        body = bytes(results.accepted_runs[page * PAGE_BYTES : (page + 1) * PAGE_BYTES])
-        yield records.page_key(round_.key >> 32, round_.number, page), body, sealed_by + _kept_s(round_)
+def _pages(round_: Round, results: RoundResults, indexes: range, sealed_by: float) -> Iterator[Stored]:
+    for index in indexes:
+        body = bytes(results.accepted_runs[index * PAGE_BYTES : (index + 1) * PAGE_BYTES])
+        yield _page(round_, index + 1, body, sealed_by)
+
+
+def _page(round_: Round, page: int, body: bytes, sealed_by: float) -> Stored:
+    return records.page_key(job_of(round_.key), round_.number, page), body, sealed_by + _kept_s(round_)
 
 
 def _kept_s(round_: Round) -> float:
@@ -72,12 +78,11 @@ def _kept_s(round_: Round) -> float:
 
 
 async def read_all(read: Callable[[int], Awaitable[bytes]]) -> AsyncIterator[bytes]:
-    """One at a time, so that other readers of the same replica get their turns."""
-    for page in itertools.count():
-        body = await read(page)
-        yield body
-        if len(body) < PAGE_BYTES:
-            return
+    """A sealed round's pages from 1, in order."""
+    pages = range(1, int.from_bytes(await read(0)) + 1)
+    for start in range(0, len(pages), READ_AT_ONCE):
+        for body in await asyncio.gather(*map(read, pages[start : start + READ_AT_ONCE])):
+            yield body
 
 
 def with_result(seal: SealRecord, aggregate: Aggregate, pages: list[bytes]) -> SealRecord:
