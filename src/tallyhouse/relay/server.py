@@ -26,6 +26,8 @@ from tallyhouse.worker.session import connect
 
 UNSENT_BYTES = 8 * limits.MIB  # on the active link, past which workers are not read
 BACKLOG_S = 0.001  # between tries at what a worker's socket would not take
+KNOCK_S = 0.005  # between steps for workers that are connecting
+TIMER_S = 0.001  # the event loop's resolution
 COMPLAINT_GAP_S = 10.0
 
 log = logging.getLogger(__name__)
@@ -187,11 +189,11 @@ class RelayServer:
             self.stopping.set()
 
     def _wake_by(self, moment: float) -> None:
-        if moment != self._timer_at:
+        if abs(moment - self._timer_at) > TIMER_S:  # each pulse moves the next look a little
             if self._timer:
                 self._timer.cancel()
             self._timer_at = moment
-            self._timer = self._loop.call_later(moment - monotonic() + 0.0005, self._wake)
+            self._timer = self._loop.call_later(moment - monotonic() + TIMER_S / 2, self._wake)
 
     def _wake(self) -> None:
         self._timer, self._timer_at = None, inf
@@ -205,7 +207,7 @@ class RelayServer:
     def _knocked(self) -> None:
         """A worker is connecting. One that the step leaves waiting must not wake the loop again and again."""
         self._loop.remove_reader(self._listener)
-        self._loop.call_later(0.005, self._watch_listener)
+        self._loop.call_later(KNOCK_S, self._watch_listener)
         self.step()
 
     def _watch_listener(self) -> None:
