@@ -153,6 +153,18 @@ def test_a_lagging_relay_gets_no_task_and_loses_nothing_by_catching_up():
     assert node.seats(2, "running") == EVERY_SEAT
 
 
+def test_a_link_that_falls_far_behind_but_still_delivers_is_never_lost():
+    machine = Machine()
+    machine.ask(1, 4, wait_s=0.2)
+    node, machine.cut = machine.active, True
+    [(connection, link)] = node.links.items()
+    for _ in range(40):  # its frames arrive at half the rate at which they are made
+        machine.run(0.15)
+        node.unread[connection] += link.outbox.pop(0)
+        assert sorted(node.seats(1, "running") + node.seats(1, "unsure")) == EVERY_SEAT
+    assert node.seats(1, "unsure") == EVERY_SEAT
+
+
 def test_a_relay_that_stalled_blames_neither_its_gateway_nor_its_workers():
     machine = Machine()
     machine.ask(1, 4, deadline=30, wait_s=0.2)

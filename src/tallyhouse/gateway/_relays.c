@@ -13,7 +13,7 @@
 #define LONGEST_TRANSIT_S 0.5
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 
-typedef struct { double transit, promised, acknowledged, written, pulse_by; uint16_t connection, top; uint8_t busy; } Link;
+typedef struct { double transit, promised, arrived, acknowledged, written, pulse_by; uint16_t connection, top; uint8_t busy; } Link;
 typedef struct { uint16_t connections[LINK_WORKERS]; } Members;
 typedef struct { uint32_t serial; uint16_t link, number; } Route;
 
@@ -105,6 +105,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         REQUIRE(is_within(span, connections, data.len));
         size_t at = span.start, link = AT(link_at, uint16_t, span.connection);
         REQUIRE(link < COUNT(links, Link));
+        AT(links, Link, link).arrived = now;
         const char *fault = NULL;
         while (link && AT(between_frames, uint8_t, span.connection) && !fault && span.stop - at >= sizeof(Header)) {
             Header header = *(Header *)((char *)data.buf + at);

@@ -189,7 +189,7 @@ class Connections:
 
     def _close_link(self, connection: int) -> None:
         members = self._relays.members(connection)
-        self._leases.lose_relay(members, self._relays.promised(connection))
+        self._leases.lose_relay(members, self._relays.lost_since(connection))
         if self._moved_links.pop(connection, None) is None:  # or else its last task came before its MOVE
             self._leases.doubt_delivery(members, self._relays.acknowledged(connection))
         self._roster.moving[members] = self._roster.live[members]  # most likely, the relay has changed link

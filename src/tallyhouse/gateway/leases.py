@@ -84,15 +84,16 @@ class Leases:
         if len(connections):
             self.undelivered.append((self.of_connection[connections], since))
 
-    def note_lag(self, silent_since: Column, now: float) -> None:
-        """By connection: when its relay's link fell silent, or infinity. This sets the roster's `unsure`."""
-        roster, top = self._roster, slice(self._roster.top)
-        was_unsure, leases = roster.unsure[top], self.of_connection[top]
-        unsure = (roster.live[top] | was_unsure) & (silent_since > now - LONGEST_S) & (silent_since < now)
-        if (unsure != was_unsure).any():
-            self.graces.end(leases[was_unsure & ~unsure])
-            self.graces.begin(leases[unsure], silent_since[unsure])
-            roster.unsure[top] = unsure
+    def note_lag(self, lost_since: Column | None, now: float) -> None:
+        """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
+        top = slice(self._roster.top)
+        unsure, leases = self._roster.unsure[top], self.of_connection[top]
+        if unsure.any():
+            self.graces.end(leases[unsure])
+            unsure[:] = False
+        if lost_since is not None:
+            unsure[:] = (lost_since > now - LONGEST_S) & np.isfinite(lost_since)
+            self.graces.begin(leases[unsure], lost_since[unsure])
 
     def review(self, now: float) -> Column:
         """Bring standings up to date with the roster. Returns a mask of connection numbers with a change."""

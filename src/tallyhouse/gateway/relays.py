@@ -36,6 +36,7 @@ LINK = np.dtype(
     [
         ("transit", "f8"),  # the round trip, when nothing holds a frame up
         ("promised", "f8"),  # when the next STATE is due
+        ("arrived", "f8"),  # when its last bytes did
         ("acknowledged", "f8"),  # the relay has had all that was written until then
         ("written", "f8"),
         ("pulse_by", "f8"),
@@ -89,7 +90,7 @@ class Relays:
         if link == len(self._outboxes):
             self._outboxes.append(bytearray())
         self.hellos[connection], self._link_at[connection] = hello, link
-        self._links[link] = math.inf, now + wire.LONGEST_PROMISE_S, now, now, now, connection, 0, False
+        self._links[link] = math.inf, now + wire.LONGEST_PROMISE_S, now, now, now, now, connection, 0, False
 
     def close(self, connection: int) -> None:
         """Its members must have been detached."""
@@ -110,9 +111,9 @@ class Relays:
         """The connection of the worker that a link knows by this number, or 0."""
         return int(self._members[self._link_at[connection], number])
 
-    def promised(self, connection: int) -> float:
-        """When a link's next STATE is due, or was."""
-        return float(self._links["promised"][self._link_at[connection]])
+    def lost_since(self, connection: int) -> float:
+        """When a link that has closed began to be missed."""
+        return float(_lost_since(self._links[self._link_at[connection]]))
 
     def acknowledged(self, connection: int) -> float:
         """A task that was sent on the link later than this may not have reached the relay."""
@@ -150,25 +151,28 @@ class Relays:
         links = self._link_at, self._links, self._members
         return Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, now))
 
-    def judge(self, now: float) -> Column:
-        """Set relayed workers' liveness as their relays say it is. Returns when each link fell silent.
+    def judge(self, now: float) -> Column | None:
+        """Set relayed workers' liveness as their relays say it is.
 
-        That is by connection, up to the roster's `top`, and is infinite unless the link lags.
+        Returns, up to the roster's `top`, since when each worker's link has been missed. That is infinite
+        unless the link lags and the worker was live when it last reported. None if no link lags.
         """
         roster, top = self._roster, slice(self._roster.top)
         relayed, flags = self.is_relayed[top], self._flags[top]
-        vouched_for = (flags & wire.LIVE != 0) & (roster.detector.heard[top] >= now - CAP_S)
+        was_live = flags & wire.LIVE != 0
+        vouched_for = was_live & (roster.detector.heard[top] >= now - CAP_S)
         np.copyto(roster.live[top], vouched_for, where=relayed)
         np.copyto(roster.ready[top], flags & wire.READY != 0, where=relayed)
-        promised = self._links["promised"][: self._link_numbers.top]
-        silent_since = np.where(promised + LAG_S < now, promised, math.inf)
-        silent_since[0] = math.inf
-        by_connection: Column = silent_since.take(self._routes["link"][top])
-        return by_connection
+        links = self._links[: self._link_numbers.top]
+        is_lagging = (links["promised"] + LAG_S < now) & (links["connection"] != 0)
+        if not is_lagging.any():
+            return None
+        lost_since = np.where(is_lagging, _lost_since(links), math.inf)
+        return np.where(was_live, lost_since.take(self._routes["link"][top]), math.inf)
 
     def silent_links(self, before: float) -> list[int]:
         links = self._links[: self._link_numbers.top]
-        connections: list[int] = links["connection"][true_at(links["promised"] < before)].tolist()
+        connections: list[int] = links["connection"][true_at(links["arrived"] < before)].tolist()
         return [connection for connection in connections if connection]
 
     def with_members(self, connections: Sequence[int]) -> list[int]:
@@ -210,3 +214,9 @@ class Relays:
             self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, pulses_s, now
         )
         return Spans(table, data)
+
+
+def _lost_since(links: Column) -> Column:
+    """A link that lags is not lost while its bytes still arrive, however old their news."""
+    since: Column = np.maximum(links["promised"], links["arrived"])
+    return since
