@@ -30,19 +30,17 @@ def run(count, outcome, at_once=64):
     return {item.key for item in items if item.outcome.status != "complete"}, asked
 
 
-@given(st.sets(st.integers(0, 199).map(str), max_size=5), st.sampled_from(["deadline", "exhausted"]))
-def test_only_poison_stays_short_even_if_it_takes_all_its_company_along(poison, closed_by):
+@given(st.sets(st.integers(0, 199).map(str), max_size=5), st.sampled_from([0, 9]))
+def test_only_poison_stays_short_even_if_it_takes_all_its_company_along(poison, live_workers):
     def outcome(key, company):
-        return seal(silent=3, closed_by=closed_by) if poison & company else seal("complete")
+        return seal(silent=3, eligible=live_workers) if poison & company else seal("complete")
 
     short, asked = run(200, outcome)
     assert short == poison and max(asked.values()) <= ASKS
 
 
 def test_an_input_that_alone_used_up_its_attempts_is_not_asked_again():
-    short, asked = run(
-        50, lambda key, _: seal("complete") if key != "7" else seal("short", "exhausted", silent=3)
-    )
+    short, asked = run(50, lambda key, _: seal("complete") if key != "7" else seal(silent=3))
     assert short == {"7"} and set(asked.values()) == {1}
 
 

@@ -128,6 +128,22 @@ def test_the_open_rounds_of_a_closed_job_are_asked_again(cluster, tmp_path):
                 client.job("closed").submit(3)
 
 
+def test_a_restored_job_waits_for_its_workers(cluster, tmp_path):
+    with th.connect() as client:
+        job_of(client, "queued", 2, deadline=60).submit(1, key="k")
+        job_of(client, "periodic", 2, deadline=0.1, every=0.1, input=1)
+        run("backup", tmp_path / "backup")
+    sealed_before = max(job.sealed for _, job in survey(tmp_path / "backup").jobs)
+    with restored(tmp_path / "backup", tmp_path / "new") as new:
+        new.start()
+        with th.connect(new.profile()) as client:
+            job_of(client, "new", 2, deadline=4).submit(0).result(20)  # as long as a restart's grace
+            assert [job.opened for job in client.jobs() if job.name != "new"] == [sealed_before, 0]
+            with fleet(new.profile("worker"), 1):
+                assert client.job("queued").seal(key="k").value == 1
+                client.job("periodic").seal(sealed_before + 1)
+
+
 def test_followers_are_read_and_a_backup_outlives_a_node(cluster, tmp_path):
     with th.connect(node="a") as client:
         job = job_of(client, "j", 1, every=0.01, deadline=0.01, input=0)

@@ -111,8 +111,8 @@ class Retries:
         self._apart = bool(self._groups)
 
     def _lost_workers(self, item: Item, seal: SealRecord) -> None:
-        """The first time, a seat that had attempts left and found no worker is taken for an outage."""
-        if seal.closed_by == "deadline" and not item.lost_workers:
+        """An outage excuses it only once, since on a small fleet the input may be what causes one."""
+        if self._met_outage(item, seal) and not item.lost_workers:
             self._unsent.append(item)
         else:
             self._suspects.append(item)
@@ -120,10 +120,13 @@ class Retries:
 
     def _fleet_was_missing(self, item: Item, seal: SealRecord) -> bool:
         """An outage explains failed seats too, since a program that is ending may fail its tasks."""
-        if self._outages > item.outages_before or seal.eligible < seal.floor:
+        if self._met_outage(item, seal):
             return True
         has_idle_seats = bool(seal.unoffered or seal.waiting or seal.unknown)
         return seal.status == "short" and has_idle_seats and not _handlers_failed(seal)
+
+    def _met_outage(self, item: Item, seal: SealRecord) -> bool:
+        return self._outages > item.outages_before or seal.eligible < seal.floor
 
     def _split(self, suspects: list[Item]) -> None:
         size = 1 if any(item.asked_apart for item in suspects) else math.isqrt(len(suspects))
