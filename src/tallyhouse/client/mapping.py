@@ -12,7 +12,6 @@ import random
 from collections.abc import Awaitable, Callable
 from time import monotonic
 
-from tallyhouse import errors
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.window import Window
 from tallyhouse.errors import Expired, JobClosed, Overloaded, Unavailable
@@ -136,7 +135,7 @@ class Mapper:
         for item, answer in zip(batch, taken.answers, strict=True):
             if isinstance(answer, int):
                 self._await_round(answer, item)
-            elif isinstance(error := errors.by_name(answer.error)(answer.message), Overloaded | Unavailable):
+            elif isinstance(error := answer.as_error(), Overloaded | Unavailable):
                 refused.append(item)
                 refusal = answer.message
             else:

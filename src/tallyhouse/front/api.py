@@ -5,6 +5,9 @@ import os
 from types import NoneType
 from typing import Any
 
+from msgspec import Raw
+from msgspec.msgpack import encode
+
 from tallyhouse import limits
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config import tokens
@@ -16,6 +19,7 @@ from tallyhouse.front.live import count_live
 from tallyhouse.front.room import Room
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import read_status, survey
+from tallyhouse.front.submits import Submits
 from tallyhouse.front.usage import read_usage
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire import api
@@ -56,6 +60,7 @@ class Front:
         self.mesh, self.config = mesh, mesh.config
         self.router = Router(mesh)
         self.jobs = Jobs(self.router)
+        self._submits = Submits(self.router)
         self._room = Room(self.config.name)
 
     def authorize(self, token: str, role: str = "reader") -> Token:
@@ -77,6 +82,8 @@ class Front:
             raise Invalid(f"shards are numbered from 1, not {shard}")
         if isinstance(call, ChangeJob):
             return await self.jobs.change(shard, call)
+        if isinstance(call, Submit):
+            return Raw(encode(await self._submits.submit(shard, call, forward.resent)))
         if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadPage):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)

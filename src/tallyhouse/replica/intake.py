@@ -1,18 +1,13 @@
 """Takes submits in at a shard's leader, so that one job's flood costs the others little.
 
-Each job has a line. One batch at a time leaves it: its keys are looked up together, and what is new goes into
-one log entry. So a job's rounds are numbered in the order that its calls arrived, no job has more than a
-batch ahead of another's submit, and an input that would be refused is refused without being logged.
+A batch's keys are looked up together, and what is new goes into one log entry. An input that would be refused
+is refused without being logged.
 """
 
 import asyncio
-from collections import deque
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
-from time import monotonic
-from typing import NamedTuple
 
-from tallyhouse import limits
+from tallyhouse.cluster.lines import Lines, Outcome
 from tallyhouse.errors import Conflict, Invalid, NotFound, NotLeader, Overloaded, TallyhouseError
 from tallyhouse.replica import keys
 from tallyhouse.replica.archive import Archive
@@ -24,49 +19,16 @@ from tallyhouse.rounds.replicated.records import Asked, key_label, label_of
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.text import counted
-from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, FindKey, Refusal, Submit, SubmitMany, Taken
+from tallyhouse.wire.calls import FindKey, Refusal, Submit, SubmitMany, Taken
 
-LINE_S = 2.0  # a job whose oldest submit has waited this long gets no more taken in
-
-Outcome = int | TallyhouseError
 Commit = Callable[[list[Command | None]], Awaitable[list[Answer | None]]]
-
-
-class _Waiting(NamedTuple):
-    call: Submit
-    outcome: asyncio.Future[Outcome]
-    since: float
-
-
-@dataclass(slots=True)
-class _Line:
-    serving: asyncio.Task[None]
-    waiting: deque[_Waiting] = field(default_factory=deque)
-    input_bytes: int = 0
-
-    @property
-    def is_full(self) -> bool:
-        is_slow = bool(self.waiting) and monotonic() - self.waiting[0].since > LINE_S
-        return is_slow or self.input_bytes > limits.JOB_INPUT_BYTES
-
-    def take_batch(self) -> list[_Waiting]:
-        """Without the calls whose senders have given up."""
-        batch: list[_Waiting] = []
-        size = 0
-        while self.waiting and len(batch) < BATCH_INPUTS and size < BATCH_BYTES:
-            waiting = self.waiting.popleft()
-            self.input_bytes -= len(waiting.call.input)
-            if not waiting.outcome.cancelled():
-                batch.append(waiting)
-                size += len(waiting.call.input)
-        return batch
 
 
 class Intake:
     def __init__(self, shard: Shard, archive: Archive, leader: Callable[[], Leader], commit: Commit) -> None:
         """`leader` raises NotLeader on a follower. In `commit`, None only proves that it still leads."""
         self._shard, self._archive, self._leader, self._commit = shard, archive, leader, commit
-        self._lines: dict[int, _Line] = {}
+        self._lines = Lines(self._answer)
 
     async def submit(self, call: Submit) -> int:
         outcome = await self._join(await self._job(call.job), call)
@@ -97,34 +59,12 @@ class Intake:
         return self._shard.machine.jobs.find(job_id)
 
     def _join(self, job: Job, call: Submit) -> asyncio.Future[Outcome]:
-        outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        if job.id not in self._lines:
-            self._lines[job.id] = _Line(asyncio.create_task(self._serve(job.id)))
-        line = self._lines[job.id]
-        if line.is_full and label_of(call) not in job.labels:
-            waiting = counted(len(line.waiting), "submit")
-            outcome.set_result(Overloaded(f"job {job.name!r} has {waiting} waiting; send them more slowly"))
-        else:
-            line.waiting.append(_Waiting(call, outcome, monotonic()))
-            line.input_bytes += len(call.input)
-        return outcome
-
-    async def _serve(self, job_id: int) -> None:
-        line = self._lines[job_id]
-        try:
-            while batch := line.take_batch():
-                try:
-                    outcomes = await self._answer(job_id, [waiting.call for waiting in batch])
-                except Exception as error:
-                    for waiting in batch:
-                        if not waiting.outcome.done():
-                            waiting.outcome.set_exception(error)
-                    continue
-                for waiting, outcome in zip(batch, outcomes, strict=True):
-                    if not waiting.outcome.done():
-                        waiting.outcome.set_result(outcome)
-        finally:
-            del self._lines[job_id]
+        """A repeat of a call that took effect is never told that nothing was changed."""
+        if (refusal := self._lines.refusal(job.id)) and label_of(call) not in job.labels:
+            refused: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+            refused.set_result(Overloaded(refusal))
+            return refused
+        return self._lines.join(job.id, call)
 
     async def _answer(self, job_id: int, calls: list[Submit]) -> list[Outcome]:
         """A key's old round is given out only after a commit in the same term.

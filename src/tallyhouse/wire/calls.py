@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
+from tallyhouse.errors import TallyhouseError, by_name
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
@@ -63,6 +64,9 @@ class SubmitMany(JobCall, kw_only=True):
 class Refusal(Struct, array_like=True):
     error: str  # the name of its class
     message: str
+
+    def as_error(self) -> TallyhouseError:
+        return by_name(self.error)(self.message)
 
 
 class Taken(Struct, array_like=True):
