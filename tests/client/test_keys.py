@@ -39,7 +39,7 @@ def test_a_file_is_graded_again_after_the_version_changes(crew, late_window):
     time.sleep(0 if late_window else 3.5)  # until those rounds have retired
     job.update(version="new")
     graded = list(job.map(items))
-    assert {seal.value.mean for seal in graded} == {100}
+    assert {(seal.version, seal.value.mean) for seal in graded} == {("new", 100)}
     assert list(job.map(items)) == graded and job.info().submitted == 9
     assert job.seal(key="item-0") == graded[0] and job.seal(1).value.mean == 1
     job.update(version="old")

@@ -139,6 +139,7 @@ def test_a_restored_job_waits_for_its_workers(cluster, tmp_path):
         with th.connect(new.profile()) as client:
             job_of(client, "new", 2, deadline=4).submit(0).result(20)  # as long as a restart's grace
             assert [job.opened for job in client.jobs() if job.name != "new"] == [sealed_before, 0]
+            assert "waits for enough workers" in client.job("queued").info().blocked
             with fleet(new.profile("worker"), 1):
                 assert client.job("queued").seal(key="k").value == 1
                 client.job("periodic").seal(sealed_before + 1)

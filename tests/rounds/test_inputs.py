@@ -16,6 +16,7 @@ from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Ope
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.rewind import rewound
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
+from tests.rounds.bench import Bench
 
 LARGE = bytes(limits.INPUT_BYTES)
 
@@ -91,3 +92,12 @@ def test_a_snapshot_counts_what_the_log_counted(steps):
             log.machine.apply(Entry(FORMAT, 0.0, opens=[Open(job, 0.0, 0)]))
     ours, theirs = log.machine.jobs, snapshot.restore(snapshot.capture(log.machine)()).jobs
     assert (ours.held.total, ours.unopened_bytes) == (theirs.held.total, theirs.unopened_bytes)
+
+
+def test_a_large_standing_input_skips_starts_at_the_bound_and_goes_on_as_rounds_seal():
+    bench = Bench(input=bytes(1_000_000), workers=0, every=0.01, deadline=1)
+    for _ in range(15):
+        bench.run(0.1)
+        assert bench.follower.machine.jobs.held.total <= limits.JOB_INPUT_BYTES
+    job = bench.follower.machine.jobs[1]
+    assert job.skipped > 20 and job.opened > 100

@@ -60,9 +60,7 @@ class Lines(Generic[J]):
             return ""
         if monotonic() - line.waiting[0].since < LINE_S and line.input_bytes < limits.JOB_INPUT_BYTES:
             return ""
-        return (
-            f"the job has {counted(len(line.waiting), 'submit')} waiting; send them more slowly"
-        )
+        return f"the job has {counted(len(line.waiting), 'submit')} waiting; send them more slowly"
 
     def join(self, job: J, call: Submit) -> asyncio.Future[Outcome]:
         if job not in self._lines:

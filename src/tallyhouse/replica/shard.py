@@ -219,7 +219,11 @@ class ShardApp(App):
         return self.service.leader
 
     def _info(self, job: Job) -> JobInfo:
-        return job.info(self.replica.group, self.service.leader.refusal if self.service.leader else "")
+        leader, jobs = self.service.leader, self.service.machine.jobs
+        blocked = (leader.refusal if leader else "") or jobs.standing_refusal(job)
+        if not blocked and job.awaits_workers and job.has_input:
+            blocked = "it was restored, and waits for enough workers to reach its floor"
+        return job.info(self.replica.group, blocked)
 
     def _disk_refusal(self) -> str:
         free = self.archive.free_bytes

@@ -266,7 +266,11 @@ class Leader:
         if self.sessions.expects_gateways(job.next_start, clock) or self._awaits_supply(job.spec, clock):
             self._schedule.review(job, not_before=clock + RETRY_START_S)
             return
-        skip, times = starts(job, clock, bool(self.refusal) or self.fleet.lacks_floor(job))
+        jobs = self._machine.jobs
+        is_blocked = bool(self.refusal or jobs.standing_refusal(job)) or self.fleet.lacks_floor(job)
+        skip, times = starts(job, clock, is_blocked)
+        if len(times) > 1 and jobs.standing_refusal(job, len(times)):
+            times = times[:1]
         if skip:
             entry.skips.append(skip)
         for started in times:

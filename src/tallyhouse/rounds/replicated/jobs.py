@@ -80,6 +80,12 @@ class Jobs(dict[int, Job]):
         if refusal := self.held.refusal(job, cost_of(call.input, label_of(call))):
             raise Overloaded(refusal)
 
+    def standing_refusal(self, job: Job, rounds: int = 1) -> str:
+        """Why so many more rounds may not open on its standing input. A job with none open may open one."""
+        if job.queue or job.input is None or job.opened - job.sealed + rounds <= 1:
+            return ""
+        return self.held.refusal(job, rounds * cost_of(job.input))
+
     def next_input(self, job: Job) -> Queued:
         """The input of a round that is opening. It is held until `release`."""
         if job.queue:
