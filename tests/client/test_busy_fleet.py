@@ -118,11 +118,12 @@ def test_a_panel_has_one_version_and_names_it_unless_the_job_mixes_them(crew):
 def test_a_higher_priority_passes_a_backlog(crew):
     order = []
     crew.hire(lambda task, number: order.append(task.input) or asyncio.sleep(0.1, 1), 2, slots=1)
-    backlog = crew.job(th.Sum(), fanout=1, deadline=60, weight=100)
+    backlog = crew.job(th.Sum(), fanout=1, deadline=60, weight=100, paused=True)
     urgent = crew.job(th.Sum(), fanout=1, deadline=60, priority=1)
     for _ in range(200):
         backlog.submit("backlog")
+    backlog.resume()
     eventually(lambda: order)
     assert [seal.value for seal in urgent.map({str(n): "urgent" for n in range(10)})] == [1] * 10
-    assert backlog.info().sealed < 200
+    assert order.count("backlog") < 100
     backlog.delete()
