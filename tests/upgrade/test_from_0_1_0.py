@@ -129,6 +129,14 @@ def check_old_keys(client, expected):
         assert job.info().submitted == len(expected["seals"][name])
 
 
+def check_old_keys_belong_to_their_version(client, expected):
+    job, old = client.job("pinned"), next(s for s in expected["seals"]["pinned"] if s["key"] == "first")
+    asked = {"reasoning": "first", "grade": 2}
+    assert job.submit(asked, key="first", retry=True).round == job.seal(key="first").round == old["round"]
+    job.update(version="a later one")
+    assert job.submit(asked, key="first").round == len(expected["seals"]["pinned"]) + 1
+
+
 def check_work_goes_on(cluster, client):
     with new_workers(cluster, "grade", "1"):
         queued = client.job("queued")
@@ -149,6 +157,7 @@ def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path)
     check_old_seals(upgraded, expected, tmp_path)
     with th.connect(upgraded.profile()) as client:
         check_old_keys(client, expected)
+        check_old_keys_belong_to_their_version(client, expected)
         for name, hands in expected["hands"].items():  # each worker comes back with the task that it had
             for role, (identity, ticket) in hands.items():
                 with contextlib.closing(ByHand(upgraded.profile("worker"), "no longer offered")) as hand:
