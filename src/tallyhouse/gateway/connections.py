@@ -89,8 +89,6 @@ class Connections:
         self._trust(connection)
         self._identities[connection] = identity
         self._roster.join(connection, worker, hello, now)
-        if neighbour := self._relays.neighbour(connection):
-            self._roster.seat_beside(connection, neighbour)
         self._leases.grant(connection)
         self._tickets.seed(connection, worker)
         self._welcome(connection, now)

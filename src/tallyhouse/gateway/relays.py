@@ -31,7 +31,6 @@ LAG_S = 0.1  # past the time that a relay promised, its link lags
 USUAL_LATENESS_S = 0.03
 MOST_ALLOWANCE_S = 0.4
 LATENESS_HALF_LIFE_S = 2.0
-TOGETHER = 8  # of one machine's workers that take their turns one after another
 
 LINK = np.dtype(
     [
@@ -119,11 +118,6 @@ class Relays:
     def acknowledged(self, connection: int) -> float:
         """A task that was sent on the link later than this may not have reached the relay."""
         return float(self._links["acknowledged"][self._link_at[connection]])
-
-    def neighbour(self, member: int) -> int:
-        """A worker of the same machine to sit beside in the ring, so that they share frames; or else 0."""
-        _, link, number = self._routes[member].item()
-        return int(self._members[link, number - 1]) if link and (number - 1) % TOGETHER else 0
 
     def carrier(self, member: int) -> int:
         """The connection of the link that a relayed worker is on."""

@@ -93,9 +93,6 @@ class Roster:
         for need, matches in self._matches.items():
             matches[connection] = meets(hello, need)
 
-    def seat_beside(self, connection: int, neighbour: int) -> None:
-        self._place[connection] = np.nextafter(self._place[neighbour], 1)
-
     def leave(self, connection: int) -> None:
         for handler, version in self.hellos.pop(connection).handlers:
             self.versions[handler] -= Counter([version])
