@@ -28,6 +28,7 @@ from tallyhouse.wire.clock import ClockEstimate
 
 VERSION = "2"
 LOOK_S = 1.0
+FIRST_LOOK_S = 0.02  # until this boot has a reading, without which a restart would stop the clock
 SAVE_S = 10.0  # the most of an idle shard's time that goes uncounted when every machine reboots
 SLACK_S = 0.01  # the file is written sooner when the clocks have parted by this much
 WRONG_S = 2.0  # a wall clock that moves by more is logged
@@ -82,7 +83,7 @@ class Anchor:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(LOOK_S)
+            await asyncio.sleep(LOOK_S if self._saved.boot == self._boot else FIRST_LOOK_S)
             if self._is_current:
                 await self._save_if_due()
 
