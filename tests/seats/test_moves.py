@@ -5,7 +5,7 @@ import pytest
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import HELD, NUMBERS
 from tallyhouse.worker.results import pack_row
-from tests.seats.bench import Bench, counts
+from tests.seats.bench import FAIL, Bench, counts
 
 
 def waiting_for_one(**spec):
@@ -193,7 +193,8 @@ def test_a_second_seat_that_is_refused_stays_owed_by_the_other_worker_that_holds
     mover.connect("c")
     bench.run(0.05)
     ticket = mover.tasks[0].ticket
-    bench.shards[1].leader._tending._offers._answered = lambda open_round: b""  # as if it moved just after
+    leader = bench.shards[1].leader
+    leader._tending._returners.introduce = lambda *_: False  # as if it moved just after the seat was dealt
     bench.run(1.5)
     assert [task.ticket != ticket for task in mover.tasks] == [False, True]
     sleeper.frozen = False
@@ -261,3 +262,90 @@ def test_a_worker_that_its_gateway_sent_away_gets_the_whole_grace():
     assert bench.labels() == {"fresh": 2, "unknown": 1}
     bench.run(0.3)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
+
+
+def test_a_worker_that_has_answered_and_moved_is_never_what_a_seat_waits_for():
+    bench = Bench(floor=1.0)
+    mover, _ = bench.hire("ab", work_s=0)
+    bench.submit()
+    mover.hang_up()
+    mover.connect("c")
+    for _ in range(200):
+        bench.run(0.005)
+        assert "waiting" not in bench.labels()
+
+
+def test_a_worker_that_brings_a_result_is_not_given_a_seat_that_waits_at_its_new_gateway(capsys):
+    bench = Bench(input=0, every=5, fanout=2, floor=1.0, deadline=60)
+    [mover], _ = bench.hire("a"), bench.hire("b", slots=1)
+    bench.run(8)
+    number = mover.tasks[-1].round
+    assert bench.labels(number) == {"running": 1, "waiting": 1}
+    mover.hang_up()
+    mover.answer()
+    mover.connect("b")
+    bench.run(1)
+    assert "returned" not in capsys.readouterr().out
+    assert bench.labels(number) == {"fresh": 1, "waiting": 1}
+
+
+def test_a_seat_is_waiting_again_when_a_worker_that_had_answered_makes_way_for_one_that_has_not():
+    bench = Bench(floor=1.0, fanout=2)
+    [mover] = bench.hire("a", work_s=0)
+    bench.submit()
+    mover.hang_up()
+    mover.connect("b")
+    bench.run(1)
+    mover.hang_up()
+    bench.run(1)
+    bench.hire("b", work_s=0)
+    bench.run(0.1)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2}]
+
+
+def test_a_result_whose_gateway_was_lost_before_it_reported_keeps_its_zone():
+    bench = Bench()
+    [mover], _ = bench.hire("a", zone="east"), bench.hire("bc", work_s=0, zone="west")
+    bench.nodes["a"].lag()
+    bench.submit()
+    bench.nodes["a"].kill()
+    mover.answer()
+    mover.connect("b")
+    bench.run(0.1)
+    assert [seal.zones for seal in bench.seals] == [{"east": [1, 0, 0, 0, 0], "west": [2, 0, 0, 0, 0]}]
+
+
+@pytest.mark.parametrize("failovers", [0, 1])
+def test_a_seat_that_was_tried_again_is_in_the_zone_of_the_worker_that_answered(failovers):
+    bench = Bench(fanout=2, floor=1.0)
+    [failing], [slow] = bench.hire("a", value=FAIL, zone="east"), bench.hire("b", zone="north")
+    bench.submit()
+    [second] = bench.hire("c", work_s=0, zone="west")
+    failing.answer()
+    bench.run(0.2)
+    second.hang_up()
+    bench.run(1)
+    for _ in range(failovers):
+        bench.elect()
+    slow.answer()
+    bench.run(0.2)
+    assert [seal.zones for seal in bench.seals] == [{"north": [1, 0, 0, 0, 0], "west": [1, 0, 0, 0, 0]}]
+
+
+def test_a_task_that_its_worker_drops_at_the_deadline_does_not_make_the_round_complete():
+    bench, slow = waiting_for_one(late_window=0, deadline=2)
+    bench.run(1.85)
+    slow.core.expire(bench.now + 0.1)  # its clock is a little fast
+    slow.core.wake_at = 0
+    bench.run(0.3)
+    assert [(seal.status, counts(seal)) for seal in bench.seals] == [("partial", {"fresh": 2, "running": 1})]
+
+
+def test_a_seal_does_not_count_a_worker_twice_while_its_old_connection_is_half_open():
+    bench = Bench(input=0, every=1, deadline=0.2, late="carry")
+    [mover] = bench.hire("a", slots=1)
+    bench.run(1.7)
+    sealed = len(bench.seals)
+    mover.connect("b")
+    bench.run(0.5)
+    assert [seal.waiting <= 1 for seal in bench.seals[sealed:]] == [True]

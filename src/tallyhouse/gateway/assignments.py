@@ -27,6 +27,8 @@ from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import FillSeats, RoundSeats, Terms
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
+EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
+EXPIRY_SHARE = 0.02  # and by this share of the time until then
 NO_SEAT = -1  # in the hold of a worker that answered through another gateway
 
 
@@ -44,6 +46,7 @@ class Assignment:
     terms: Terms | None = None
     zero: float = 0.0  # when the shard's clock began, on ours
     forget_at: float = 0.0  # unless it is known to be open
+    expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
     fills: int = 0
     rank: Rank | None = None  # while the dispatcher has it
     waiting: Bitmap = 0
@@ -67,6 +70,15 @@ class Assignment:
         self.workers = np.concatenate((self.workers, workers))
         self.leases = np.concatenate((self.leases, leases))
         self.seats = np.concatenate((self.seats, seats))
+
+    def add_answerers(self, workers: Column) -> None:
+        """Workers that have answered for seats which this gateway may not have given them."""
+        if len(unknown := np.setdiff1d(workers, self.workers)):
+            self.add_holds(unknown, np.full(len(unknown), NO_LEASE), np.full(len(unknown), NO_SEAT))
+            self.note_change()
+
+    def note_deadline(self, start: float, due: float) -> None:
+        self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
 
     def mark_offered(self, seats: Bitmap, zone: str) -> None:
         if self.offered & seats:
@@ -125,12 +137,16 @@ class SeatAssignments:
         added, withdrawn = bitmaps.unpack(order.add), bitmaps.unpack(order.withdraw) & round_.waiting
         round_.waiting = round_.waiting & ~withdrawn | added
         round_.withdrawn = (round_.withdrawn | withdrawn) & ~added
+        if terms := order.terms:
+            round_.note_deadline(zero + terms.start, zero + terms.due)
         if order.answered:
-            answered = np.frombuffer(order.answered, "<i8")
-            here = answered[np.isin(answered, self._roster.worker[: self._roster.top].view("i8"))]
-            if len(unknown := np.setdiff1d(here, round_.workers)):
-                round_.add_holds(unknown, np.full(len(unknown), NO_LEASE), np.full(len(unknown), NO_SEAT))
+            round_.add_answerers(np.frombuffer(order.answered, "<i8"))
         return round_
+
+    def note_answers(self, rows: Column) -> None:
+        """Results that workers have brought from earlier connections."""
+        for key in sorted(self.open.intersection(rows["key"].tolist())):
+            self._round(key).add_answerers(rows["worker"][rows["key"] == key].view("i8"))
 
     def adopt(self, rows: Column, now: float) -> None:
         """Seats that workers say they still hold. Each RESULT row's word is the milliseconds that it has."""
@@ -148,13 +164,19 @@ class SeatAssignments:
         for key, due in dict(zip(rows["key"].tolist(), dues.tolist(), strict=True)).items():
             round_ = self._round(key)
             round_.renew_holds(leases[key])
+            round_.note_deadline(now, due)
             round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
             round_.note_change()
         for (key, zone), seats in zones.items():
             self._rounds[key].mark_offered(seats, roster.zones[zone])
 
-    def release(self, rows: Column) -> None:
-        """Seats that workers give up. One that is not draining does so because it has another."""
+    def release(self, rows: Column, now: float) -> None:
+        """Seats that workers give up. One that is not draining does so because it has another.
+
+        A task that is given up as too old was running at the deadline, and so stays owed until the seal.
+        """
+        rounds = map(self._rounds.get, rows["key"].tolist())
+        rows = rows[[round_ is not None and now < round_.expiring_at for round_ in rounds]]
         draining = self._roster.leaving[rows["connection"]] & ~self._roster.moving[rows["connection"]]
         self._end_holds(rows[draining])
         self.give_back(rows[~draining])

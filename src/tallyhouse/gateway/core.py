@@ -166,7 +166,7 @@ class Gateway:
                 if connection in self.connections.streams:
                     self.connections.greet(connection, kind, payload, now)
                     for session in self.sessions.values():
-                        session.results.joined(connection)
+                        session.joined(connection)
             except TallyhouseError as error:
                 self.connections.reject(connection, error)
 
@@ -208,6 +208,7 @@ class Gateway:
             self._kept = now
             self.rebalancer.upkeep(now)
             self.connections.upkeep(now)
+            self.roster.time_resumptions(now)
             self._dispatch.tidy(now)
             self._intake.held_bytes = sum(session.results.blob_bytes for session in self.sessions.values())
         for session in self.sessions.values():

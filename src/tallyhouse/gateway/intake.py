@@ -109,9 +109,9 @@ class Intake:
         if shard and note == HELD:
             self._session(shard).assignments.adopt(rows, now)
         elif shard and note:
-            self._session(shard).assignments.release(rows)
+            self._session(shard).assignments.release(rows, now)
         elif shard:
-            self._session(shard).results.add((rows, blobs))
+            self._session(shard).add_results((rows, blobs), now)
         elif not note:
             self._outbox.answer(rows, np.full(len(rows), Code.NOT_OFFERED, "<u4"))
 

@@ -80,6 +80,10 @@ class ResultQueue:
     def grant(self, fresh_bytes: int, late_bytes: int) -> None:
         self._granted = fresh_bytes, late_bytes
 
+    @property
+    def unsent_rows(self) -> list[Column]:
+        return [rows for rows, _ in self._fresh]
+
     def joined(self, connection: int) -> None:
         self._told[connection] = -math.inf
 

@@ -17,6 +17,7 @@ from tallyhouse.wire.worker import Hello
 STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
 REST_TURNS = 10  # a benched worker gets one task in about this many of its turns,
 REST_S = 2.0, 45.0  # but no more and no less often than this
+RESUME_S = 0.5  # from its first frame, in which a worker that reconnects sends the results that it has
 ZONES = 200
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
@@ -48,6 +49,7 @@ class Roster:
         self.unsure = np.zeros(size, bool)  # it cannot be judged, for a cause that is not its own
         self.leaving = np.zeros(size, bool)  # draining, or told to move
         self.moving = np.zeros(size, bool)  # told to move
+        self.resuming_until = np.zeros(size)  # its results may be for seats that another gateway gave it
         self.wants_keys = np.zeros(size, bool)
         self.zone = np.zeros(size, "u2")
         self.capacity = np.zeros(size, "u2")
@@ -81,6 +83,7 @@ class Roster:
         self._place[connection] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
         self._ring = None
         self.detector.heard[connection] = now
+        self.resuming_until[connection] = math.inf if hello.identity else -math.inf  # until it is heard
         self.capacity[connection], self.wants_keys[connection] = hello.slots, hello.keys
         self.given[connection], self.done[connection] = hello.busy, 0
         self.busy_until[connection] = now + CAP_S  # until it says which tasks it has brought
@@ -102,6 +105,10 @@ class Roster:
         self.causes.pop(connection, None)
         for column in self.worker, self.ready, self.live, self.unsure, self._stuck, self.unanswered:
             column[connection] = 0
+
+    def time_resumptions(self, now: float) -> None:
+        top = slice(self.top)
+        np.minimum(self.resuming_until[top], now + RESUME_S, self.resuming_until[top], where=self.ready[top])
 
     def busy_slots(self, connections: Column | slice) -> Column:
         busy: Column = (self.given[connections].astype("u2") - self.done[connections]).view("i2")

@@ -9,6 +9,7 @@ detector's verdicts are current and no fresh result or changed round is left beh
 
 import math
 
+import numpy as np
 from msgspec.msgpack import encode
 
 from tallyhouse.gateway.assignments import Assignment, SeatAssignments
@@ -21,6 +22,7 @@ from tallyhouse.gateway.supply import Supplies
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import Need
 from tallyhouse.wire import bitmaps
+from tallyhouse.wire.batches import Batch
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LEAD_BEAT_S,
@@ -56,6 +58,8 @@ class ShardSession:
         self._known_at = -math.inf  # on our clock
         self._supply: dict[Need, Supply] = {}  # as the leader has it
         self._wanted_bytes = 0, 0  # likewise
+        self._zones: list[str] = []  # likewise
+        self._returners: list[int] = []  # that the leader has yet to be told of
         self._reported = self._tidied = -math.inf
 
     @property
@@ -73,6 +77,18 @@ class ShardSession:
 
     def may_report(self, now: float) -> bool:
         return self.id is not None and (self.tick is None or now >= self.report_by)
+
+    def joined(self, connection: int) -> None:
+        self.results.joined(connection)
+        hello = self._roster.hellos.get(connection)  # a relay's link has none
+        if self.id is not None and hello and hello.identity:
+            self._returners.append(int(self._roster.worker[connection]))
+
+    def add_results(self, batch: Batch, now: float) -> None:
+        self.results.add(batch)
+        is_brought = self._roster.resuming_until.take(batch[0]["connection"]) > now
+        if is_brought.any():
+            self.assignments.note_answers(batch[0][is_brought])
 
     def update(self, update: Update, now: float) -> None:
         """One from a deposed leader, or one that is repeated, is ignored."""
@@ -140,10 +156,15 @@ class ShardSession:
             dropped=dropped,
             wanted_bytes=wanted_bytes,
         )
+        if self._returners:
+            report.returners, self._returners = np.array(self._returners, "<u8").tobytes(), []
         if batch is not None:
             rows, blobs = batch
             report.results, report.names = rows.tobytes(), self.results.take_names(rows, now)
             report.blobs = encode(blobs) if blobs else b""
+            report.result_zones = self._roster.zone.take(rows["connection"]).astype("u1").tobytes()
+            if self._zones != self._roster.zones:
+                report.zones = self._zones = self._roster.zones.copy()
         return report
 
     def upkeep(self, now: float) -> None:
@@ -158,6 +179,12 @@ class ShardSession:
         self._reported = self._known_at = -math.inf
         self.results.restart()
         self.assignments.restart(open_rounds)
+        roster, self._zones = self._roster, []
+        has_returned = (roster.resuming_until[: roster.top] > -math.inf) & (roster.worker[: roster.top] != 0)
+        self._returners = roster.worker[: roster.top][has_returned].tolist()
+        if self._returners and (unsent := self.results.unsent_rows):
+            rows = np.concatenate(unsent)
+            self.assignments.note_answers(rows[has_returned.take(rows["connection"])])
 
     def _supply_news(self, supplies: Supplies) -> tuple[list[tuple[Need, Supply]], list[Need]]:
         """What has changed since the leader was last told, and what is no longer counted."""

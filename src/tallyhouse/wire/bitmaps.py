@@ -4,7 +4,10 @@ A union is `a | b`, a difference `a & ~b` and a size `a.bit_count()`. For 2,000 
 a microsecond, which is why the rules about seats can be plain Python.
 """
 
+import functools
+import operator
 from bisect import bisect_left
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -15,6 +18,10 @@ Bitmap = int
 
 def every(count: int) -> Bitmap:
     return (1 << count) - 1
+
+
+def union(sets: Iterable[Bitmap]) -> Bitmap:
+    return functools.reduce(operator.or_, sets, 0)
 
 
 def pack(seats: Bitmap) -> bytes:

@@ -91,7 +91,7 @@ class FillSeats(Struct, array_like=True, gc=False):
     add: bytes = b""
     terms: Terms | None = None  # only with a round's first seats in a session, so an input is sent once
     withdraw: bytes = b""  # seats to give back, unless they have found workers
-    answered: bytes = b""  # 64-bit ids of workers that have had a seat in the round, perhaps elsewhere
+    answered: bytes = b""  # 64-bit ids of workers that have come here since they answered the round
 
 
 class Sealed(Struct, array_like=True, gc=False):
@@ -166,6 +166,9 @@ class Report(Notice):
     supply: list[tuple[Need, Supply]] = []  # those that changed
     dropped: list[Need] = []  # whose supply it no longer counts, such as a version with no workers left
     wanted_bytes: tuple[int, int] = 0, 0  # of bulky results that wait for a grant: fresh, late
+    returners: bytes = b""  # 64-bit ids of workers that have come from an earlier connection, here or not
+    result_zones: bytes = b""  # for each result, the number of its worker's zone, in one byte
+    zones: list[str] | None = None  # the names for those numbers, when they change
 
 
 class LiveWorkers(Notice):

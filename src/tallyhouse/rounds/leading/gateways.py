@@ -33,6 +33,7 @@ class Session:
     has_told_all: bool = False  # of the seats that it had when the session began
     opened_at: float | None = None  # since when it has been taking workers
     supply: dict[Need, Supply] = field(default_factory=dict)
+    zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
     unread_inputs: list[tuple[int, int]] = field(default_factory=list)  # an update's serial, and bytes
     fresh_bytes: int = 0  # of bulky results for which it wants a grant,
@@ -68,6 +69,7 @@ class Session:
         self.fresh_bytes, self.late_bytes = report.wanted_bytes
         if report.applied >= self.granted_in:
             self.granted = 0
+        self.zones = report.zones or self.zones
         for need, supply in report.supply:
             self.promised.pop(need, None)
             self.supply[need] = supply

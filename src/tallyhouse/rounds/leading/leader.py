@@ -97,6 +97,8 @@ class Leader:
         self._pacer.heard(session.number, clock)
         if report.results:
             self._reports.append((session, report))
+        if report.returners:
+            self._tending.hear_of_returners(session, report.returners, clock)
         if report.supply or report.dropped:
             self.fleet.recount()
         may_admit = report.supply and self._admission.has_jobs
@@ -250,7 +252,7 @@ class Leader:
         reports, stopwatch = [report for _, report in taken], self._surroundings.stopwatch
         verdicts = decide(self._machine, reports, self._routes, self._tending.sealing, stopwatch, entry.clock)
         entry.runs, entry.errors = verdicts.runs, verdicts.errors
-        self.rounds.settle(verdicts.runs)
+        self.rounds.settle(verdicts.runs, zip(taken, verdicts.outcomes, strict=True))
         pending.outcomes = list(zip([session for session, _ in taken], verdicts.outcomes, strict=True))
 
     def _start_rounds(self, entry: Entry) -> None:

@@ -12,8 +12,6 @@ import math
 import random
 from typing import NamedTuple
 
-import numpy as np
-
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session, deal, deal_by_node, preferred
@@ -24,11 +22,9 @@ from tallyhouse.rounds.leading.seat_table import Share
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.rounds.replicated.state import UNDECIDED
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import FillSeats, Terms, job_of
 
 FLOOR_MARGIN = 1.03
@@ -60,12 +56,19 @@ class Offers:
         self._withdrawn: dict[Need, int] = {}  # seats lately, by need
         self._withdrawn_since = -math.inf
 
-    def labels(self, open_round: OpenRound) -> Labels:
-        """Workers are counted only if some seat needs one."""
+    def labels(self, open_round: OpenRound, doubtful: int = 0) -> Labels:
+        """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
         evidence = open_round.seats.evidence(self._sessions.outlook, 0, 0)
         if evidence.queued or evidence.seats & ~evidence.offered:
-            evidence = evidence._replace(**self._unseated(open_round)._asdict())
+            candidates, absentees = self._unseated(open_round)
+            doubtful += sum(share.strangers for share in open_round.seats.shares.values())
+            doubtful = min(doubtful, candidates)
+            evidence = evidence._replace(candidates=candidates - doubtful, absentees=absentees + doubtful)
         return label(evidence)
+
+    def lagging_candidates(self, open_round: OpenRound) -> int:
+        lagging = self._sessions.outlook.lagging
+        return sum(self._candidates(open_round, each) for each in self._sessions if each.number in lagging)
 
     def decide_version(self, open_round: OpenRound) -> None:
         """For a round that opened when no worker was live. Dealing its seats logs the choice."""
@@ -111,7 +114,7 @@ class Offers:
                 self._spare(open_round, each) - count for each, count in zip(sessions, counts, strict=True)
             ]
             counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
-        orders, answered, all_terms = [], self._answered(open_round), self._terms(open_round)
+        orders, all_terms = [], self._terms(open_round)
         for session, count in zip(sessions, counts, strict=True):
             if part := bitmaps.lowest(seats, count):
                 seats &= ~part
@@ -121,7 +124,7 @@ class Offers:
                     share.has_terms = True
                     session.count_input(size)
                 session.promised[need] = session.promised.get(need, 0) + count
-                order = FillSeats(open_round.round.key, bitmaps.pack(part), terms, answered=answered)
+                order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
                 orders.append((session, order))
         return orders
 
@@ -177,15 +180,6 @@ class Offers:
     def _awaits_window(self, open_round: OpenRound, able: list[Session]) -> bool:
         """Whether a gateway with idle workers will be able to take the input in a moment."""
         return any(session not in able and self._idle(open_round, session) for session in self._sessions)
-
-    def _answered(self, open_round: OpenRound) -> bytes:
-        """A gateway knows of only the seats that it gave out, or that workers still held when they came."""
-        seats = open_round.seats
-        if not seats.fresh and not seats.failed:
-            return b""
-        outcomes = np.frombuffer(self._machine.sheets[open_round.round.key].cells, SEAT_OUTCOME)
-        workers: Column = outcomes["worker"][outcomes["outcome"] != 0]
-        return workers.tobytes()
 
     def _terms(self, open_round: OpenRound) -> Terms:
         round_ = open_round.round

@@ -12,12 +12,14 @@ from dataclasses import dataclass
 
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import FIRST_CODE
+from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.outlook import HORIZON_SLACK_S, loss_grace_s
 from tallyhouse.rounds.leading.seat_table import SeatTable
+from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
 from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import RoundSeats
+from tallyhouse.wire.mesh import Report, RoundSeats
 from tallyhouse.wire.worker import RECONNECT_S
 
 LOOKS = 1000  # for one entry, besides those at rounds whose timers have run out
@@ -34,6 +36,7 @@ class OpenRound:
     fresh_to_close: int = 0  # as of the last look, fewer results than this are no reason for another
     worked_at: float = 0.0  # when its seal was last worked on
     lacks: Need | None = None  # the workers of which it could last have used more
+    returners_seen: int = 0  # see returners.py
 
 
 class OpenRounds:
@@ -109,12 +112,19 @@ class OpenRounds:
             if open_round.seats.lose(session, lost_at + loss_grace_s(open_round.round.spec.deadline)):
                 self._changed[key] = None
 
-    def settle(self, runs: bytes) -> None:
-        for key, outcome, seats in _sheet.seats_by_outcome(runs, self.by_key):
-            open_round = self.by_key[key]
-            open_round.seats.settle(outcome, bitmaps.unpack(seats))
-            if outcome >= FIRST_CODE or open_round.seats.fresh.bit_count() >= open_round.fresh_to_close:
+    def settle(self, runs: bytes, reports: Iterable[tuple[tuple[Session, Report], bytes]]) -> None:
+        """`runs` are what is to be logged of these reports, each of which comes with its outcomes."""
+        unplaced: dict[int, bitmaps.Bitmap] = {}
+        for key, outcome, packed in _sheet.seats_by_outcome(runs, self.by_key):
+            table, seats = self.by_key[key].seats, bitmaps.unpack(packed)
+            table.settle(outcome, seats)
+            if outcome >= FIRST_CODE or table.fresh.bit_count() >= self.by_key[key].fresh_to_close:
                 self._changed[key] = None
+            if seats := table.unplaced(seats):
+                unplaced[key], self._unlogged[key] = unplaced.get(key, 0) | seats, None
+        for (session, report), outcomes in reports if unplaced else ():
+            for key, seat, outcome, zone in answers_zones(unplaced, session, report, outcomes):
+                self.by_key[key].seats.place(seat, outcome, zone)
 
     def take_logs(self, dealt: Iterable[int], sealed: Iterable[int]) -> dict[int, SeatLog]:
         """For the rounds with news that a later leader would need, and those whose seats are being dealt."""

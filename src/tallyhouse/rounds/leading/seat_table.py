@@ -8,7 +8,7 @@ A seat that a gateway stops owing does not leave the base at once. It is **in do
 outlook.py) has passed a time that depends on why it stopped. A new leader starts with every seat in doubt.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -41,6 +41,7 @@ class Share:
     returned: Bitmap = 0
     withdrawn: Bitmap = 0
     seated: int = 0
+    strangers: int = 0  # at most so many more of its workers have had a seat, as it has yet to confirm
     zones: dict[str, bytes] = field(default_factory=dict)
 
     @property
@@ -66,7 +67,7 @@ class SeatTable:
         """An earlier leader may have dealt any seat, to a gateway that has been lost with it."""
         self._zones = {zone: unpack(seats) for zone, seats in log.zones.items()}
         self._retries, self._unsent = list(map(unpack, log.retries)), unpack(log.unsent)
-        self._offered = _union(self._zones.values())
+        self._offered = bitmaps.union(self._zones.values())
         self._doubts.append((doubt_until, self.seats))
         outcomes = np.frombuffer(results.cells, SEAT_OUTCOME)["outcome"]
         for outcome in np.unique(outcomes[outcomes != 0]).tolist():
@@ -87,6 +88,23 @@ class SeatTable:
             self.failed |= seats
             if outcome in FINAL_FAILURES:
                 self.failed_for_good |= seats
+
+    def unplaced(self, seats: Bitmap) -> Bitmap:
+        """Those of these seats whose workers' zones the gateways' offers do not settle."""
+        return seats & (self.retried | ~self._offered)
+
+    def place(self, seat: int, outcome: int, zone: str) -> None:
+        """A worker in this zone has answered the seat. A fresh seat's zone is final."""
+        seats = 1 << seat
+        if outcome < FIRST_CODE or not self.fresh & seats:
+            self._zones = {name: rest for name, held in self._zones.items() if (rest := held & ~seats)}
+            self._zones[zone] = self._zones.get(zone, 0) | seats
+            self._offered |= seats
+
+    def introduce(self, session: int, workers: int) -> None:
+        share = self._share(session)
+        share.fills += 1
+        share.strangers += workers
 
     def deal(self, session: int, seats: Bitmap) -> Share:
         """The log must have this before the gateway is told, or a new leader could miscount attempts."""
@@ -116,7 +134,7 @@ class SeatTable:
         share.seated, share.zones = report.seated, report.zones
         if report.fills == share.fills:
             self._unsent |= share.withdrawing & share.withdrawn
-            share.unconfirmed = share.withdrawing = 0
+            share.unconfirmed = share.withdrawing = share.strangers = 0
         if no_longer_owed := owed_before & ~(share.running | share.unsure):
             self._doubts.append((doubt_until, no_longer_owed))
         newly_offered = share.offered & ~self._offered
@@ -156,13 +174,13 @@ class SeatTable:
         offered = union.offered | self._offered & ~union.returned
         running, doubted = union.running, union.unsure
         if outlook.lagging:
-            running = _union(share.running for share in self._shares_in(outlook, lagging=False))
-            doubted |= _union(
+            running = bitmaps.union(share.running for share in self._shares_in(outlook, lagging=False))
+            doubted |= bitmaps.union(
                 share.running | share.queued for share in self._shares_in(outlook, lagging=True)
             )
         if self._doubts:
             self._doubts = [(until, seats) for until, seats in self._doubts if outlook.horizon < until]
-            doubted |= offered & ~union.queued & _union(seats for _, seats in self._doubts)
+            doubted |= offered & ~union.queued & bitmaps.union(seats for _, seats in self._doubts)
         if outlook.outage:
             doubted |= offered & ~union.queued
         if outlook.taking_over:
@@ -173,7 +191,8 @@ class SeatTable:
         )  # fmt: skip
 
     def zones(self) -> dict[str, Bitmap]:
-        """Each offered seat under one zone: that of a live worker that holds it, if there is one."""
+        """Each offered seat under one zone: its fresh result's, or else that of a live worker with it."""
+        final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
         held: dict[str, Bitmap] = {}
         reported: dict[str, Bitmap] = {}
         for share in self.shares.values():
@@ -183,7 +202,7 @@ class SeatTable:
                 reported[zone] = reported.get(zone, 0) | seats
         zones: dict[str, Bitmap] = {}
         placed = 0
-        for source in held, reported, self._zones:
+        for source in final, held, reported, self._zones:
             for zone in sorted(source):
                 if seats := source[zone] & ~placed:
                     zones[zone] = zones.get(zone, 0) | seats
@@ -215,10 +234,3 @@ class SeatTable:
                 union.offered |= share.offered
                 union.returned |= share.returned
         return self._union
-
-
-def _union(sets: Iterable[Bitmap]) -> Bitmap:
-    union = 0
-    for seats in sets:
-        union |= seats
-    return union

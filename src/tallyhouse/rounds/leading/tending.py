@@ -12,10 +12,12 @@ from tallyhouse.rounds.leading.allowance import STEP_S, Allowance
 from tallyhouse.rounds.leading.ballots import Ballots
 from tallyhouse.rounds.leading.combining import Combined, combine
 from tallyhouse.rounds.leading.fleet import Fleet
+from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.hurry import hurry
 from tallyhouse.rounds.leading.labels import Labels
 from tallyhouse.rounds.leading.offers import Offers, Orders
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
+from tallyhouse.rounds.leading.returners import Returners
 from tallyhouse.rounds.leading.sessions import TAKEOVER_STEP_S, Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Entry
@@ -58,6 +60,7 @@ class Tending:
             Need, dict[int, None]
         ] = {}  # the rounds that could use more workers than there are
         self._able: dict[Need, int] = {}  # how many there were for those
+        self._returners = Returners()
         self._ballots: dict[int, Ballots] = {}  # by round
         self._sealing: dict[int, tuple[Labels, Generator[bytes, None, Combined]]] = {}  # begun, by round
         self._allowance = Allowance(surroundings.stopwatch)  # this entry's
@@ -69,6 +72,7 @@ class Tending:
 
     def start(self, open_round: OpenRound, clock: float) -> Orders:
         """A new round's seats are dealt at once. Its opening stands for that deal in the log."""
+        open_round.returners_seen = self._returners.serial
         labels = self._offers.labels(open_round)
         orders = self._offers.deal(open_round, labels.waiting) if labels.waiting else []
         if open_round.seats.queued != open_round.seats.seats:
@@ -76,6 +80,11 @@ class Tending:
         self._follow(open_round, labels, 0, clock)
         self._rounds.look_again(open_round, open_round.round.due)  # which may have passed already
         return orders
+
+    def hear_of_returners(self, session: Session, workers: bytes, clock: float) -> None:
+        self._returners.hear(session, workers, clock)
+        for keys in self._lacking.values():
+            self._rounds.touch(keys)
 
     def tend(self, entry: Entry) -> Tended:
         """Adds seals to the entry, and what the log must know of seats."""
@@ -117,6 +126,9 @@ class Tending:
             offers.decide_version(open_round)
         labels = offers.labels(open_round)
         wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
+        needs_workers = labels.waiting or labels.unoffered or wanted_again
+        if needs_workers and self._returners.introduce(open_round, self._machine.sheets[round_.key]):
+            labels = offers.labels(open_round)
         tries = offers.with_workers(open_round, labels, wanted_again) if wanted_again else 0
         if self._begin_sealing(open_round, labels, tries, entry, tended):
             self._forget(open_round)
@@ -158,6 +170,9 @@ class Tending:
             return False
         if not self._has_room(open_round, entry, tended):
             return False
+        if labels.waiting:  # a seat is dealt in hope of a worker, but sealed as waiting only for a sure one
+            doubtful = self._returners.counted_twice(clock) + self._offers.lagging_candidates(open_round)
+            labels = self._offers.labels(open_round, doubtful)
         draft = sealing.draft_seal(self._cluster, self._machine, open_round, labels, entry, cause)
         self._sealing[round_.key] = labels, combine(draft, self._machine, entry)
         self._ballots.pop(round_.key, None)
