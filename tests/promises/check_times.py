@@ -2,7 +2,6 @@
 
 import math
 from bisect import bisect_left
-from collections import defaultdict
 
 from tests.promises.check_answers import CLOCK_S, share
 from tests.promises.clients import ROAMING
@@ -98,7 +97,11 @@ def status_adds_up(record):
             "seats do not add up": sum(seats) == job.fanout and min(seats) >= 0,
             "counts differ from the list": (seal.fresh, seal.late) == (fresh, len(seal.listed) - fresh),
             "closed early": seal.elapsed > job.deadline - 1e-3
-            or (status == "complete" and job.close != "deadline"),
+            or (status == "complete" and job.close != "deadline")
+            or seal.closed_by == "exhausted",
+            "exhausted with seats left": seal.closed_by != "exhausted"
+            or seal.fresh + seal.failed == job.fanout,
+            "more waiting and unknown than owed": 0 <= seal.waiting <= seal.owed - seal.unknown <= seal.owed,
             "short value unguarded": seal.guarded == (status == "short"),
         }
         for rule, holds in rules.items():
@@ -144,78 +147,7 @@ def _undisturbed(record, worker, began, ended):
     )
 
 
-def seats_are_true(record):
-    for (name, round), seal in record.seals.items():
-        began, at = record.starts[name, round], record.sealed_at(name, round)
-        if math.isnan(began) or record.outage_in(began - COUNT_S, at + GRACE_S):
-            continue
-        tasks, fresh = record.tasks[name, round], {seat for _, origin, seat in seal.listed if origin == round}
-        bad = sum(record.results.get((w, name, round, seat), [0, 0])[1] in BAD for w, seat, *_ in tasks)
-        unsure = _may_be_up(record, began - COUNT_S, at) - _surely_heard(
-            record, began - COUNT_S, at + CLOCK_S
-        )
-        holders = defaultdict(list)
-        for worker, seat, arrived, _, _ in tasks:
-            holders[seat].append((worker, arrived))
-        dead = sum(
-            seat not in fresh and all(_long_dead(record, worker, at) for worker, _ in held)
-            for seat, held in holders.items()
-        )
-        offered = sum(min(arrived for _, arrived in held) < at - CLOCK_S for held in holders.values())
-        rules = {
-            "failures invented": seal.failed <= bad,
-            "the living called silent": seal.silent <= unsure,
-            "offered seats called unoffered": seal.unoffered <= seal.fanout - offered + unsure,
-            "seats owed by the dead": seal.owed <= seal.fanout - seal.fresh - dead,
-        }
-        for rule, holds in rules.items():
-            if not holds:
-                seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
-                detail = f"{name} {round}: {seal.status} {seats}; {offered=} {unsure=} {dead=} {bad=}"
-                yield Finding(4, rule, detail, at, record.starved(began - COUNT_S, at, CLOCK_S))
-
-
-def silent_seats_were_offered(record):
-    """While no worker or gateway has a fault, a task can be lost only to a worker that is moving."""
-    for name, round, seal, unseen in _silent_without_a_loss(record):
-        began, at = record.starts[name, round], record.sealed_at(name, round)
-        moved = sum(began - SETTLE_S <= when <= at + SETTLE_S for _, _, when in record.rows["connected"])
-        if (untrue := min(seal.silent, unseen)) > moved:
-            detail = f"{name} {round}: {seal.status}, {untrue} seats; {moved=}"
-            yield Finding(4, "silent but never offered", detail, at, record.starved(began, at, CLOCK_S))
-
-
-def moved_workers_owe_their_seats(record):
-    """While no worker or gateway has a fault, a seat that reached a worker is never silent."""
-    for name, round, seal, unseen in _silent_without_a_loss(record):
-        began, at = record.starts[name, round], record.sealed_at(name, round)
-        if seal.silent > unseen:
-            detail = f"{name} {round}: {seal.status}, {seal.silent} seats; {unseen=}"
-            yield Finding(4, "a held seat called silent", detail, at, record.starved(began, at, CLOCK_S))
-
-
-def _silent_without_a_loss(record):
-    """Seals with silent seats though no worker or gateway had a fault, and how many seats no worker saw.
-
-    A node that stops in good order only moves its workers.
-    """
-    stops = [at for _, _, action, at, _ in record.rows["fleet"] if action in ("kill", "freeze")]
-    for (name, round), seal in record.seals.items():
-        began, at = record.starts[name, round], record.sealed_at(name, round)
-        if seal.silent and not (
-            any(f.workers and f.kind != "terminate" for f in record.faults_in(began - SETTLE_S, at))
-            or any(began - COUNT_S <= stop <= at for stop in stops)
-        ):
-            seen = {task[1] for task in record.tasks[name, round]}
-            yield name, round, seal, max(0, seal.fanout - seal.unoffered - len(seen))
-
-
-def _long_dead(record, worker, at):
-    spans = record.spans_of(worker)
-    return not any(first <= at + CLOCK_S and at - COUNT_S <= last for first, _, _, last in spans)
-
-
-def _may_be_up(record, began, ended):
+def may_be_up(record, began, ended):
     return sum(
         count
         for count, spans in record.lives.values()
@@ -255,7 +187,7 @@ def live_count(record):
             rule = "cut off, but gave a count"
         elif age > COUNT_S:
             rule = "count too old"
-        elif count > (most := _may_be_up(record, at - COUNT_S, at)):
+        elif count > (most := may_be_up(record, at - COUNT_S, at)):
             rule, detail = "count too high", f"{detail}; at most {most}"
         elif count < (least := _surely_heard(record, at - COUNT_S, at)):
             rule, detail = "count too low", f"{detail}; at least {least}"
@@ -281,9 +213,6 @@ CHECKS = (
     status_adds_up,
     closes_at_its_quorum,
     prompt_results_are_fresh,
-    seats_are_true,
-    silent_seats_were_offered,
-    moved_workers_owe_their_seats,
     live_count,
     counts_are_answered,
 )

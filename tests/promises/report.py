@@ -4,13 +4,14 @@ import math
 import statistics
 from collections import Counter, defaultdict
 
-from tests.promises import check_answers, check_times
+from tests.promises import check_answers, check_seats, check_times
 
 EXAMPLES = 5
 
 
 def check(record):
-    return [finding for run in check_answers.CHECKS + check_times.CHECKS for finding in run(record)]
+    checks = check_answers.CHECKS + check_times.CHECKS + check_seats.CHECKS
+    return [finding for run in checks for finding in run(record)]
 
 
 def broken(record):

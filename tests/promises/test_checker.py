@@ -92,9 +92,14 @@ seal_with("wrong status", quorum=-1)
 seal_with("seats do not add up", owed=1)
 seal_with("counts differ from the list", late=1)
 seal_with("failures invented", failed=20)
-seal_with("the living called silent", "patient", silent=20)
-seal_with("a held seat called silent", silent=1)
-seal_with("offered seats called unoffered", "patient", unoffered=41)
+seal_with("silent though nothing was lost", silent=1)
+seal_with("offered seats called unoffered", unoffered=41)
+seal_with("waiting for nobody", waiting=21, owed=21)
+seal_with("more waiting and unknown than owed", waiting=21)
+plant("exhausted with seats left")(
+    lambda lines: seal(lines, "patient", 1).update(closed_by="exhausted", failed=-1)
+)
+plant("too many attempts")(lambda lines: first(lines, "job")[2].update(attempts=0))
 seal_with("sealed out of order", elapsed=2)
 seal_with("skipped start", skipped=1)
 seal_with("off the schedule", started=0.05)
@@ -116,13 +121,24 @@ def _(lines):
     seal(lines, "patient", 1)["listed"].clear()
 
 
-@plant("silent but never offered")
+@plant("a held seat left the base")
 def _(lines):
-    lines.remove(first(lines, "task", lambda _, *who: who[:2] == ("carry", 10)))
-    seal(lines, round=10)["silent"] += 1
+    """Though its worker was reconnecting, as no majority was left."""
+    for line in lines:
+        if line[0] == "fault":
+            line[1].update(outage=True, nodes=["a", "b", "c"])
+    began = first(lines, "fault")[1]["began"]
+    read = first(lines, "read", lambda _, job, __, at, ___: job == "patient" and at > began + 0.2)
+    seal(lines, "patient", read[3]).update(owed=0, waiting=0, unknown=0)
 
 
-@plant("seats owed by the dead")
+@plant("unknown without a cause")
+def _(lines):
+    lines[:] = [line for line in lines if line[0] not in ("fault", "connected")]
+    seal(lines, "patient", 2)["unknown"] += 1
+
+
+@plant("running seats of the dead")
 def _(lines):
     at = first(lines, "job")[2]["first"]
     lines += [["fleet", name, 10, "kill", at - 3, at - 3] for name in ("w0", "w1")]

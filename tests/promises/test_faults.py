@@ -87,6 +87,18 @@ def test_rounds_keep_every_worker_while_the_leader_is_cut_from_one_node(tmp_path
     assert 30 in [seal.fresh for seal in during[-7:-2]]
 
 
+@pytest.mark.parametrize("fault", [faults.kill_majority, faults.cut_all, slow(faults.reboot_all)])
+def test_a_time_without_a_majority_drops_no_slow_worker(tmp_path, fault):
+    slow_minority = question("q", slow=0.4, slow_s=8)
+    job = JOB | {"fanout": 30, "quorum": 1, "floor": 0.1, "every": 2, "deadline": 30, "input": slow_minority}
+    with Trial(tmp_path, {"j": job}, [30], shards=1, proxies=True) as trial:
+        time.sleep(3)
+        fault(trial, trial.leader(1), 2)
+        record = trial.finish()
+    assert not report.broken(record)
+    assert {seal.fresh for seal in record.seals.values()} == {30}
+
+
 @pytest.mark.parametrize("scale", [10, slow(1)])
 def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
     def settle():

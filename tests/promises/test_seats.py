@@ -1,6 +1,6 @@
-"""Whether a seat is owed, silent or unoffered does not depend on which leader or gateway speaks for it.
+"""A seat's label does not depend on which leader or gateway speaks for it.
 
-In a crowd, two rounds of ten seats start on fifteen workers of one slot, so five seats find no worker.
+In a crowd, two rounds of ten seats start in turn on fifteen workers of one slot, so five seats must wait.
 """
 
 import os
@@ -15,6 +15,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
 from tests.promises.by_hand import BEAT, MOVE, WAIT_S, ByHand
+from tests.promises.check_seats import OUTAGE_GRACE_S
 from tests.promises.check_times import COUNT_S
 
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 10, "quorum": 1, "floor": 0.3}
@@ -75,27 +76,25 @@ class Busy(ByHand):
                 self._next(wait_s=0.05)
 
 
-class WorkerCounts:
+class Crowd:
     """`ten` have one round's seats, and `five` have half of those of `job`'s."""
 
-    def __init__(self, cluster, client, hire):
+    def __init__(self, cluster, client, hire, quorum=1):
         workers = [hire(node) for node in cluster.names * 5]
         client.wait_for_workers(15, timeout=WAIT_S)
-        jobs = [client.job(name, **JOB, **SCHEDULE) for name in ("one", "two")]
-        start_at = time.time() + SETTLE_S
-        for job in jobs:
-            job.resume(start_at=start_at)
+        client.job("one", **JOB, **SCHEDULE).resume(start_at=time.time() + SETTLE_S)
+        until(lambda: sum(bool(worker.task) for worker in workers) == 10, "the first round's tasks")
+        self.ten, self.five = [w for w in workers if w.task], [w for w in workers if not w.task]
+        self.job = client.job("two", **JOB | {"quorum": quorum}, **SCHEDULE)
+        self.job.resume(start_at=time.time() + SETTLE_S)
         until(lambda: all(worker.task for worker in workers), "a task for each worker")
-        crews = {job: [w for w in workers if w.task[:4] == job.id.to_bytes(4, "little")] for job in jobs}
-        (self.job, self.five), (_, self.ten) = sorted(crews.items(), key=lambda crew: len(crew[1]))
-        assert len(self.five) == 5
 
     def seats(self):
-        """Fresh, silent and unoffered, once the five have answered."""
+        """Fresh, waiting, silent and unoffered, once the five have answered."""
         for worker in self.five:
             worker.finish()
         seal = self.job.seal(1, timeout=WAIT_S).record
-        return seal.fresh, seal.silent, seal.unoffered
+        return seal.fresh, seal.waiting, seal.silent, seal.unoffered
 
 
 @pytest.fixture
@@ -140,7 +139,15 @@ def lose_leaders(cluster, client):
 
 @pytest.fixture
 def crowd(cluster, client, hire):
-    return WorkerCounts(cluster, client, hire)
+    return Crowd(cluster, client, hire)
+
+
+@failovers
+def test_seats_that_found_no_worker_stay_in_the_base(cluster, client, hire, lose_leaders, failovers):
+    crowd = Crowd(cluster, client, hire, quorum=0.5)
+    lose_leaders(failovers)
+    time.sleep(OUTAGE_GRACE_S * bool(failovers))  # until which a new leader may call them unknown
+    assert crowd.seats() == (5, 5, 0, 0)
 
 
 @failovers
@@ -149,7 +156,7 @@ def test_seats_that_found_no_free_worker_keep_their_round_open(crowd, lose_leade
     for worker in crowd.five:
         worker.finish()
     with pytest.raises(TimeoutError):
-        crowd.job.seal(1, timeout=4)  # longer than any grace
+        crowd.job.seal(1, timeout=OUTAGE_GRACE_S + 1)
 
 
 @failovers
@@ -161,7 +168,7 @@ def test_seats_that_found_no_worker_go_to_workers_that_come_free(crowd, lose_lea
     for worker in crowd.ten:
         if worker.task:
             worker.finish()
-    assert crowd.seats() == (10, 0, 0)
+    assert crowd.seats() == (10, 0, 0, 0)
 
 
 @failovers
@@ -173,7 +180,7 @@ def test_seats_that_were_filled_through_another_gateway_and_then_lost_stay_silen
     for worker in newcomers:
         worker.die()
     lose_leaders(failovers)
-    assert crowd.seats() == (5, 5, 0)
+    assert crowd.seats() == (5, 0, 5, 0)
 
 
 def seat_ten(client, workers):

@@ -3,6 +3,7 @@
 import argparse
 import multiprocessing
 import os
+import re
 import sys
 import time
 import traceback
@@ -10,20 +11,28 @@ from collections import Counter
 from functools import partial
 from itertools import takewhile
 
-from tests.sim.system.crowded import Crowded
-from tests.sim.system.moves import Moving
-from tests.sim.system.world import World, simulate
+from tests.sim.system.promises import Broken
+from tests.sim.system.workloads import WORKLOADS
+from tests.sim.system.world import simulate
 
 
-def attempt(seed, ends, kind):
+def kind_of(promise, text):
+    """The words before a finding's colon or first figure."""
+    return f"promise {promise}: {re.split(r'[:(0-9]', text)[0].strip()}"
+
+
+def attempt(seed, ends, **choices):
+    """The seed, a text for each kind of failure in it, and its tally."""
     if time.monotonic() > ends:
         return None
     started = time.process_time()
     try:
-        tally = simulate(seed, kind=kind).tally
-    except Exception:
-        return seed, traceback.format_exc(limit=-3), Counter()
-    return seed, "", tally + Counter(cpu_s=time.process_time() - started)
+        tally = simulate(seed, **choices).tally
+    except Broken as broken:
+        return seed, {kind_of(*finding): finding[1] for finding in reversed(broken.findings)}, Counter()
+    except Exception as error:
+        return seed, {type(error).__name__: traceback.format_exc(limit=-3)}, Counter()
+    return seed, {}, tally + Counter(cpu_s=time.process_time() - started)
 
 
 def main():
@@ -32,28 +41,31 @@ def main():
     parser.add_argument("last", type=int, nargs="?")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--seconds", type=float, default=float("inf"), help="stop early after this long")
-    for flag, kind, text in (
-        ("--crowded", Crowded, "few slots, and no fault on a gateway"),
-        ("--moving", Moving, "the same, and gateways send workers away"),
-    ):
-        parser.add_argument(flag, dest="kind", action="store_const", const=kind, default=World, help=text)
+    parser.add_argument("--workload", choices=WORKLOADS, help="in place of each seed's own")
+    parser.add_argument("--faults", nargs="+", default=(), metavar="KIND", help="likewise")
     options = parser.parse_args()
-    kind = options.kind
+    choices = {"workload": options.workload, "only": options.faults}
     if options.last is None:
-        print(dict(simulate(options.first, verbose=True, kind=kind).tally))
+        print(dict(simulate(options.first, verbose=True, **choices).tally))
         return 0
     ends, failed, total = time.monotonic() + options.seconds, [], Counter()
+    kinds = Counter()
     seeds = range(options.first, options.last + 1)
     with multiprocessing.Pool(options.processes) as pool:
-        for seed, failure, tally in takewhile(bool, pool.imap(partial(attempt, ends=ends, kind=kind), seeds)):
+        for seed, failures, tally in takewhile(
+            bool, pool.imap(partial(attempt, ends=ends, **choices), seeds)
+        ):
             total += tally
-            if failure:
-                failed.append(seed)
+            kinds.update(list(failures))
+            failed += [seed] * bool(failures)
+            for failure in failures.values():
                 print(f"seed {seed}: {failure}", flush=True)
         pool.close()
         pool.join()  # so that each run removes its files
     print(", ".join(f"{name} {count:.0f}" for name, count in sorted(total.items())))
-    print(f"ran seeds {options.first} to {seed}; failed: {failed}")
+    for kind, count in kinds.most_common():
+        print(f"{count} seeds: {kind}")
+    print(f"ran seeds {options.first} to {seed}; {len(failed)} failed: {failed[:50]}")
     return bool(failed)
 
 

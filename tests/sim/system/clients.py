@@ -11,7 +11,7 @@ from tallyhouse.front.live import count_live
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadDetail, ReadSeals, Seals, Submit
-from tests.sim.system.seen import Work
+from tests.sim.system.seen import Span, Work
 
 RETRY_S = 0.05
 
@@ -58,13 +58,19 @@ class Clients:
             await asyncio.sleep(random.uniform(0, 0.7))
             if random.random() < 0.1:
                 await self._change_something()
+            elif self._has_asked_enough(standing):
+                continue
             elif not standing or random.random() < 0.05:
-                await self._submit()
+                for _ in range(random.choice(self.world.workload.bursts)):
+                    await self._submit()
             elif random.random() < 0.2:
                 await self._change(input=self._standing_input())
         plan.ended_at, plan.deleted = self.world.clock.now, not self.world.closing and random.random() < 0.4
         with suppress(NotFound):  # the first try may have deleted it
             plan.rounds = decode(await self._change(state="deleted" if plan.deleted else "closed"))["opened"]
+
+    def _has_asked_enough(self, standing):
+        return not standing and len(self.plan.accepted) >= self.world.workload.most_rounds
 
     def _standing_input(self):
         self.plan.inputs.append(self.random.randrange(3))
@@ -81,12 +87,14 @@ class Clients:
             await self._change(spec={"fanout": fanout})
         elif choice == 1 and plan.spec.every:
             plan.rescheduled = True
-            await self._change(spec={"every": self.random.choice([0.2, 0.5])})
+            await self._change(spec={"every": plan.spec.every * self.random.choice([0.7, 1.3])})
         else:
             plan.rescheduled = True
+            plan.pauses.append(pause := Span(self.world.clock.now))
             await self._change(state="paused")
             await asyncio.sleep(self.random.uniform(0, 0.5))
             await self._change(state="running")
+            pause.end = self.world.clock.now
 
     async def _submit(self):
         random, request = self.random, self.random.randbytes(8)
@@ -94,6 +102,7 @@ class Clients:
         call = Submit(job=self.plan.id, input=values.encode(value), request=request, key=key)
         rounds = self.seen.submits[self.plan.id, key, request, value]
         rounds.append(decode(await self._call(call)))
+        self.plan.accepted[rounds[0]] = self.world.clock.now
         if random.random() < 0.3:
             node = random.choice(self.world.nodes)
             self._spawn(node, self._submit_again(node, call, rounds))
@@ -111,8 +120,8 @@ class Clients:
         while not ended:
             try:
                 reply = await self._call(ReadSeals(job=self.plan.id, after=after, wait=5.0), node)
-            except NotFound:
-                self._note_missing(after + 1, "the job")
+            except (NotFound, Expired) as error:
+                self._note_missing(after + 1, error)
                 return
             page = decode(reply, type=Seals)
             for seal in page.seals:
@@ -165,7 +174,8 @@ class Clients:
 
     def _note_missing(self, number, why):
         if not self.plan.deleted:
-            self.seen.missing.append((self.plan.id, number, str(why)))
+            notes = self.seen.expired if isinstance(why, Expired) else self.seen.missing
+            notes.append((self.plan.id, number, str(why)))
 
 
 async def watch_count(world, node):

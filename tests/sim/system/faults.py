@@ -1,14 +1,18 @@
 """Any faults at all, except that only a minority of disks is old, empty or damaged at one time."""
 
-from msgspec.msgpack import decode
-
-from tallyhouse.rounds.replicated.entry import Entry
-from tests.sim.system.seen import Span
+from tests.sim.system.network import RESEND_S
+from tests.sim.system.seen import Span, Trouble
 
 LOOK_S = 0.05
 NETWORK_TAIL_S = 1.3  # after a cut or a reboot, for TCP to resend and to connect again
 REPLICA = [("replica", 1)]
 TRAP_WRITES = 14  # a seal takes a leader about this many writes, from its proposal to the last reader
+# With these no gateway is ever lost, so no grace runs out and every seal is held to every living worker.
+GENTLE = "failover", "two_failovers", "mid_ask", "sent_away", "terminate", "starve", "worker_deaths"
+
+
+def _harm(parts):
+    return "replica" if all(role == "replica" for role, _ in parts) else "loss"
 
 
 class Faults:
@@ -23,6 +27,10 @@ class Faults:
         kinds = [name for name in dir(self) if name.startswith("fault_")]
         self._kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
         self._kinds += ["fault_mid_seal"] * self.random.randint(0, 2)
+        if not only and (draw := self.random.random()) < 0.25:
+            only = self._some(GENTLE)
+        elif not only and draw < 0.5:
+            only = ["no_majority", *(kind.removeprefix("fault_") for kind in self._kinds[:2])]
         self._kinds = [f"fault_{name}" for name in only] or self._kinds
 
     def inject(self):
@@ -35,9 +43,9 @@ class Faults:
             node = self.random.choice(nodes)
             self._images[node].append(node.image())
 
-    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=(), replica=False):
+    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=(), harm="loss"):
         """Undo a fault after a while. The node counts as troubled until it is whole again."""
-        span = Span(node and node.name, self.clock.now, cut=cut, replica=replica)
+        span = Trouble(node and node.name, "cut" if cut else harm, self.clock.now, cut=cut)
         self.seen.trouble.append(span)
         self.active += 1
 
@@ -49,10 +57,13 @@ class Faults:
 
         def end():
             self.active -= 1
+            span.undone_at = self.clock.now
             undo()
             self.clock.after(LOOK_S, look)
 
-        self.clock.after(self._duration() if seconds is None else seconds, end)
+        seconds = self._duration() if seconds is None else seconds
+        self.world.note(f"    {span.harm} {span.node} for {seconds:.3f} {cut or ''}")
+        self.clock.after(seconds, end)
 
     def _duration(self):
         return self.random.choice([0.01, 0.15, 0.5, 1.2, 2.5]) * self.random.uniform(0.5, 1)
@@ -64,11 +75,10 @@ class Faults:
         self.network.block(pairs)
         seconds = seconds or self._duration()
         self._lasting(node, lambda: self.network.unblock(pairs), NETWORK_TAIL_S, seconds, tuple(pairs))
-        return seconds
 
     def fault_kill(self, node):
         node.kill(parts := self.random.choice([node.parts, REPLICA]))
-        self._lasting(node, node.start, replica=parts == REPLICA)
+        self._lasting(node, node.start, harm=_harm(parts))
 
     def fault_kill_gateway(self, node):
         node.kill([part for part in node.parts if part[0] == "gateway"])
@@ -85,10 +95,86 @@ class Faults:
     def fault_pause(self, node):
         seconds = self._duration()
         parts = self.random.choice([node.parts, REPLICA, [("gateway", 0)]])
-        for part in parts:
-            if part in node.running:
-                node.running[part].pause(seconds)
-        self._lasting(node, lambda: None, seconds=seconds, replica=parts == REPLICA)
+        node.pause(parts, seconds)
+        self._lasting(node, lambda: None, seconds=seconds, harm=_harm(parts))
+
+    def fault_no_majority(self, _):
+        """Most nodes, or only their replicas or gateways, are killed or frozen together."""
+        nodes, seconds = self.world.nodes, self.random.choice([0.1, 0.6, 1.0, 2.0])
+        roles, kills = self._some(["replica", "gateway"]), self.random.random() < 0.5
+        for node in self.random.sample(nodes, self.random.randint(len(nodes) // 2 + 1, len(nodes))):
+            parts = [part for part in node.parts if part[0] in roles]
+            node.kill(parts) if kills else node.pause(parts, seconds)
+            self._lasting(node, node.start if kills else lambda: None, seconds=seconds, harm=_harm(parts))
+
+    def fault_starve(self, node):
+        """Processes get a core only in short turns. Each wait is too short to be taken for a loss."""
+        gateways = [part for part in node.parts if part[0] == "gateway"]
+        nodes, parts, wait_s = self.random.choice(
+            [
+                ([node], gateways, self.random.choice([0.1, 0.3, 0.6, 1.2])),
+                ([node], REPLICA, self.random.choice([0.05, 0.1, 0.3])),
+                ([node], node.parts, 0.1),
+                (self.world.nodes, gateways, self.random.choice([0.1, 0.3])),
+            ]
+        )
+        ends = self.clock.now + max(wait_s, self.random.uniform(0.5, 2.5))
+        self.world.note(f"    {parts} wait up to {wait_s}")
+
+        def wait(one):
+            seconds = min(wait_s * self.random.uniform(0.5, 1), ends - self.clock.now)
+            if seconds > 0:
+                one.pause(parts, seconds)
+                self.clock.after(seconds + self.random.uniform(0.005, 0.03), wait, one)
+
+        if not any(trouble.harm == "lag" for trouble in self.seen.troubles(self.clock.now, ends)):
+            for one in nodes:
+                wait(one)
+                self._lasting(one, lambda: None, seconds=ends - self.clock.now, harm="lag")
+
+    def fault_terminate(self, node):
+        """SIGTERM. Its workers are sent away, so its gateways count as lost only once they have exited."""
+        stopping = Trouble(node.name, "lag", self.clock.now)
+        self.seen.trouble.append(stopping)
+        self.active += 1
+
+        def exited():
+            self.active -= 1
+            stopping.end = self.clock.now
+            self._lasting(node, node.start)
+
+        node.terminate(exited)
+
+    def fault_sent_away(self, node):
+        """A gateway sends some workers elsewhere, as in rebalancing."""
+        process = node.running.get(("gateway", 0))
+        if process and not process.paused and (gateway := getattr(process, "gateway", None)):
+            slots = sorted(slot for slot in gateway.roster.hellos if gateway.roster.live[slot])
+            for slot in self._some(slots) if slots else ():
+                gateway.connections.move(slot, [], process.time())
+
+    def fault_failover(self, node):
+        if node.leads(1) and not self.active:
+            self.random.choice([self._crash, self._freeze])(node)
+
+    def fault_two_failovers(self, node):
+        """The next leader is lost too, as it takes over or soon after."""
+
+        def look():
+            if leaders := [one for one in self.world.nodes if one.leads(1)]:
+                delay_s = self.random.uniform(0, self.random.choice([TRAP_WRITES * self.world.delay_s, 0.5]))
+                self.clock.after(delay_s, strike, leaders[0])
+            else:
+                self.clock.after(LOOK_S / 50, look)
+
+        def strike(one):
+            if not self.world.closing:
+                one.kill(REPLICA)
+                self._lasting(one, one.start, seconds=0.05, harm="replica")
+
+        if node.leads(1) and not self.active:
+            strike(node)
+            look()
 
     def fault_isolate(self, node):
         others = [one.name for one in self.world.nodes if one is not node]
@@ -106,9 +192,7 @@ class Faults:
 
     def _cut(self, node, others, seconds=None):
         ways = self._some([1, -1])
-        seconds = self._block(node, [(node.name, other)[::way] for other in others for way in ways], seconds)
-        now = self.clock.now
-        self.seen.doubts += [Span(other, now, now + seconds + NETWORK_TAIL_S) for other in others]
+        self._block(node, [(node.name, other)[::way] for other in others for way in ways], seconds)
 
     def fault_reset(self, node):
         if ends := [end for process in node.running.values() for end in process.ends]:
@@ -118,7 +202,7 @@ class Faults:
 
     def fault_delay(self, _):
         self.network.delay_s = self.random.choice([0.02, 0.08])
-        self._lasting(None, lambda: setattr(self.network, "delay_s", self.world.delay_s))
+        self._lasting(None, lambda: setattr(self.network, "delay_s", self.world.delay_s), harm="lag")
 
     def fault_duplicates(self, node):
         for host in node.hosts.values():
@@ -126,17 +210,28 @@ class Faults:
 
     def fault_wall_clock(self, node):
         node.wall += self.random.uniform(-3, 3)
-        self._lasting(node, lambda: None, seconds=1.1)
+        self._lasting(node, lambda: None, seconds=1.1, harm="replica")
+
+    def fault_wrong_clock(self, node):
+        """It restarts, alone or with all the others, and its wall clock is then far out."""
+        for one in self.random.choice([[node], self.world.nodes, self.world.nodes]):
+            self.random.choice([self.fault_reboot, self._restart])(one)
+        node.wall += (error_s := self.random.choice([10, 3600, 172_800]) * self.random.choice([1, 1, -1]))
+        self.world.note(f"    its clock moves by {error_s}")
+
+    def _restart(self, node):
+        node.kill(node.parts)
+        self._lasting(node, node.start)
 
     def fault_slow_disk(self, node):
         host = node.hosts[1]
         host.sync_s = self.random.choice([0.05, 0.6])
-        self._lasting(node, lambda: setattr(host, "sync_s", self.world.sync_s), tail_s=1.0, replica=True)
+        self._lasting(node, lambda: setattr(host, "sync_s", self.world.sync_s), tail_s=1.0, harm="replica")
 
     def fault_full_disk(self, node):
         disk = node.hosts[1].disk
         disk.full = True
-        self._lasting(node, lambda: setattr(disk, "full", False), replica=True)
+        self._lasting(node, lambda: setattr(disk, "full", False), harm="replica")
 
     def fault_old_disk(self, node):
         self._spoil(node, lambda: node.roll_back(self.random.choice(self._images[node])))
@@ -192,19 +287,21 @@ class Faults:
         """Strike a leader at one of the writes that follow its next proposal of a seal."""
         self._trap(node, "seal", [self._crash, self.fault_reboot, self.fault_isolate, self._freeze])
 
+    def fault_mid_ask(self, node):
+        """Kill a leader at one of the writes that follow its next proposal to open a round."""
+        self._trap(node, "open", [self._crash])
+
     def _trap(self, node, step, strikes):
         if not node.leads(1) or (process := node.running["replica", 1]).on_write:
             return
-        shard, log = node.apps[1].service, node.hosts[1].member._log
+        log = node.hosts[1].member._log
         writes, proposed = self.random.randrange(TRAP_WRITES), []
         strike = self.random.choice(strikes)
         fatal = strike in (self._crash, self.fault_reboot)
 
-        def propose(now):
-            entry = type(shard).propose(shard, now)
-            if entry and not proposed and getattr(decode(entry, type=Entry), f"{step}s"):
+        def on_propose(entry):
+            if not proposed and getattr(entry, f"{step}s"):
                 proposed.append(log.last + 1)
-            return entry
 
         def spring():
             if process.alive:
@@ -221,15 +318,15 @@ class Faults:
                 self.clock.at(0, spring)
             return writes >= 0 or not fatal
 
-        shard.propose, process.on_write = propose, on_write
+        process.on_propose, process.on_write = on_propose, on_write
 
     def _crash(self, node):
         node.kill(REPLICA)
-        self._lasting(node, node.start, replica=True)
+        self._lasting(node, node.start, harm="replica")
 
     def _freeze(self, node):
-        node.running["replica", 1].pause(seconds := self._duration())
-        self._lasting(node, lambda: None, seconds=seconds, replica=True)
+        node.pause(REPLICA, seconds := self._duration())
+        self._lasting(node, lambda: None, seconds=seconds, harm="replica")
 
     def fault_worker_deaths(self, _):
         for worker in self._some(self.world.workers):
@@ -242,12 +339,12 @@ class Faults:
         seconds = self._duration()
         for worker in self._some(self.world.workers):
             worker.process.pause(seconds)
-            self.seen.absences.append(Span(worker.name, self.clock.now, self.clock.now + seconds))
+            self.seen.absences[worker.name].append(Span(self.clock.now, self.clock.now + seconds))
 
     def fault_worker_moves(self, _):
         for worker in self._some(self.world.workers):
             if worker.end:
-                worker.end.reset() if self.random.random() < 0.5 else worker.end.close(tells_peer=False)
+                worker.end.reset() if self.random.random() < 0.5 else worker.end.break_off()
 
     def fault_lost_receipts(self, node):
         """Workers are heard by a node, or hear it, but not both."""
@@ -256,5 +353,5 @@ class Faults:
         pairs = [(node.name, worker.name)[::way] for worker in workers]
         self.network.block(pairs)
         self.clock.after(seconds, self.network.unblock, pairs)
-        now = self.clock.now
-        self.seen.doubts += [Span(worker.name, now, now + seconds + 0.2) for worker in workers]
+        for worker in workers:
+            self.seen.absences[worker.name].append(Span(self.clock.now, self.clock.now + seconds + RESEND_S))

@@ -13,6 +13,7 @@ class End:
     def __init__(self, network, process, post):
         self.process, self.protocol, self.peer = process, None, None
         self.closed = False
+        self.broken = False  # by a fault of the connection itself
         self.splits = False  # what it writes may arrive in pieces
         self.held = deque()  # arrivals behind a partition
         self.written_at = 0.0  # in true time, of the bytes that are being read
@@ -56,7 +57,11 @@ class End:
     def reset(self):
         """Lose whatever is on its way, in both directions."""
         for end in self, self.peer:
-            end.close(tells_peer=False)
+            end.break_off()
+
+    def break_off(self):
+        self.broken = not self.closed
+        self.close(tells_peer=False)
 
     def is_closing(self):
         return self.closed
@@ -122,10 +127,13 @@ class Network:
     def listen(self, process, port, factory, post):
         self._listeners.setdefault((process.machine.name, port), []).append((process, factory, post))
 
-    def forget(self, process, resets):
-        """A crash closes its connections, and a power cut tells nobody."""
+    def stop_listening(self, process):
         for listeners in self._listeners.values():
             listeners[:] = [listener for listener in listeners if listener[0] is not process]
+
+    def forget(self, process, resets):
+        """A crash closes its connections, and a power cut tells nobody."""
+        self.stop_listening(process)
         for end in list(process.ends):
             end.close(tells_peer=resets)
 

@@ -2,18 +2,25 @@
 
 import asyncio
 import shutil
+from functools import partial
+
+from msgspec.msgpack import Decoder
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.front.router import Router
 from tallyhouse.gateway import server as gateway_server
-from tallyhouse.model.view import CATALOG, REPLICA_PORT, endpoint
+from tallyhouse.model.view import CATALOG, endpoint
 from tallyhouse.replica import server as replica_server
-from tallyhouse.wire.link import listen
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.wire.mesh import round_key
 from tests.sim.system.process import Process
 from tests.sim.system.seams import Host
+from tests.sim.system.seen import Decision, Halt
 
 BATCH_S = 0.1  # a follower applies what has been committed this often
+
+_entry = Decoder(Entry)
 
 
 class Machine:
@@ -66,6 +73,7 @@ class Node(Machine):
         self.parts = [("replica", group) for group in groups] + [("gateway", i) for i in range(gateways)]
         self.config.gateways = gateways
         self.running, self.apps = {}, {}
+        self._deaths = {}  # the Halt of each part that does not run
         self.front = self.new_process()
         self.router = Router(Mesh(self.config, "front"))
         self.front.run(self.router.mesh.run())
@@ -92,14 +100,44 @@ class Node(Machine):
         self.powered = True
         for part in self.parts:
             if part not in self.running:
+                if death := self._deaths.pop(part, None):
+                    death.end = self.world.clock.now
                 process = self.running[part] = self.new_process()
-                process.run(self._replica(part[1]) if part[0] == "replica" else self._gateway(part[1]))
+                process.stop, process.on_propose = asyncio.Event(), None
+                process.run(self._serve(part, process))
+
+    def boot(self, group, service, send, after_step):
+        self.apps[group] = after_step.__self__.app
+        if group != CATALOG:
+            service.propose = partial(self._propose, self.running["replica", group], service)
+            service.lead = partial(self._lead, service.lead)
+        return self.hosts[group].boot(service, send, after_step)
+
+    def pause(self, parts, seconds):
+        now = self.world.clock.now
+        for part in [part for part in parts if part in self.running]:
+            self.running[part].pause(seconds)
+            self.world.seen.halts.append(Halt(self.name, part, False, now, now + seconds))
+
+    def terminate(self, done):
+        """As the supervisor does on SIGTERM: the gateways stop in good order, and then the replicas."""
+        processes = dict(self.running)
+
+        def look():
+            left = [part for part, process in processes.items() if process.alive]
+            for part in [part for part in left if part[0] == "gateway"] or left:
+                processes[part].feed(processes[part].stop.set)
+            self.world.clock.after(BATCH_S / 5, look if left else done)
+
+        look()
 
     def kill(self, parts, resets=True):
         for role, number in parts:
             if not (process := self.running.pop((role, number), None)):
                 continue
             process.kill(resets)
+            self._deaths[role, number] = Halt(self.name, (role, number), True, self.world.clock.now)
+            self.world.seen.halts.append(self._deaths[role, number])
             if role == "replica":
                 self.hosts[number].kill(resets=False)
                 if (app := self.apps.pop(number, None)) and number != CATALOG:
@@ -108,6 +146,7 @@ class Node(Machine):
     def lose_power(self):
         self.kill(self.parts, resets=False)
         self.powered = False
+        self.world.seen.reboots.append((self.world.clock.now, self.name))
         self.origin = self.world.random.uniform(10, 1e5)
         for host in self.hosts.values():
             host.lose_power()
@@ -130,11 +169,29 @@ class Node(Machine):
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(data)
 
-    async def _gateway(self, index):
-        await gateway_server.main(self.config, asyncio.Event(), index)
+    def _lead(self, lead, term, now):
+        self.world.seen.elections.append(self.world.clock.now)
+        lead(term, now)
 
-    async def _replica(self, group):
-        server = replica_server.Server(self.config, group)
-        self.apps[group] = server.app
-        await listen(self.config.listen(REPLICA_PORT + group), None, server)
-        await asyncio.gather(server.mesh.run(), server.app.run(), server.beat())
+    def _propose(self, process, shard, now):
+        """Note when rounds open and seal, which nothing outside a leader can see exactly."""
+        if data := type(shard).propose(shard, now):
+            entry, seen, at = _entry.decode(data), self.world.seen, self.world.clock.now
+            openings = [*entry.opens, *(getattr(command, "opening", None) for command in entry.commands)]
+            for opening in filter(None, openings):
+                uncounted_s = shard.machine.stood_still  # which a seal's start includes
+                decision = Decision(at, entry.clock + uncounted_s)
+                seen.openings.setdefault((opening.job, opening.started + uncounted_s), decision)
+            for seal in entry.seals:
+                uncounted_s = shard.machine.open[round_key(seal.job_id, seal.round)].stood_still
+                seen.sealings.setdefault(seal.digest, Decision(at, entry.clock + uncounted_s))
+            if process.on_propose:
+                process.on_propose(entry)
+        return data
+
+    async def _serve(self, part, process):
+        role, number = part
+        await (replica_server if role == "replica" else gateway_server).main(
+            self.config, process.stop, number
+        )
+        self.world.clock.at(0, lambda: process.alive and self.kill([part]))

@@ -1,10 +1,12 @@
 """Bugs to plant in the product, each with the faults that bring it out.
 
-`python -m tests.sim.system.planted` prints how many of 40 seeds catch each one.
+`python -m tests.sim.system.planted [NAME ...]` prints how many of 40 seeds catch each one.
 """
 
 import copy
+import math
 import struct
+import sys
 from collections import Counter
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -13,16 +15,25 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse.consensus.leader import Leader as RaftLeader
+from tallyhouse.gateway import roster
+from tallyhouse.gateway.leases import Leases
 from tallyhouse.liveness.detector import Detector
-from tallyhouse.model.job import JobSpec
+from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import FIRST_CODE
+from tallyhouse.replica import anchor
 from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading import verdicts
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.outlook import Outlook
+from tallyhouse.rounds.leading.seat_table import SeatTable
+from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT
 from tests.sim.system.promises import Broken
 from tests.sim.system.world import simulate
@@ -35,22 +46,23 @@ class Bug(NamedTuple):
     name: str
     wrong: Any  # takes the right function, then its arguments
     faults: tuple[str, ...]
+    workload: str
 
-    def broken_promise(self, seed):
-        """The number of the promise that this seed shows to be broken, or None."""
+    def findings(self, seed):
+        """The number of a promise and a text, for each breach that this seed shows."""
         right = getattr(self.owner, self.name)
         with patch.object(self.owner, self.name, lambda *arguments: self.wrong(right, *arguments)):
             try:
-                simulate(seed, only=self.faults)
+                simulate(seed, only=self.faults, workload=self.workload)
             except Broken as broken:
-                return broken.promise
-            except Exception:  # one of the product's own guards came first
-                return 7
-        return None
+                return broken.findings
+            except Exception as error:  # one of the product's own guards came first
+                return [(7, repr(error))]
+        return []
 
 
-def bug(owner, name, *faults):
-    return lambda wrong: BUGS.setdefault(wrong.__name__, Bug(owner, name, wrong, faults))
+def bug(owner, name, *faults, workload="brisk"):
+    return lambda wrong: BUGS.setdefault(wrong.__name__, Bug(owner, name, wrong, faults, workload))
 
 
 @bug(Leader, "propose", "isolate")
@@ -137,11 +149,79 @@ def slow_takeover(lead, shard, term, now):
 
 @bug(Detector, "judge", "worker_deaths")
 def silent_workers_stay_live(judge, detector, connected, live, now):
+    judge(detector, connected, live, now)
     return connected.copy()
 
 
+@bug(SeatTable, "evidence", "starve", workload="long")
+def lagging_gateways_seats_are_silent(evidence, table, outlook, *workers):
+    known = evidence(table, outlook, *workers)
+    behind = bitmaps.union(
+        share.running for session, share in table.shares.items() if session in outlook.lagging
+    )
+    return known._replace(doubted=known.doubted & ~behind)
+
+
+@bug(Tending, "_begin_sealing", "duplicates", workload="scarce")
+def waiting_seats_leave_the_base(begin_sealing, tending, open_round, labels, *more):
+    labels = labels._replace(waiting=0, unoffered=labels.unoffered | labels.waiting)
+    return begin_sealing(tending, open_round, labels, *more)
+
+
+@bug(SeatTable, "evidence", "failover", workload="long")
+def takeover_does_not_wait(evidence, table, outlook, *workers):
+    return evidence(table, Outlook() if outlook.taking_over else outlook, *workers)
+
+
+@bug(Sessions, "_outage_ends", "no_majority", workload="long")
+def no_grace_after_an_outage(outage_ends, sessions):
+    return -math.inf
+
+
+@bug(OpenRounds, "lose", "kill_gateway", workload="long")
+def no_grace_after_a_lost_gateway(lose, rounds, session, lost_at):
+    lose(rounds, session, -math.inf)
+
+
+@bug(Leases, "close", "sent_away", workload="long")
+def moving_workers_are_silent(close, leases, connection, may_return):
+    close(leases, connection, False)
+
+
+@bug(Outlook, "expects_workers", "duplicates", workload="long")
+def vacant_seats_stay_unknown(expects_workers, outlook, deadline):
+    return True
+
+
+@bug(Detector, "judge", "worker_deaths", workload="long")
+def dead_workers_seats_are_running(*arguments):
+    return BUGS["silent_workers_stay_live"].wrong(*arguments)
+
+
+@bug(SeatTable, "__init__", "worker_deaths")
+def attempts_have_no_limit(init, table, fanout, attempts):
+    init(table, fanout, 100)
+
+
+@bug(roster, "meets", "duplicates")
+def versions_are_mixed(meets, worker, need):
+    return meets(worker, need.at(ANY_VERSION))
+
+
+@bug(Leader, "_must_wait", "duplicates")
+def inputs_wait_for_absent_workers(must_wait, leader, spec, clock):
+    return must_wait(leader, spec, clock) or (clock < 7 and leader.fleet.eligible(spec) < spec.fanout)
+
+
+@bug(anchor.Anchor, "__init__", "wrong_clock")
+def wall_clock_is_believed(init, self, *arguments):
+    init(self, *arguments)
+    if self._own_calendar < math.inf:
+        self.clock.offset = self._own_calendar
+
+
 if __name__ == "__main__":
-    for name, planted in BUGS.items():
-        verdict = [planted.broken_promise(seed) for seed in range(40)]
-        caught = [seed for seed, promise in enumerate(verdict) if promise]
-        print(f"{name}: seeds {caught}, promises {dict(Counter(filter(None, verdict)))}", flush=True)
+    for name in sys.argv[1:] or BUGS:
+        found = {seed: findings for seed in range(40) if (findings := BUGS[name].findings(seed))}
+        promises = Counter(promise for findings in found.values() for promise in dict(findings))
+        print(f"{name}: {len(found)} seeds {list(found)}, promises {dict(promises)}", flush=True)

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from random import Random
+from types import SimpleNamespace
 
 TIMER_LAG_S = 0.00005  # a timer never fires early, whatever the rounding between two clocks
 
@@ -117,6 +118,7 @@ class Process(asyncio.AbstractEventLoop):
 
     async def create_server(self, factory, host, port, **_):
         self.network.listen(self, port, factory, self.feed)
+        return SimpleNamespace(close=lambda: self.network.stop_listening(self))
 
     async def create_connection(self, factory, host, port, **_):
         future = self.create_future()

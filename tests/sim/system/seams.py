@@ -148,6 +148,9 @@ class Sockets:
             socket.end.close()
             self._numbers.give_back(slot)
 
+    def stop_listening(self):
+        self._process.network.stop_listening(self._process)
+
     def watch(self, action):
         self._watcher = action
         if self._waiting or any(socket.unread or socket.end.closed for socket in self._open.values()):
@@ -191,7 +194,7 @@ def _raise(error):
 
 
 def _host(data, marks, cluster, group, me, nodes, service, send, after_step):
-    return here().machine.hosts[group].boot(service, send, after_step)
+    return here().machine.boot(group, service, send, after_step)
 
 
 def _busy_pace(pacer, clock):

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 
 class Work(NamedTuple):
@@ -20,22 +20,74 @@ class Sent(NamedTuple):
     at: float
 
 
-class Issued(NamedTuple):
-    """A task as it left a gateway, whether or not it arrived."""
+class Profile(NamedTuple):
+    """What a worker said in its hello."""
 
-    seat: int
-    worker: str
+    slots: int
+    zone: str
+    version: str | None
+
+
+@dataclass
+class Assignment:
+    """One task, from the moment that it left a gateway, whether or not it arrived."""
+
+    work: Work
     node: str
-    at: float
+    issued_at: float
+    started: bool = False  # it arrived, and the worker took it
+    second: bool = False  # it arrived, and the worker already had another seat in the round
+    finished_at: float = math.inf  # its handler returned
+    dropped_at: float = math.inf  # it was declined, cancelled, or lost with its connection
+    expired_at: float = math.inf  # the worker gave it up, as a result would have been too old
+
+
+@dataclass
+class Visit:
+    """One connection of a worker, from its welcome."""
+
+    node: str
+    start: float
+    end: float = math.inf
+    ended_by: Literal["move", "reset", "loss"] = "loss"  # "loss" is of the gateway, or of the worker itself
 
 
 @dataclass
 class Span:
-    who: str | None  # a node or a worker; None for all nodes
     start: float
     end: float = math.inf
-    cut: tuple = ()  # pairs of nodes, if the trouble is only that they could not talk
-    replica: bool = False  # the trouble is only a replica's, and the node's gateways are well
+
+
+@dataclass
+class Trouble:
+    """A fault of one node, or of all. It ends a little after the node is whole again."""
+
+    node: str | None
+    harm: Literal[
+        "loss", "lag", "cut", "replica"
+    ]  # its gateways may be lost, or slow, or cut off, or are well
+    start: float
+    end: float = math.inf
+    undone_at: float = math.inf
+    cut: tuple = ()  # pairs of a sending and a receiving node
+
+
+@dataclass
+class Halt:
+    """A time in which one process of a node surely did not run."""
+
+    node: str
+    part: tuple[str, int]
+    killed: bool  # or else frozen
+    start: float
+    end: float = math.inf
+
+
+class Decision(NamedTuple):
+    """When a leader proposed to open or seal a round, in true time and on the shard's clock."""
+
+    at: float
+    clock: float
 
 
 @dataclass
@@ -49,6 +101,8 @@ class Plan:
     fanouts: set[int]
     inputs: list = field(default_factory=list)  # standing ones
     rescheduled: bool = False  # its period was changed, or it was paused
+    pauses: list[Span] = field(default_factory=list)
+    accepted: dict[int, float] = field(default_factory=dict)  # by round: when its submit was answered
     ended_at: float = math.inf  # when a close or a delete was first asked for
     deleted: bool = False
     rounds: int | None = None  # as the reply to its close gave it
@@ -62,31 +116,65 @@ class Seen:
     """All times are true ones. A round is a job's id and a number."""
 
     nodes: list[str]
-    steady_clocks: bool
+    drift: float  # the most by which a clock's rate is out
     jobs: dict[int, Plan] = field(default_factory=dict)
+    workers: dict[str, Profile] = field(default_factory=dict)
     submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds
     dropped: list = field(default_factory=list)  # rounds whose repeated submit found the job ended
-    offers: dict = field(default_factory=_lists)  # by round: (input, deadline)
-    issued: dict = field(default_factory=_lists)  # by round: an Issued for each task
-    held: dict = field(default_factory=_lists)  # by round: a seat and a Span, for each worker's task
+    offers: dict = field(default_factory=partial(defaultdict, set))  # by round: its tasks' inputs
+    deadlines: dict = field(default_factory=_lists)  # by round: as each task stated it on leaving its gateway
+    assignments: dict = field(default_factory=_lists)  # by round
     sent: dict[Work, Sent] = field(default_factory=dict)
     outcomes: dict = field(default_factory=_lists)  # by Work: (time, a round's number or a reason)
+    openings: dict = field(default_factory=dict)  # by job and scheduled start: a Decision
+    sealings: dict = field(default_factory=dict)  # by the seal's digest: a Decision
     seals: dict = field(default_factory=_lists)  # by round: (time, a following reader's node, seal)
     contributors: dict = field(default_factory=_lists)  # by round: a list of Work for each read
     missing: list = field(default_factory=list)  # rounds that a node denied after they had been read
+    expired: list = field(default_factory=list)  # and those that it called expired
     counts: list = field(default_factory=list)  # (time asked, time answered, node, count, age)
-    trouble: list[Span] = field(default_factory=list)  # of nodes
-    lives: list[Span] = field(default_factory=list)  # of workers
+    trouble: list[Trouble] = field(default_factory=list)
+    halts: list[Halt] = field(default_factory=list)
+    elections: list = field(default_factory=list)  # when a shard had a new leader, as it may with no fault
+    reboots: list = field(default_factory=list)  # (time, node)
     heard: dict = field(default_factory=_lists)  # by worker: when its bytes reached a gateway's machine
-    absences: list[Span] = field(default_factory=list)  # when a worker was frozen
-    doubts: list[Span] = field(default_factory=list)  # when some path of a worker or a node was cut
-    visits: list[tuple[str, Span]] = field(default_factory=list)  # a worker's connections, with their nodes
+    absences: dict = field(default_factory=_lists)  # by worker: a Span for each freeze or cut, and its death
+    visits: dict = field(default_factory=_lists)  # by worker
     tally: Counter = field(default_factory=Counter)  # of faults injected and checks made
 
+    @property
+    def steady_clocks(self):
+        return self.drift <= 0.01
+
+    def troubles(self, start, end):
+        return [trouble for trouble in self.trouble if trouble.start <= end and trouble.end >= start]
+
+    def nodes_of(self, trouble):
+        return [trouble.node] if trouble.node else self.nodes
+
     def troubled(self, start, end):
-        spans = [span for span in self.trouble if span.start <= end and span.end >= start]
-        return {node for span in spans for node in ([span.who] if span.who else self.nodes)}
+        return {node for trouble in self.troubles(start, end) for node in self.nodes_of(trouble)}
+
+    def cut_off(self, start, end):
+        """The nodes at either end of a link that was cut."""
+        return {node for trouble in self.troubles(start, end) for pair in trouble.cut for node in pair}
+
+    def is_majority(self, nodes):
+        return 2 * len(nodes) > len(self.nodes)
 
     def calm(self, start, end):
         """Whether one majority of the nodes was well for all of this time."""
-        return self.steady_clocks and 2 * len(self.troubled(start, end)) < len(self.nodes)
+        return self.steady_clocks and not self.is_majority(self.troubled(start, end))
+
+    def seal(self, job, number):
+        return self.seals[job, number][0][2]
+
+    def sealed_at(self, seal):
+        """When its leader counted its seats."""
+        decision = self.sealings[seal.digest]
+        return decision.at - (decision.clock - seal.started - seal.elapsed)
+
+    def started_at(self, seal):
+        """Its scheduled start, as the leader that opened it reckoned."""
+        decision = self.openings[seal.job_id, seal.started]
+        return decision.at - (decision.clock - seal.started)

@@ -8,23 +8,7 @@ import pytest
 from tests.sim.system.planted import BUGS
 from tests.sim.system.world import simulate
 
-# A change to any timing moves what a seed does, so each of these also has a direct test.
-FOUND_BUGS = [
-    1795,  # a result whose worker had left was counted without its name
-    1956,  # a census that a partition had held up was taken for a new one
-    9497,  # a new leader held overdue rounds while it waited for a slow gateway
-    16574,
-    1791,  # five replicas that apply in batches had never all caught up at one instant
-    15496,
-    7020,  # a repeated submit is rightly refused if its job closed while its input was queued
-    8879,  # a node gave no live count, as its one witness had only just regained a majority
-    5266,  # as a cut healed, the replicas heard different gateways, and a node gave no live count
-    5862,
-    13806,
-    10737,  # a new leader waited half a second past a deadline, and was lost as it sealed
-    18698,  # a new leader opened no round for a second, as half of the gateways had gone with a reboot
-    14112,  # a leader with a full disk reached one follower, and neither committed nor stepped down
-]
+# The promises by which each planted bug may be caught.
 PROMISES = {
     "receipt_before_the_sync": {1},
     "seal_by_a_deposed_leader": {1, 2},
@@ -39,17 +23,37 @@ PROMISES = {
     "late_work_joins_another_question": {5},
     "silent_workers_stay_live": {6},
 }
+# Or the very words.
+FINDINGS = {
+    "lagging_gateways_seats_are_silent": "the seats of the living",
+    "waiting_seats_leave_the_base": "the seats that wait for a worker",
+    "takeover_does_not_wait": "the seats of the living",
+    "no_grace_after_an_outage": "the seats of the living",
+    "no_grace_after_a_lost_gateway": "the seats of the living",
+    "moving_workers_are_silent": "the seats of the living",
+    "vacant_seats_stay_unknown": "its unknown seats",
+    "dead_workers_seats_are_running": "its running seats",
+    "attempts_have_no_limit": "too many attempts",
+    "versions_are_mixed": "mixed versions",
+    "inputs_wait_for_absent_workers": "waited for no busy slot",
+    "wall_clock_is_believed": "early",
+}
 
 
-@pytest.mark.parametrize("seed", [*range(10), *FOUND_BUGS])
+@pytest.mark.parametrize(
+    "seed", [*range(30), *(pytest.param(n, marks=pytest.mark.slow) for n in range(30, 400))]
+)
 def test_no_promise_breaks(seed):
     simulate(seed)
 
 
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
-    bug = BUGS[name]
-    assert any(bug.broken_promise(seed) in PROMISES[name] for seed in range(100))
+    findings = (finding for seed in range(100) for finding in BUGS[name].findings(seed))
+    if name in FINDINGS:
+        assert any(FINDINGS[name] in text for _, text in findings)
+    else:
+        assert any(promise in PROMISES[name] for promise, _ in findings)
 
 
 def test_a_seed_replays_exactly_in_another_process():

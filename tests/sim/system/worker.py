@@ -2,6 +2,7 @@
 
 import math
 import struct
+from collections import deque
 from functools import partial
 
 from tallyhouse import values
@@ -10,11 +11,14 @@ from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, Dialer
+from tallyhouse.worker.dialer import CONNECT_S, Dialer, Moved
 from tallyhouse.worker.task import Task
-from tests.sim.system.jobs import answer
 from tests.sim.system.node import Machine
-from tests.sim.system.seen import Issued, Sent, Span, Work
+from tests.sim.system.seen import Assignment, Profile, Sent, Span, Visit, Work
+from tests.sim.system.workloads import answer
+
+SLOW_S = 1.5, 4.5  # what a task takes a worker of the slow minority
+FAST_S = 1.0  # and, at most, any other worker
 
 
 class Worker(Machine):
@@ -23,18 +27,21 @@ class Worker(Machine):
         self.process = self.new_process()
         self.random = random = self.process.random
         self.seen, self.clock = world.seen, world.clock
-        self.life = Span(name, self.clock.now)
-        self.seen.lives.append(self.life)
         self.awaited = set()  # work that it has sent, or sent again, and not heard of since
         self.end = self.visit = self._timer = None
         self._timer_at = math.inf
-        self._answers, self._finished, self._held, self._extra = {}, {}, {}, []
-        self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice([0, 0.05, 0.3])
+        self._answers, self._finished, self._held, self._extra = {}, {}, set(), []
+        self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice(world.workload.flaws)
+        self._always_slow = random.random() < world.workload.slow_minority
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
         self._expires = random.random() < 0.5
-        slots, zone = random.choice(world.slots), random.choice(["", "east", "west"])
+        self.seen.workers[name] = slots, zone, version = Profile(
+            random.choice(world.workload.slots),
+            random.choice(["", "east", "west"]),
+            random.choice(world.versions),
+        )
         hello = wire.Hello(
-            protocol=PROTOCOL, token="", name=name, handlers=[("answer", None)], zone=zone, slots=slots
+            protocol=PROTOCOL, token="", name=name, handlers=[("answer", version)], zone=zone, slots=slots
         )
         self.core = WorkerCore(hello, self._welcomed)
         profile = {name: node.address for name, node in world.view.nodes.items()}
@@ -44,7 +51,7 @@ class Worker(Machine):
     def die(self, resets):
         self.powered = resets
         self.process.kill(resets)
-        self.life.end = self.clock.now
+        self.seen.absences[self.name].append(Span(self.clock.now))
         self._end_visit()
 
     def resend(self, most):
@@ -56,14 +63,17 @@ class Worker(Machine):
     def connection_made(self, end):
         self.end, end.splits, self._tap = end, True, Splitter(1 << 30)
         end.peer.on_arrival = lambda: self.seen.heard[self.name].append(self.clock.now)
-        end.peer.on_write = partial(self._note_issued, end.peer.process.machine.name, Splitter(1 << 30))
+        self._on_their_way = deque()
+        end.peer.on_write = partial(self._note_issued, end, self._on_their_way, Splitter(1 << 30))
         self._extra = [self._finished[work] for work in sorted(self.awaited) if not self._core_has(work)]
         end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s))
         self._follow()
 
     def connection_lost(self, _):
-        self.end = None
         self._end_visit()
+        while self.end and self._on_their_way:
+            self._on_their_way.pop().dropped_at = self.clock.now
+        self.end = None
         if self.process.alive:
             self.process.call_at(
                 self._dialer.failed(self.core.disconnect(), self.process.time()).at, self._dial
@@ -71,14 +81,17 @@ class Worker(Machine):
 
     def data_received(self, data):
         now = self.process.time()
-        started, _ = self.core.receive(data, now)
-        for task in started:
-            self._start(task)
+        started, ended = self.core.receive(data, now)
         for kind, count, payload in self._tap.feed(data):
             if kind == wire.OUTCOMES:
                 self._note_outcomes(payload)
-            elif kind == wire.TASKS and self._greedy:
-                self._grab(payload[: count * wire.TICKET_BYTES], now)
+            elif kind == wire.TASKS:
+                self._take([self._on_their_way.popleft() for _ in range(count)], started)
+                if self._greedy:
+                    self._grab(payload[: count * wire.TICKET_BYTES], now)
+        for task in ended:
+            if not task.row:
+                task.note.dropped_at = self.clock.now
         self._follow()
 
     def _dial(self):
@@ -95,11 +108,15 @@ class Worker(Machine):
     def _welcomed(self, welcome):
         self._dialer.welcomed(welcome)
         if not self.visit:
-            self.visit = Span(self.name, self.clock.now)
-            self.seen.visits.append((welcome.node, self.visit))
+            self.visit = Visit(welcome.node, self.clock.now)
+            self.seen.visits[self.name].append(self.visit)
 
     def _end_visit(self):
         if self.visit:
+            if isinstance(self.core.hangup, Moved):
+                self.visit.ended_by = "move"
+            elif self.end.broken:
+                self.visit.ended_by = "reset"
             self.visit.end, self.visit = self.clock.now, None
 
     def _work(self, ticket):
@@ -108,17 +125,34 @@ class Worker(Machine):
     def _core_has(self, work):
         return any(task.row and self._work(task.ticket) == work for task in self.core.tasks.values())
 
-    def _start(self, task):
-        work, offer, random = self._work(task.ticket), task.offer, self.random
-        self.seen.offers[work.job, work.origin].append(
-            (values.decode(offer.input), self.end.written_at + offer.remaining_ms / 1000)
-        )
-        self._held[work] = Span(self.name, self.clock.now)
-        self.seen.held[work.job, work.origin].append((work.seat, self._held[work]))
-        spec = self.seen.jobs[work.job].spec
+    def _take(self, assignments, started):
+        """Run those of a frame's tasks that the core has taken."""
+        for assignment in assignments:
+            work = assignment.work
+            assignment.second = any(other[:2] == work[:2] and other != work for other in self._held)
+            if started and self._work(started[0].ticket) == work:
+                self._held.add(work)
+                self._start(started.pop(0), assignment)
+            else:
+                assignment.dropped_at = self.clock.now
+
+    def _start(self, task, assignment):
+        work, offer = assignment.work, task.offer
+        task.note, assignment.started = assignment, True
+        deadline = self.end.written_at + (offer.start_ms + offer.remaining_ms) / 1000
+        if offer.remaining_ms:
+            self.seen.deadlines[work.job, work.origin].append(deadline)
+        self.seen.offers[work.job, work.origin].add(values.decode(offer.input))
+        self.process.call_later(self._duration_s(self.seen.jobs[work.job].spec), self._finish, task)
+
+    def _duration_s(self, spec):
+        random = self.random
+        if self.world.workload.slow_minority:
+            return random.uniform(*SLOW_S) if self._always_slow else random.uniform(0, FAST_S)
         slow = random.random() < self._slowness
-        most_s = 1.5 * spec.deadline + min(spec.late_window, 0.5) if slow else spec.deadline / 2
-        self.process.call_later(random.uniform(0, most_s), self._finish, task)
+        return random.uniform(
+            0, 1.5 * spec.deadline + min(spec.late_window, 0.5) if slow else spec.deadline / 2
+        )
 
     def _result(self, work):
         """A handler that runs twice gives the same value."""
@@ -129,6 +163,7 @@ class Worker(Machine):
         return results.of_text(kinds[fault], value) if fault in kinds else results.of_value(value)
 
     def _finish(self, task):
+        task.note.finished_at = self.clock.now
         self.core.finish(task, self._result(self._work(task.ticket)), self.process.time())
         self._follow()
 
@@ -143,11 +178,15 @@ class Worker(Machine):
                 self._extra.append(task)
                 self._note_sent(task)
 
-    def _note_issued(self, node, tap, data):
+    def _note_issued(self, end, on_their_way, tap, data):
         for kind, count, payload in tap.feed(data):
             for n in range(count if kind == wire.TASKS else 0):
-                job, origin, seat, _ = self._work(payload[n * wire.TICKET_BYTES :])
-                self.seen.issued[job, origin].append(Issued(seat, self.name, node, self.clock.now))
+                work = self._work(payload[n * wire.TICKET_BYTES :])
+                assignment = Assignment(work, end.peer.process.machine.name, self.clock.now)
+                self.seen.assignments[work.job, work.origin].append(assignment)
+                on_their_way.append(assignment)
+                if end.closed:
+                    assignment.dropped_at = self.clock.now
 
     def _note_sent(self, task):
         work = self._work(task.ticket)
@@ -179,7 +218,7 @@ class Worker(Machine):
         if self.end is None or self.end.closed:
             return
         for task in self.core.expire(self.process.time()) if self._expires else ():
-            self._held[self._work(task.ticket)].end = self.clock.now
+            task.note.expired_at = self.clock.now
         if data := self.core.flush(self.process.time()):
             for task in self.core.first_sent:
                 self._note_sent(task)

@@ -11,12 +11,12 @@ from tests.sim.clock import Clock
 from tests.sim.system import promises
 from tests.sim.system.clients import Clients, watch_count
 from tests.sim.system.faults import Faults
-from tests.sim.system.jobs import plan_job
 from tests.sim.system.network import Network
 from tests.sim.system.node import Node
 from tests.sim.system.seams import simulated
-from tests.sim.system.seen import Seen, Span
+from tests.sim.system.seen import Seen, Trouble
 from tests.sim.system.worker import Worker
+from tests.sim.system.workloads import WORKLOADS, choose_workload, plan_job
 
 MEMORY = "/dev/shm"  # for the history's SQLite files
 FAULTS_S = 4.0
@@ -24,14 +24,15 @@ SETTLE_S = 15.0
 
 
 class World:
-    faults, slots, worker = Faults, (1, 2, 8, 32), Worker
-
-    def __init__(self, seed, folder, verbose):
+    def __init__(self, seed, folder, verbose, workload):
         self.random = random = Random(seed)
+        chosen = choose_workload(random)
+        self.workload = WORKLOADS[name := workload or chosen]
+        self.versions = random.choice([[None]] * 4 + [["1"], ["1", "1", "2"], [None, "1"]])  # of the handler
         self.clock, self.folder, self.verbose = Clock(), folder, verbose
         self.processes, self.workers, self.closing = [], [], False
         self.delay_s, self.sync_s = random.choice([0.0003, 0.002, 0.005]), random.choice([0.001, 0.004, 0.01])
-        self.drift = random.choice([0.0, 0.001, 0.01, 0.01, 0.3])
+        self.drift = random.choice([0.0, 0.0, 0.001, 0.001, 0.01, 0.01, 0.01, 0.3])
         self.resends = random.choice([0.0, 0.05, 0.2])  # the share of a worker's frames that carry some
         self.tuning = replace(
             Tuning(),
@@ -44,7 +45,9 @@ class World:
         names = list(random.choice(["abc"] * 4 + ["abcde"]))
         catalog, shards = names if random.random() < 0.3 else [], random.choice([1] * 7 + [2])
         self.view = View(1, {name: NodeInfo(f"{name}:0") for name in names}, [catalog] + [names] * shards)
-        self.seen = Seen(names, steady_clocks=self.drift <= 0.01)
+        self.seen = Seen(names, self.drift)
+        self.seen.tally[f"seeds_{name}"] = 1
+        self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
         self.nodes = [Node(self, name, 2 if random.random() < 0.1 else 1) for name in names]
 
     def note(self, text):
@@ -52,19 +55,23 @@ class World:
             print(f"{self.clock.now:8.3f} {text}")
 
     def add_worker(self):
-        self.workers.append(self.worker(self, f"w{len(self.seen.lives)}"))
+        self.workers.append(Worker(self, f"w{len(self.seen.workers)}"))
 
     def plan_jobs(self):
         shards = len(self.view.groups) - 1
-        for number in range(1, self.random.randint(shards, 3) + 1):
-            yield plan_job(self.random, number, 1 + number % shards, len(self.workers))
+        for number in range(1, max(shards, self.random.choice(self.workload.jobs)) + 1):
+            plan = plan_job(
+                self.random, self.workload, number, 1 + number % shards, len(self.workers), self.versions
+            )
+            self.note(f"job {number} on shard {plan.shard}: {plan.spec}")
+            yield plan
 
     def run(self, only):
         jobs = self._found()
-        faults, random = self.faults(self, only), self.random
+        faults, random = Faults(self, only), self.random
         gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
         while self.clock.now < ends:
-            self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5))
+            self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5, ends - self.clock.now + 1e-6))
             faults.inject()
         self._await("the nodes", lambda: not faults.active and all(node.whole for node in self.nodes))
         self.closing = True
@@ -101,25 +108,27 @@ class World:
         self.seen.jobs = {plan.id: plan for plan in self.plan_jobs()}
         jobs = [Clients(self, plan) for plan in self.seen.jobs.values()]
         self._await("the founding", lambda: all(j.created for j in jobs) and all(n.whole for n in self.nodes))
-        self.seen.trouble.append(Span(None, 0.0, self.clock.now))
+        self.seen.trouble.append(Trouble(None, "loss", 0.0, self.clock.now))
         return jobs
 
     def _await(self, what, condition):
-        ends = self.clock.now + SETTLE_S
+        rounds_s = sum(plan.spec.deadline * (1 + len(plan.accepted)) for plan in self.seen.jobs.values())
+        most_s = SETTLE_S + rounds_s / (1 - self.drift)  # queued inputs may run one after another
+        ends = self.clock.now + most_s
         while not condition():
             if self.clock.now > ends:
-                raise promises.Broken(7, f"{what} did not settle within {SETTLE_S} s")
+                raise promises.Broken((7, f"{what} did not settle: {most_s:.0f} s passed"))
             self.clock.run(0.03)
         self.note(f"settled: {what}")
 
 
-def simulate(seed, verbose=False, only=(), kind=World):
+def simulate(seed, verbose=False, only=(), workload=None):
     """Returns what was seen. Raises Broken, or whatever the product raised. `only` names kinds of fault."""
     with (
         simulated(ticking=seed % 4 == 3),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
-        world = kind(seed, Path(folder), verbose)
+        world = World(seed, Path(folder), verbose, workload)
         try:
             world.run(only)
         except Exception:

@@ -1,0 +1,139 @@
+"""Promise 4: each seal's seats, held to the tasks that workers wrote down and to the faults.
+
+A seat may leave the base when its worker was stopped, or when a grace ran out. Moving or reconnecting
+excuses nothing, and a time without a majority only makes the grace longer.
+"""
+
+import math
+from collections import defaultdict
+
+from tests.promises.check_answers import CLOCK_S
+from tests.promises.check_times import COUNT_S, GRACE_S, SETTLE_S, may_be_up
+from tests.promises.fleet import BAD
+from tests.promises.record import RESTART_S, Finding
+
+OUTAGE_GRACE_S = 3.0
+MOST_GRACE_S = 3.0  # for the workers of a lost gateway, who get a tenth of the deadline
+
+
+class SealedRound:
+    """A round as it stood when it was sealed, which was between `at` and `read_at`."""
+
+    def __init__(self, record, name, round):
+        self.record, self.who, self.seal = record, (name, round), record.seals[name, round]
+        self.began, self.at = record.starts[name, round], record.sealed_at(name, round)
+        self.read_at = record.first_read.get((name, round), math.inf)
+        self.grace_s = min(MOST_GRACE_S, record.jobs[name].deadline / 10)
+        self.fresh = {seat for _, origin, seat in self.seal.listed if origin == round}
+        self.holders, self.seats_of = defaultdict(dict), defaultdict(set)
+        for worker, seat, arrived, _, _ in record.tasks[name, round]:
+            self.holders[seat].setdefault(worker, arrived)
+            self.seats_of[worker].add(seat)
+
+    def failing(self):
+        return {
+            seat
+            for seat, holders in self.holders.items()
+            if any(self.record.results.get((w, *self.who, seat), [0, 0])[1] in BAD for w in holders)
+        }
+
+    def surely_held(self):
+        """Open seats whose tasks had reached workers that the cluster had no ground to give up."""
+        return {
+            seat
+            for seat, holders in self.holders.items()
+            for worker, arrived in holders.items()
+            if seat not in self.fresh
+            and arrived < self.at
+            and len(self.seats_of[worker]) == 1
+            and self._ran_throughout(worker)
+            and not self._grace_ran_out(worker)
+        }
+
+    def maybe_running(self):
+        """Open seats, but for those whose workers had all been stopped for longer than they may count."""
+        dead = {seat for seat, holders in self.holders.items() if all(map(self._is_long_dead, holders))}
+        return set(range(self.seal.fanout)) - self.fresh - dead
+
+    def has_cause_for_doubt(self):
+        record, since = self.record, self.at - self.grace_s - COUNT_S
+        arrivals = [at for _, _, at in record.rows["connected"]]
+        stops = [at for _, _, _, at, _ in record.rows["fleet"]]
+        return (
+            record.faults_in(since - RESTART_S, self.read_at)
+            or record.outage_in(self.at - OUTAGE_GRACE_S, self.read_at)
+            or any(since <= at <= self.read_at + COUNT_S for at in arrivals + stops)
+        )
+
+    def lost_a_gateway(self):
+        """A node that stops in good order only moves its workers."""
+        faults = self.record.faults_in(self.began - COUNT_S, self.read_at)
+        return any(fault.workers and fault.kind != "terminate" for fault in faults)
+
+    def _ran_throughout(self, worker):
+        spans = self.record.spans_of(worker)
+        return any(
+            (n == 0 or up <= self.at - COUNT_S) and self.read_at <= last
+            for n, (_, up, last, _) in enumerate(spans)
+        )
+
+    def _is_long_dead(self, worker):
+        spans = self.record.spans_of(worker)
+        return not any(
+            first <= self.at + CLOCK_S and self.at - COUNT_S <= last for first, _, _, last in spans
+        )
+
+    def _grace_ran_out(self, worker):
+        """A ground for giving it up stands until it has been back for as long as a live count may take."""
+        visits = self.record.visits[worker]
+        for fault in self.record.faults_in(self.at - COUNT_S - RESTART_S, self.read_at):
+            before = [node for at, node in visits if at < fault.began][-1:]
+            during = [node for at, node in visits if fault.began <= at <= fault.ended]
+            if not fault.workers or fault.partial or not {*before, *during} & {*fault.nodes}:
+                continue
+            if fault.outage:
+                ran_out = fault.ended - SETTLE_S + OUTAGE_GRACE_S
+            else:
+                ran_out = fault.began + max(self.grace_s, SETTLE_S * (fault.kind == "terminate"))
+            left = [at for at, node in visits if at > fault.began and node not in fault.nodes]
+            back = min([fault.ended + RESTART_S, *(left[-1:] if left and left[-1] < fault.ended else [])])
+            if fault.outage:
+                back = max([back, *(at for at, _ in visits if at < self.read_at + COUNT_S)])
+            if ran_out < min(self.read_at, back + SETTLE_S) and self.at < back + COUNT_S:
+                return True
+        return False
+
+
+def seats_are_true(record):
+    for name, round in record.seals:
+        it = SealedRound(record, name, round)
+        if math.isnan(it.began):
+            continue
+        seal, held, failing = it.seal, it.surely_held(), it.failing()
+        stopped = any(
+            action in ("kill", "freeze") and it.began - COUNT_S <= at <= it.read_at
+            for _, _, action, at, _ in record.rows["fleet"]
+        ) or may_be_up(record, 0, it.at) > may_be_up(record, it.at, it.at)
+        seen = {seat for seat, holders in it.holders.items() if min(holders.values()) < it.at - CLOCK_S}
+        rules = {
+            "failures invented": seal.failed <= len(failing),
+            "a held seat left the base": seal.owed >= max(len(held - failing), len(held) - seal.failed),
+            "running seats of the dead": seal.owed - seal.waiting - seal.unknown <= len(it.maybe_running()),
+            "waiting for nobody": seal.waiting <= may_be_up(record, it.at - COUNT_S, it.read_at) - seal.fresh
+            or stopped,
+            "unknown without a cause": not seal.unknown or it.has_cause_for_doubt(),
+            "offered seats called unoffered": seal.unoffered <= seal.fanout - len(seen)
+            or it.lost_a_gateway(),
+            "silent though nothing was lost": not seal.silent or stopped or it.lost_a_gateway(),
+            "too many attempts": all(len(ws) <= record.jobs[name].attempts for ws in it.holders.values()),
+        }
+        for rule in [rule for rule, holds in rules.items() if not holds]:
+            names = "fresh", "owed", "waiting", "unknown", "silent", "failed", "unoffered"
+            counts = ", ".join(f"{getattr(seal, name)} {name}" for name in names)
+            starved = rule != "too many attempts" and record.starved(it.began - GRACE_S, it.read_at, CLOCK_S)
+            yield Finding(
+                4, rule, f"{name} {round}: {seal.status}, {counts}; {len(held)} held", it.at, starved
+            )
+
+
+CHECKS = (seats_are_true,)

@@ -1,0 +1,177 @@
+"""Promises 3, 6 and 7: seals and starts on time, the live count, and nothing before its time."""
+
+import math
+from bisect import bisect
+
+from tests.sim.system import intervals
+from tests.sim.system.check_status import ELECTION_S, LIVE_S, share
+from tests.sim.system.evidence import OUTAGE_GRACE_S, RECONNECT_S
+
+SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
+DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
+PROMPT_S = 1.0  # a round that can open or close does so in this time
+
+
+def deadline_of(seen, job, number):
+    """In true time: the earliest that any task stated as it left its gateway, or else the leader's own."""
+    stated = [*seen.deadlines.get((job, number), [])]
+    if (job, number) in seen.seals:
+        seal = seen.seal(job, number)
+        stated.append(seen.started_at(seal) + seal.deadline)
+    return min(stated, default=math.inf)
+
+
+def _drift_s(seen, seconds):
+    return 2 * seen.drift * seconds
+
+
+def on_time(seen):
+    for (job, number), reads in seen.seals.items():
+        seal, plan = reads[0][2], seen.jobs[job]
+        yield from _read_in_time(seen, seal, reads)
+        yield from _closes_when_it_can(seen, plan, seal)
+        if number > 1:
+            yield from _schedule(seen, plan, seen.seal(job, number - 1), seal)
+    for plan in seen.jobs.values():
+        yield from _inputs_wait_only_for_slots(seen, plan)
+
+
+def _read_in_time(seen, seal, reads):
+    round_ = seal.job_id, seal.round
+    due = deadline_of(seen, *round_)
+    start, limit = due - seal.deadline, due + 1 + _drift_s(seen, seal.deadline)
+    if seen.calm(start, limit):
+        troubled = seen.troubled(start, limit)
+        seen.tally["timed_under_fault" if troubled else "timed"] += 1
+        # A client leaves a node that cannot reach the leader, so there the first reader stands for it.
+        excused = {None, *troubled, *seen.cut_off(start, limit)}
+        for at, node, _ in [reads[0], *(read for read in reads if read[1] not in excused)]:
+            if at > limit:
+                yield f"a seal was late: round {round_}, due at {due:.3f}, reached node {node} at {at:.3f}"
+        return
+    for back in sorted({limit - 1, *(trouble.end for trouble in seen.trouble if trouble.end > limit - 1)}):
+        if seen.calm(back + 1e-9, back + 1):
+            seen.tally["timed_after_an_outage"] += 1
+            if (at := reads[0][0]) > back + 1 + seal.deadline * _may_have_stood_still(seen, start, back):
+                yield f"a seal was late after an outage: round {round_}, due at {due:.3f}, read at {at:.3f}"
+            return
+
+
+def _may_have_stood_still(seen, start, end):
+    """Machines that were off can tell for how long only by wall clocks, so that time may go uncounted."""
+    return seen.is_majority({node for at, node in seen.reboots if start - DOWN_S <= at <= end})
+
+
+def _closes_when_it_can(seen, plan, seal):
+    """It can once it has the whole fan-out's quorum, or every seat has answered or abstained."""
+    spec, round_ = plan.spec, (seal.job_id, seal.round)
+    told = {work: outcomes[0] for work, outcomes in seen.outcomes.items() if work[:2] == round_}
+    receipts = sorted(at for at, outcome in told.values() if outcome == seal.round)
+    final = {work.seat: at for work, (at, outcome) in told.items() if outcome in (seal.round, "abstained")}
+    most, ready = share(max(spec.floor, spec.quorum), seal.fanout), math.inf
+    if spec.close == "quorum" and len(receipts) >= most:
+        ready = receipts[most - 1] + spec.grace
+    if spec.close != "deadline" and len(final) == seal.fanout:
+        ready = min(ready, max(final.values()))
+    if seal.round > 1:
+        ready = max(ready, seen.sealed_at(seen.seal(seal.job_id, seal.round - 1)))
+    if seen.sealed_at(seal) > ready + PROMPT_S and seen.calm(ready, ready + PROMPT_S):
+        yield f"a round stayed open: {round_} could close at {ready:.3f}, not {seen.sealed_at(seal):.3f}"
+
+
+def _schedule(seen, plan, before, seal):
+    if not plan.inputs or plan.rescheduled:
+        return
+    round_, gap_s = (plan.id, seal.round), plan.spec.every * (1 + seal.skipped)
+    first, second = seen.started_at(before), seen.started_at(seal)
+    if abs(seal.started - before.started - gap_s) > 1e-6:
+        yield f"a start was off the schedule: {round_} came {seal.started - before.started} s after the last"
+    if not seen.calm(first - ELECTION_S, second + seal.deadline):
+        return
+    if seal.skipped:
+        yield f"starts were skipped with a majority: {seal.skipped} before round {round_}"
+    if abs(second - first - gap_s) > SLACK_S:
+        yield f"a schedule shifted: round {round_} started {second - first:.3f} s after the last, not {gap_s}"
+
+
+def _inputs_wait_only_for_slots(seen, plan):
+    if plan.spec.every or not seen.steady_clocks:
+        return
+    for number, accepted in plan.accepted.items():
+        opened = plan.ended_at
+        if (plan.id, number) in seen.seals:
+            opened = seen.started_at(seen.seal(plan.id, number))
+        seen.tally["inputs_that_waited"] += opened > accepted + SLACK_S
+        if opened > accepted + PROMPT_S:
+            idle = intervals.gaps(_reasons_to_wait(seen, plan), accepted, opened)
+            if intervals.longest(idle) > PROMPT_S:
+                yield f"an input waited for no busy slot: round {plan.id, number}, in {idle}"
+
+
+def _reasons_to_wait(seen, plan):
+    """The job was paused, the cluster could not yet count its workers, or some worker had no slot free."""
+    reasons = [(span.start, span.end) for span in plan.pauses]
+    reasons += [(at, at + ELECTION_S) for at in seen.elections]
+    for trouble in seen.trouble:
+        outage = not seen.calm(trouble.start, trouble.end)
+        reasons.append((trouble.start, trouble.end + OUTAGE_GRACE_S * outage))
+    for worker, profile in seen.workers.items():
+        tasks = []
+        for round_, assignments in seen.assignments.items():
+            sealed_at = seen.sealed_at(seen.seal(*round_)) if round_ in seen.seals else math.inf
+            for one in [one for one in assignments if one.work.worker == worker]:
+                ends = min(one.finished_at, one.dropped_at, one.expired_at)
+                tasks += [(one.issued_at, min(ends, sealed_at), "open"), (sealed_at, ends, "late")]
+        busy = intervals.where(lambda held, slots=profile.slots: len(held) >= slots and "open" in held, tasks)
+        reasons += intervals.within(busy, 0.0, max(seen.heard[worker], default=0.0) + LIVE_S)
+    return reasons
+
+
+def live_count(seen):
+    for _, at, node, count, age in seen.counts if seen.steady_clocks else ():
+        since = at - LIVE_S
+        if count is None:
+            if seen.calm(since, at) and node not in seen.troubled(since, at):
+                yield f"a node had no count: {node} at {at:.3f}"
+            continue
+        most = [who for who, times in seen.heard.items() if bisect(times, since) < bisect(times, at)]
+        least = _surely_live(seen, node, since, at)
+        seen.tally["counts"] += 1
+        if not len(least) <= count <= len(most) or not 0 <= age <= LIVE_S:
+            yield f"a count was wrong: {node} said {count, age} at {at:.3f}, not {len(least)} to {len(most)}"
+
+
+def _surely_live(seen, node, since, at):
+    """Workers that were well, on gateways that were at worst slow, even if they were sent between them."""
+    if node in seen.troubled(since, at) or not seen.calm(since, at):
+        return []
+    troubles = [trouble for trouble in seen.troubles(since, at) if trouble.harm in ("loss", "cut")]
+    lost = {one for trouble in troubles for one in seen.nodes_of(trouble)}
+    live = []
+    for worker, visits in seen.visits.items():
+        stays = [
+            (v.start, v.end + RECONNECT_S * (v.ended_by == "move")) for v in visits if v.node not in lost
+        ]
+        well = not any(span.start <= at and span.end >= since for span in seen.absences[worker])
+        if well and not intervals.gaps(stays, since, at):
+            live.append(worker)
+    return live
+
+
+def nothing_expires_early(seen):
+    """Whatever the wall clocks say. No run lasts as long as anything is kept."""
+    for expired in seen.expired:
+        yield f"a round expired early: {expired}"
+    if not seen.steady_clocks:
+        return
+    for round_, reads in seen.seals.items():
+        seal, due = reads[0][2], deadline_of(seen, *round_)
+        early = due - SLACK_S - _drift_s(seen, seal.deadline)
+        if seal.closed_by == "deadline" and (at := seen.sealings[seal.digest].at) < early:
+            yield f"a deadline came early: round {round_} was due at {due:.3f}, and sealed at {at:.3f}"
+    for work, outcomes in seen.outcomes.items():
+        (at, told), spec = outcomes[0], seen.jobs[work.job].spec
+        if told == "too_old" and work[:2] in seen.seals:
+            early = deadline_of(seen, *work[:2]) + spec.late_window - SLACK_S
+            if at < early - _drift_s(seen, spec.deadline + spec.late_window):
+                yield f"a result was called too old early: {work} at {at:.3f}"

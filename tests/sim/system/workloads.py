@@ -1,0 +1,103 @@
+"""The kinds of work that a seed may run: random jobs, and what a handler answers for each."""
+
+import math
+from typing import NamedTuple
+
+from tallyhouse.aggregates import Collect, Stats, Sum, Vote
+from tallyhouse.model.job import JobSpec
+from tests.sim.system.seen import Plan
+
+AGGREGATES = {"sum": Sum(), "stats": Stats(lo=0, hi=10), "vote": Vote(["a", "b"]), "collect": Collect()}
+INVALID = {
+    "sum": [(math.nan, "not_finite"), ("6", "wrong_type")],
+    "stats": [(11, "out_of_range"), (math.inf, "not_finite"), (None, "wrong_type")],
+    "vote": [("c", "not_a_choice"), (1, "wrong_type")],
+    "collect": [],
+}
+
+
+class Workload(NamedTuple):
+    """Each tuple holds the choices that a job or a worker draws from."""
+
+    share: int  # of the seeds, in percent
+    jobs: tuple = (1, 2, 3)
+    slots: tuple = (1, 2, 8, 32)
+    deadlines_s: tuple = (0.1, 0.3, 0.6, 1.0)
+    periods_s: tuple = (None, 0.25, 0.4, 0.7)
+    floors: tuple = (0.1, 0.5, 0.8, 1.0)
+    closing_rules: tuple = ("quorum", "quorum", "quorum", "deadline", "decided")
+    flaws: tuple = (0, 0.05, 0.3)  # the share of a worker's answers that fail
+    bursts: tuple = (1,)  # inputs that a driver submits at once
+    most_rounds: float = math.inf  # a driver then adds no more
+    slow_minority: float = 0.0  # the share of workers that take seconds over every task
+
+
+WORKLOADS = {
+    "brisk": Workload(share=50),
+    "scarce": Workload(
+        share=25,
+        jobs=(2, 2, 3),
+        slots=(1, 1, 2),
+        deadlines_s=(0.6, 1.0, 2.0),
+        periods_s=(None, None, 0.7, 1.5),
+        floors=(0.1, 0.1, 0.5, 1.0),
+        bursts=(1, 1, 4),
+        most_rounds=8,
+    ),
+    "long": Workload(
+        share=25,
+        jobs=(1, 1, 2),
+        slots=(1, 2, 8, 8),
+        deadlines_s=(4.0, 4.0, 6.0, 6.0, 10.0, 30.0),
+        periods_s=(None, None, 1.5),
+        floors=(0.1, 0.1, 0.3, 0.5),
+        closing_rules=("quorum", "quorum", "quorum", "quorum", "decided"),
+        flaws=(0, 0, 0.05),
+        most_rounds=3,
+        slow_minority=0.4,
+    ),
+}
+
+
+def choose_workload(random):
+    return random.choices(list(WORKLOADS), [workload.share for workload in WORKLOADS.values()])[0]
+
+
+def plan_job(random, workload, number, shard, workers, versions):
+    kind, close = random.choice(list(AGGREGATES)), random.choice(workload.closing_rules)
+    fanouts = [workers // 2, workers - 1, workers, workers + 3] + [1, 2] * (not workload.slow_minority)
+    spec = JobSpec(
+        handler="answer",
+        aggregate=AGGREGATES[kind],
+        fanout=random.choice(fanouts),
+        deadline=random.choice(workload.deadlines_s),
+        version=random.choice([None, None, "*", versions[-1]]),
+        quorum=random.choice([0.5, 0.7, 0.9, 1.0]),
+        floor=random.choice(workload.floors),
+        every=random.choice(workload.periods_s),
+        late=random.choice(["auto", "auto", "carry", "carry", "refuse"]),
+        late_window=random.choice([0.0, 0.2, 0.8, 30.0]),
+        late_share=random.choice([0.0, 0.2, 1.0, 1.0]),
+        close="quorum" if close == "decided" and kind != "vote" else close,
+        grace=random.choice([0.0, 0.0, 0.05]),
+        keep=random.choice([None, 600.0]),
+        keep_values=random.random() < 0.3,
+        priority=random.choice([0, 0, 0, 1]),
+        weight=random.choice([1.0, 1.0, 3.0]),
+        attempts=random.choice([1, 2, 3, 3]),
+    )
+    return Plan(number, shard, kind, spec, {spec.fanout})
+
+
+def answer(kind, random, flaws):
+    """A value, and the reason for which it must be refused, if any."""
+    if random.random() < flaws:
+        return random.choice([("it broke", "handler_error"), ("no view", "abstained"), *INVALID[kind]])
+    if kind == "vote":
+        return random.choice("aab"), None
+    if kind == "stats":
+        return random.choice([random.randint(0, 10), random.uniform(0, 10)]), None
+    numbers = [random.randint(-(10**6), 10**6), random.uniform(-1, 1) * 1e18, random.getrandbits(70)]
+    return random.choice(
+        numbers + ([random.randbytes(9), "text", [1, None]] if kind == "collect" else [])
+    ), None
