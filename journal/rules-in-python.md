@@ -38,7 +38,7 @@ tiny rooms make clashes common, and it fails unless each of 21 kinds of outcome 
 I planted 12 faults in the C, one at a time: a rule removed, `>` for `>=` at each room's edge, a load not carried between origins,
 and so on. It caught 11. The other changed how many errors are sampled from 8 to 7, which `tests/test_native.py` now holds.
 
-The comparison found no fault in the C as released. Nor did ASan and UBSan, which `make sanitize` runs in about 40 s.
+The comparison found no fault in the C as released. Nor did ASan and UBSan, which `make sanitize` runs in about a minute.
 
 ## A worker counts once, in every round
 

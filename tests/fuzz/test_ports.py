@@ -106,6 +106,7 @@ def client_calls(rng, job):
         calls.DescribeJob(job=job.id),
         calls.ReadSeals(job=job.id, after=0, limit=4),
         calls.ReadDetail(job=job.id, round=1, values=True),
+        calls.ReadPage(job=job.id, round=1, page=0),
     ]
     return [
         *(api.Forward(shard=1, call=call, local=rng.random() < 0.5) for call in forwarded),
