@@ -107,8 +107,8 @@ class Roster:
             column[connection] = 0
 
     def time_resumptions(self, now: float) -> None:
-        top = slice(self.top)
-        np.minimum(self.resuming_until[top], now + RESUME_S, self.resuming_until[top], where=self.ready[top])
+        until = self.resuming_until[: self.top]
+        np.minimum(until, now + RESUME_S, out=until, where=self.ready[: self.top])
 
     def busy_slots(self, connections: Column | slice) -> Column:
         busy: Column = (self.given[connections].astype("u2") - self.done[connections]).view("i2")
