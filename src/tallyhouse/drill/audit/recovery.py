@@ -15,8 +15,8 @@ NOT_FAULTS = keys.AddWorkers, keys.ReplaceJobs, keys.StallReaders
 def longest_recovery_s(plan: Plan, rounds: list[RoundRow]) -> float:
     """Service is back from the moment after which every job has a turn with no bad round among them.
 
-    A fault that ends during another is measured with that one, and no bad round that starts after the next
-    fault counts against it. It is infinite if the load ends before service is back.
+    A fault that ends during another is measured with that one, and no round that the next fault may have
+    spoiled counts against it. It is infinite if the load ends before service is back.
     """
     faults = [event for event in plan.scenario.timeline() if not isinstance(event, NOT_FAULTS)]
     turn_s = max((kind.every_s or kind.deadline_s for kind in plan.scenario.jobs), default=0)
@@ -28,7 +28,7 @@ def longest_recovery_s(plan: Plan, rounds: list[RoundRow]) -> float:
         next_fault = min((other.at_s for other in faults if other.at_s > ended), default=math.inf)
         back = ended
         for start, end in bad:
-            if start < next_fault and start <= back + turn_s:
+            if end <= next_fault and start <= back + turn_s:
                 back = max(back, end)
         longest_s = max(longest_s, back - ended)
     return longest_s
