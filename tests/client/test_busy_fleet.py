@@ -52,6 +52,21 @@ def test_submits_wait_for_busy_slots_with_their_deadlines_not_running_and_outlas
     assert [(seal.status, seal.fresh) for seal in job.seals()] == [("complete", 3)] * 200
 
 
+def test_a_failed_seat_goes_to_another_worker(crew):
+    first_tries = set()
+
+    def answer(task, number):
+        if task.input not in first_tries:
+            first_tries.add(task.input)
+            raise RuntimeError("try again")
+        return 1
+
+    crew.hire(answer, 6)
+    job = crew.job(th.Sum(), fanout=3, quorum=0.9, deadline=20)
+    seals = job.map({str(n): n for n in range(60)}, retry=False)
+    assert [str(seal.explain()) for seal in seals if seal.fresh < 3] == []
+
+
 def test_a_round_in_which_every_judge_abstains_seals_at_once(crew):
     def answer(task, number):
         if task.input % 10 == 0:
