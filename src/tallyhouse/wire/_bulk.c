@@ -1,4 +1,4 @@
-/* Reads and writes many plain sockets in one call. _bulk.pyi describes the functions. */
+/* Reads and writes many sockets in one call. _bulk.pyi describes the functions. */
 
 #include "spans.h"
 
@@ -49,7 +49,21 @@ static PyObject *read_ready(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(others));
 }
 
-static PyObject *write_small(PyObject *module, PyObject *args) {
+static PyObject *pick_small(PyObject *module, PyObject *args) {
+    BORROWED(table); BORROWED(modes);
+    if (!PyArg_ParseTuple(args, "y*w*", &table, &modes)) return NULL;
+    BUFFER(small); BUFFER(rest);
+    for (size_t at = 0; at < COUNT(table, Span); at++) {
+        Span span = AT(table, Span, at);
+        REQUIRE(is_within(span, modes.len, UINT32_MAX));
+        uint8_t *mode = &AT(modes, uint8_t, span.connection);
+        if (*mode == DIRECT && span.stop - span.start > SMALL_BYTES) *mode = BACKLOGGED;
+        add_span(*mode == DIRECT ? &small : &rest, span.connection, span.start, span.stop);
+    }
+    return Py_BuildValue("y#y#", BYTES(small), BYTES(rest));
+}
+
+static PyObject *write_direct(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(data); BORROWED(modes); BORROWED(descriptors);
     if (!PyArg_ParseTuple(args, "y*y*w*y*", &table, &data, &modes, &descriptors)) return NULL;
     REQUIRE(COUNT(descriptors, int) == (size_t)modes.len);
@@ -58,10 +72,9 @@ static PyObject *write_small(PyObject *module, PyObject *args) {
         Span span = AT(table, Span, at);
         REQUIRE(is_within(span, modes.len, data.len));
         uint8_t *mode = &AT(modes, uint8_t, span.connection);
-        size_t size = span.stop - span.start;
         if (*mode == DIRECT) {
             int descriptor = AT(descriptors, int, span.connection);
-            ssize_t sent = size > SMALL_BYTES ? 0 : send(descriptor, (char *)data.buf + span.start, size, MSG_NOSIGNAL);
+            ssize_t sent = send(descriptor, (char *)data.buf + span.start, span.stop - span.start, MSG_NOSIGNAL);
             if (sent > 0) span.start += sent;
             if (span.start < span.stop) *mode = BACKLOGGED;
         }
@@ -73,7 +86,8 @@ static PyObject *write_small(PyObject *module, PyObject *args) {
 static PyMethodDef functions[] = {
     {"watch", watch, METH_VARARGS, NULL},
     {"read_ready", read_ready, METH_VARARGS, NULL},
-    {"write_small", write_small, METH_VARARGS, NULL},
+    {"pick_small", pick_small, METH_VARARGS, NULL},
+    {"write_direct", write_direct, METH_VARARGS, NULL},
     {NULL},
 };
 
@@ -81,7 +95,7 @@ PyMODINIT_FUNC PyInit__bulk(void) {
     static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_bulk", NULL, -1, functions};
     OWNED module = PyModule_Create(&definition);
     if (!module || PyModule_AddIntMacro(module, EVENTS) || PyModule_AddIntMacro(module, OTHER) ||
-        PyModule_AddIntMacro(module, DIRECT) || PyModule_AddIntMacro(module, SMALL_BYTES))
+        PyModule_AddIntMacro(module, DIRECT) || PyModule_AddIntMacro(module, BACKLOGGED))
         return NULL;
     return Py_NewRef(module);
 }

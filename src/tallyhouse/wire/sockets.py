@@ -1,4 +1,8 @@
-"""Worker connections on one epoll set, read in bulk. Each is known by a small number."""
+"""Worker connections on one epoll set, read and written in bulk. Each is known by a small number.
+
+Small writes go out in one native pass. A large one, and whatever follows it, waits in its connection's
+backlog, and is encrypted only as the socket takes it, so that an input for many workers is held once.
+"""
 
 import asyncio
 import contextlib
@@ -9,22 +13,22 @@ import ssl
 import struct
 from array import array
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from time import monotonic
 
 from tallyhouse import limits
 from tallyhouse.wire import _bulk
+from tallyhouse.wire.encryption import Encryption, Handshake
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import SPAN, Spans
 
-FIRST_READ_BYTES = 448  # with TLS: enough for most frames, and a larger buffer costs a malloc
-READ_BYTES = 1 << 16
 ACCEPTS = 128  # in one poll
 # Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
 HANDSHAKE_BUDGET_S = 0.003, 0.015
 HANDSHAKE_S = 5.0
 QUEUED_S = 0.6  # well within a worker's least patience
 HANDSHAKES = 1024  # at once
+WRITE_BYTES = 1 << 16  # from a backlog at once
 WRITE_BUDGET_BYTES = 4 * limits.MIB  # of large writes in one poll
 BACKLOG_BYTES = 32 * limits.MIB  # unsent, for one worker
 BACKLOG_WRITES = 4096
@@ -32,7 +36,6 @@ BACKLOGS_BYTES = 1024 * limits.MIB  # for all; past it, the worker that has had 
 SPARE_FILES = 400
 LISTENER = 0  # in place of a connection's number
 
-_BLOCKED = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _TCP_INFO = struct.Struct("B51xI")  # its state, and the milliseconds since it last got data
 _TCP_ESTABLISHED = 1
 _ONCE = select.EPOLLIN | select.EPOLLONESHOT
@@ -52,19 +55,19 @@ def _abandoned(sock: socket.socket) -> bool:
     return bool(state != _TCP_ESTABLISHED or queued_ms > QUEUED_S * 1000)
 
 
-def _read_tls(sock: socket.socket) -> bytes | None:
-    """None once it has ended."""
-    try:
-        parts = [sock.recv(FIRST_READ_BYTES)]
-    except _BLOCKED:
-        return b""
-    except OSError:
-        return None
-    if len(parts[0]) == FIRST_READ_BYTES:
-        with contextlib.suppress(OSError):
-            while len(parts) <= 16 and (data := sock.recv(READ_BYTES)):
-                parts.append(data)
-    return b"".join(parts) or None
+class Backlog:
+    """What a socket has yet to take: first `ready`, which is fit for the wire, and then `waiting`."""
+
+    def __init__(self) -> None:
+        self.ready = bytearray()
+        self.waiting: deque[memoryview] = deque()
+        self.size = 0  # of both
+
+    def next_piece(self) -> bytes:
+        first = self.waiting.popleft()
+        if len(first) > WRITE_BYTES:
+            self.waiting.appendleft(first[WRITE_BYTES:])
+        return bytes(first[:WRITE_BYTES])
 
 
 class Sockets:
@@ -85,12 +88,13 @@ class Sockets:
         self._bell: select.epoll | None = None
         self._watcher: Callable[[], object] | None = None
         self._open: dict[int, socket.socket] = {}
-        self._shaking: dict[int, tuple[ssl.SSLSocket, float]] = {}
-        self._backlogs: dict[int, deque[memoryview]] = {}
+        self._shaking: dict[int, Handshake] = {}
+        self._backlogs: dict[int, Backlog] = {}
+        self._encryption = Encryption(numbers.limit) if tls() else None
         self._write_budget = WRITE_BUDGET_BYTES
         self._polled = 0.0
         self._backlog_bytes = 0
-        self._modes = bytearray(numbers.limit)  # plain connections are read and written natively
+        self._modes = bytearray(numbers.limit)
         self._descriptors = array("i", [0]) * numbers.limit
 
     @property
@@ -119,49 +123,42 @@ class Sockets:
         """One read from every connection that has something."""
         most = len(self._open) + len(self._shaking) + 1
         table, data, ready = _bulk.read_ready(self._epoll.fileno(), most, self._modes)
-        decrypted, others = [], []
+        reads, others = Spans(table, data), []
+        if self._encryption and table:
+            reads = self._convert(self._encryption.decrypt, reads)
         for connection in memoryview(ready).cast("i"):
-            if connection not in self._open:
-                others.append(connection)
-            elif (
-                self._modes[connection] != _bulk.OTHER or (read := _read_tls(self._open[connection])) is None
-            ):
+            if connection in self._open:
                 self._lose(connection)
-            elif read:
-                decrypted.append((connection, read))
+            else:
+                others.append(connection)
         self._write_budget = WRITE_BUDGET_BYTES
         for connection in list(self._backlogs):
             self._drain(connection)
         self._admit(others, now)
-        return Spans.of(decrypted) if decrypted else Spans(table, data)  # a port has TLS for all or for none
+        return reads
 
     def write(self, writes: Spans) -> None:
-        sockets, backlogs, data = self._open, self._backlogs, memoryview(writes.data)
+        small, rest = _bulk.pick_small(writes.table, self._modes)
+        wire = self._for_the_wire(Spans(small, writes.data))
+        unsent = _bulk.write_direct(wire.table, wire.data, self._modes, self._descriptors)
+        for connection, data in Spans(unsent, wire.data):
+            backlog = self._backlogs.setdefault(connection, Backlog())
+            backlog.ready += data
+            self._count(backlog, len(data))
         shared: dict[int, memoryview] = {}  # copies, so that a backlog keeps no more alive than it counts
-        unsent = _bulk.write_small(writes.table, writes.data, self._modes, self._descriptors)
-        for connection, start, stop in SPAN.iter_unpack(unsent):
-            if connection not in sockets:
-                continue
-            if (
-                self._modes[connection] == _bulk.OTHER
-                and connection not in backlogs
-                and stop - start <= _bulk.SMALL_BYTES
-            ):
-                try:
-                    start += sockets[connection].send(data[start:stop])
-                except _BLOCKED:
-                    pass
-                except OSError:
-                    continue  # the next poll finds it closed
-            if start < stop:
+        for connection, start, stop in SPAN.iter_unpack(rest):
+            if connection in self._open:
                 if start not in shared:
                     shared[start] = memoryview(writes.data[start:stop])
                 self._queue(connection, shared[start])
 
     def close(self, connection: int) -> None:
-        self._backlog_bytes -= sum(map(len, self._backlogs.pop(connection, ())))
+        if backlog := self._backlogs.pop(connection, None):
+            self._backlog_bytes -= backlog.size
         if sock := self._open.pop(connection, None):
             self._modes[connection] = _bulk.OTHER
+            if self._encryption:
+                self._encryption.remove(connection)
             self._discard(connection, sock)
 
     def stop_listening(self) -> None:
@@ -169,7 +166,7 @@ class Sockets:
 
     def close_all(self) -> None:
         self.stop_listening()
-        for sock in (*self._open.values(), *(sock for sock, _ in self._shaking.values())):
+        for sock in (*self._open.values(), *(each.sock for each in self._shaking.values())):
             sock.close()
         if self._bell:
             asyncio.get_running_loop().remove_reader(self._bell)
@@ -188,36 +185,54 @@ class Sockets:
         self.close(connection)
         self._closed(connection)
 
+    def _for_the_wire(self, writes: Spans) -> Spans:
+        return self._convert(self._encryption.encrypt, writes) if self._encryption else writes
+
+    def _convert(self, convert: Callable[[Spans], tuple[Spans, Sequence[int]]], spans: Spans) -> Spans:
+        """A connection whose session has ended keeps its number until the next poll finds it closed."""
+        converted, ended = convert(spans)
+        for connection in ended:
+            with contextlib.suppress(OSError):
+                self._open[connection].shutdown(socket.SHUT_RDWR)
+        return converted
+
+    def _count(self, backlog: Backlog, change: int) -> None:
+        backlog.size += change
+        self._backlog_bytes += change
+
     def _queue(self, connection: int, data: memoryview) -> None:
-        backlog = self._backlogs.setdefault(connection, deque())
-        backlog.append(data)
-        self._backlog_bytes += len(data)
-        if len(backlog) == 1:
+        self._modes[connection] = _bulk.BACKLOGGED
+        backlog = self._backlogs.setdefault(connection, Backlog())
+        backlog.waiting.append(data)
+        self._count(backlog, len(data))
+        if len(backlog.waiting) == 1:
             self._drain(connection)
-        elif len(backlog) > BACKLOG_WRITES or sum(map(len, backlog)) > BACKLOG_BYTES:
+        elif len(backlog.waiting) > BACKLOG_WRITES or backlog.size > BACKLOG_BYTES:
             self._lose(connection)
         while self._backlog_bytes > BACKLOGS_BYTES:
             self._lose(next(iter(self._backlogs)))
 
     def _drain(self, connection: int) -> None:
         backlog = self._backlogs[connection]
-        while backlog and self._write_budget > 0:
+        while backlog.size and self._write_budget > 0:
+            if not backlog.ready:
+                piece = backlog.next_piece()
+                backlog.ready += self._for_the_wire(Spans.of([(connection, piece)])).data
+                self._count(backlog, len(backlog.ready) - len(piece))
             try:
-                sent = self._open[connection].send(backlog[0])
-            except _BLOCKED:
+                sent = self._open[connection].send(backlog.ready)
+            except BlockingIOError:
                 return
             except OSError:
-                sent = len(backlog[0])  # the next poll finds it closed
+                sent = len(backlog.ready)  # the next poll finds it closed
+            del backlog.ready[:sent]
+            self._count(backlog, -sent)
             self._write_budget -= sent
-            self._backlog_bytes -= sent
-            if sent < len(backlog[0]):
-                backlog[0] = backlog[0][sent:]
+            if backlog.ready:
                 return
-            backlog.popleft()
-        if not backlog:
+        if not backlog.size:
             del self._backlogs[connection]
-            if self._modes[connection] != _bulk.OTHER:
-                self._modes[connection] = _bulk.DIRECT
+            self._modes[connection] = _bulk.DIRECT
 
     def _admit(self, ready: list[int], now: float) -> None:
         """Handshakes that have begun go first, and the rest of a crowd waits in the kernel's queue."""
@@ -229,8 +244,11 @@ class Sockets:
                 self._accept(now, ends)
             elif monotonic() < ends:
                 self._shake(connection, now)
-        while self._shaking and now - self._shaking[connection := next(iter(self._shaking))][1] > HANDSHAKE_S:
-            self._discard(connection, self._shaking.pop(connection)[0])
+        while self._shaking:
+            connection, oldest = next(iter(self._shaking.items()))
+            if now - oldest.began <= HANDSHAKE_S:
+                break
+            self._discard(connection, self._shaking.pop(connection).sock)
 
     def _accept(self, now: float, ends: float) -> None:
         tls = self._tls()
@@ -243,35 +261,34 @@ class Sockets:
                 if sock.fileno() >= self._most or (tls and _abandoned(sock)):
                     sock.close()
                     continue
-                if tls:
-                    sock = tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False)
             except OSError:
                 return
             if not (connection := self._numbers.take()):
                 sock.close()
                 continue
-            _bulk.watch(
-                self._epoll.fileno(), sock.fileno(), connection, select.EPOLLIN if tls else _bulk.EVENTS
-            )
-            if isinstance(sock, ssl.SSLSocket):
-                self._shaking[connection] = sock, now
+            if tls:
+                _bulk.watch(self._epoll.fileno(), sock.fileno(), connection, select.EPOLLIN)
+                self._shaking[connection] = Handshake(tls, sock, now)
                 self._shake(connection, now)
             else:
-                self._modes[connection], self._descriptors[connection] = _bulk.DIRECT, sock.fileno()
                 self._welcome(connection, sock, now)
 
     def _shake(self, connection: int, now: float) -> None:
-        sock = self._shaking[connection][0]
+        handshake = self._shaking[connection]
         try:
-            sock.do_handshake()
-        except _BLOCKED:
-            return
+            if not handshake.advance():
+                return
         except OSError:
-            self._discard(connection, sock)
+            self._discard(connection, handshake.sock)
         else:
-            self._welcome(connection, sock, now)
+            assert self._encryption
+            self._encryption.add(connection, handshake)
+            self._epoll.unregister(handshake.sock)
+            self._welcome(connection, handshake.sock, now)
         del self._shaking[connection]
 
     def _welcome(self, connection: int, sock: socket.socket, now: float) -> None:
+        _bulk.watch(self._epoll.fileno(), sock.fileno(), connection, _bulk.EVENTS)
+        self._modes[connection], self._descriptors[connection] = _bulk.DIRECT, sock.fileno()
         self._open[connection] = sock
         self._opened(connection, now)
