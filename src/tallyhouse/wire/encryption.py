@@ -6,12 +6,23 @@ in bulk, as plain ones are, and each batch is decrypted or encrypted in one pass
 
 import socket
 import ssl
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
+from tallyhouse.wire import _encryption
 from tallyhouse.wire.spans import Spans
 
 HANDSHAKE_READ_BYTES = 8192
-PIECE_BYTES = 8192  # OpenSSL's buffers keep their largest size, so it is given no more at once
-RECORD_BYTES = 16384
+
+
+class Session(NamedTuple):
+    """A connection's methods, looked up once, in the order in which _encryption.c takes them."""
+
+    feed: Callable[[bytes], int]
+    decrypt: Callable[[int, Any], object]
+    encrypt: Callable[[bytes], int]
+    collect: Callable[[], bytes]
+    incoming: ssl.MemoryBIO
 
 
 class Handshake:
@@ -46,42 +57,19 @@ class Encryption:
     """The sessions of one port's connections. Each method also names those that have ended or broken."""
 
     def __init__(self, connections: int) -> None:
-        self._sessions: dict[int, Handshake] = {}
+        self._sessions: list[Session | None] = [None] * connections
 
     def add(self, connection: int, finished: Handshake) -> None:
-        self._sessions[connection] = finished
+        tls, incoming, outgoing = finished.tls, finished.incoming, finished.outgoing
+        self._sessions[connection] = Session(incoming.write, tls.read, tls.write, outgoing.read, incoming)
 
     def remove(self, connection: int) -> None:
-        del self._sessions[connection]
+        self._sessions[connection] = None
 
-    def decrypt(self, reads: Spans) -> tuple[Spans, list[int]]:
-        plain, ended = [], []
-        for connection, data in reads:
-            session, records = self._sessions[connection], []
-            try:
-                for start in range(0, len(data), PIECE_BYTES):
-                    session.incoming.write(data[start : start + PIECE_BYTES])
-                    try:
-                        while session.incoming.pending:
-                            records.append(session.tls.read(RECORD_BYTES))
-                            if not records[-1]:
-                                raise EOFError
-                    except ssl.SSLWantReadError:
-                        continue
-            except (ssl.SSLError, EOFError):
-                ended.append(connection)
-            if said := b"".join(records):
-                plain.append((connection, said))
-        return Spans.of(plain), ended
+    def decrypt(self, reads: Spans) -> tuple[Spans, Sequence[int]]:
+        table, data, ended = _encryption.decrypt(self._sessions, reads.table, reads.data)
+        return Spans(table, data), memoryview(ended).cast("i")
 
-    def encrypt(self, writes: Spans) -> tuple[Spans, list[int]]:
-        records, ended = [], []
-        for connection, data in writes:
-            session = self._sessions[connection]
-            try:
-                for start in range(0, len(data), PIECE_BYTES):
-                    session.tls.write(data[start : start + PIECE_BYTES])
-                    records.append((connection, session.outgoing.read()))
-            except ssl.SSLError:
-                ended.append(connection)
-        return Spans.of(records), ended
+    def encrypt(self, writes: Spans) -> tuple[Spans, Sequence[int]]:
+        table, data, ended = _encryption.encrypt(self._sessions, writes.table, writes.data)
+        return Spans(table, data), memoryview(ended).cast("i")
