@@ -217,3 +217,12 @@ def test_a_client_without_tls_is_dropped_and_never_opened(port):
         with contextlib.suppress(ConnectionResetError):
             assert len(port.serving(receive, client, 100)) < 100  # an alert at most
     assert not port.opened
+
+
+@only_tls
+def test_a_client_that_prefers_another_key_exchange_gets_in(port):
+    port.client_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    port.client_tls.check_hostname, port.client_tls.verify_mode = False, ssl.CERT_NONE
+    client, _ = port.connect()
+    client.sendall(b"hello")
+    port.until(lambda: port.got == b"hello")
