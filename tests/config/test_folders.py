@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallyhouse.config.init import found_groups, init_cluster, init_node
-from tallyhouse.config.node import GATEWAYS, load_node
+from tallyhouse.config.node import load_node
 from tallyhouse.config.profile import load_profile, marked_up, up_link
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import NodeInfo
@@ -33,12 +33,7 @@ def edit(path, old, new):
 def test_init_writes_nodes_that_accept_its_profiles(root):
     config = load_node(root / "c")
     view = config.view()
-    assert (view.version, len(view.groups), config.gateways, config.listen(2)) == (
-        0,
-        4,
-        GATEWAYS,
-        ("::1", 7202),
-    )
+    assert (view.version, len(view.groups), config.listen(2)) == (0, 4, ("::1", 7202))
     for name, role in ("admin", "admin"), ("client", "submitter"), ("worker", "worker"):
         profile = load_profile(root / f"{name}.toml")
         assert config.authorize(profile.token, view, role).role == role

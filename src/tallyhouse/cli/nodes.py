@@ -17,7 +17,7 @@ from tallyhouse.model.view import HTTP_PORT
 
 shards_option = click.option("--shards", type=int, help="Default: one for each node that holds replicas.")
 gateways_option = click.option(
-    "--gateways", type=int, help="Gateway processes on each node. Default: 2, or 4 with TLS and 8 cores."
+    "--gateways", type=int, help="Gateway processes on each node. Default: 1 to 4, by its cores."
 )
 
 

@@ -1,6 +1,7 @@
 """One node's folder: node.toml, its secret and certificates, and the last view it saved."""
 
 import logging
+import math
 import os
 import ssl
 from collections.abc import Sequence
@@ -12,6 +13,7 @@ from msgspec import Meta, Struct
 
 from tallyhouse.config import tls, tokens
 from tallyhouse.config.addresses import check_address, check_node, uses_tls
+from tallyhouse.config.cores import usable_cores
 from tallyhouse.config.files import read_text, read_toml, write_file
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Invalid
@@ -21,7 +23,8 @@ SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
 SECRET_BYTES = 32
 GATEWAYS = 2  # enough for 40,000 workers on three nodes when one is lost
-TLS_GATEWAYS = 4 if len(os.sched_getaffinity(0)) >= 8 else 2  # on a small machine they would only compete
+TLS_GATEWAYS = 4  # likewise
+CORES_PER_GATEWAY = 2  # with fewer they would only compete, with each other and with the replicas
 MAX_GATEWAYS = 64
 MAX_SHARDS = GROUPS - 1
 
@@ -67,7 +70,7 @@ class NodeConfig:
         if uses_tls(settings.tls, [self._listen, *settings.nodes.values()]):
             self._server = tls.renewable_server(folder / settings.tls_cert, folder / settings.tls_key)
             self._client = tls.renewable_client(folder / settings.tls_ca)
-        self.gateways = settings.gateways or (TLS_GATEWAYS if self._server else GATEWAYS)
+        self.gateways = settings.gateways or self._default_gateways()
 
     def listen(self, offset: int) -> tuple[str, int]:
         return endpoint(self._listen, offset)
@@ -123,6 +126,12 @@ class NodeConfig:
 
     def client_tls(self) -> ssl.SSLContext | None:
         return self._client.current() if self._client else None
+
+    def _default_gateways(self) -> int:
+        """Nodes on one host share its cores."""
+        hosts = {name: endpoint(address, 0)[0] for name, address in self.settings.nodes.items()}
+        cores = usable_cores() / list(hosts.values()).count(hosts[self.name])
+        return min(math.ceil(cores / CORES_PER_GATEWAY), TLS_GATEWAYS if self._server else GATEWAYS)
 
 
 def load_node(folder: str | os.PathLike[str]) -> NodeConfig:

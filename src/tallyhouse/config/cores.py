@@ -1,0 +1,39 @@
+"""How many cores this process can really use. A container sees all of its host's, whatever its quota."""
+
+import math
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+CGROUPS = Path("/sys/fs/cgroup")
+MEMBERSHIP = Path("/proc/self/cgroup")
+
+
+def usable_cores() -> float:
+    """The least of its affinity and the CPU quotas of its control group and of those above it."""
+    return min([len(os.sched_getaffinity(0)), *map(_quota, _control_groups())])
+
+
+def _control_groups() -> Iterator[Path]:
+    """A container may see its own group as the root, so some of these folders need not exist."""
+    for line in _read(MEMBERSHIP).splitlines():
+        _, controllers, path = line.split(":", 2)
+        if not controllers or "cpu" in controllers.split(","):  # version 2 names none
+            group = Path(path.lstrip("/"))
+            yield from (CGROUPS / controllers / each for each in (group, *group.parents))
+
+
+def _quota(group: Path) -> float:
+    """In cores. Version 2 of control groups writes no limit as "max", and version 1 as -1."""
+    names = "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"
+    match " ".join(_read(group / name) for name in names).split():
+        case [quota, period] if quota.isdigit():
+            return int(quota) / int(period)
+    return math.inf
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError:
+        return ""
