@@ -349,3 +349,24 @@ def test_a_seal_does_not_count_a_worker_twice_while_its_old_connection_is_half_o
     mover.connect("b")
     bench.run(0.5)
     assert [seal.waiting <= 1 for seal in bench.seals[sealed:]] == [True]
+
+
+@pytest.mark.parametrize("failovers", [0, 1])
+def test_a_seat_that_was_handed_back_is_not_silent_when_its_gateway_is_lost(failovers):
+    bench = Bench(fanout=2, floor=1.0)
+    [mover] = bench.hire("a")
+    bench.submit()
+    bench.shards[1].leader._tending._returners.introduce = lambda *_: False  # as if it moved just too late
+    mover.answer()
+    bench.run(0.1)
+    mover.hang_up()
+    mover.connect("b")
+    bench.run(0.1)
+    mover.answer()
+    bench.run(0.2)
+    assert len(mover.tasks) == 2
+    bench.nodes["b"].kill()
+    for _ in range(failovers):
+        bench.elect()
+    bench.run(2)
+    assert bench.labels() == {"fresh": 1, "unoffered": 1}

@@ -222,3 +222,13 @@ def test_a_wide_round_goes_to_few_gateways_of_each_node_and_all_get_their_share(
     deals = np.array([deal_by_node(sessions, room, 2000, random) for _ in range(2000)])
     assert set(deals.sum(axis=1)) == {2000} and set(np.count_nonzero(deals, axis=1)) == {3}
     assert deals.mean(axis=0) == pytest.approx([2000 * some / sum(room) for some in room], rel=0.15)
+
+
+def test_an_input_does_not_wait_for_a_crashing_worker_that_could_not_make_up_its_floor():
+    bench = Bench(fanout=5, floor=1.0, deadline=0.5)
+    for turn in range(6):
+        bench.hire("a")[0].hang_up()
+        bench.run(0.1)
+        bench.submit(count=int(turn == 0))
+        bench.run(0.2)
+    assert [seal.status for seal in bench.seals] == ["short"]

@@ -109,9 +109,10 @@ def _inputs_wait_only_for_slots(seen, plan):
 
 
 def _reasons_to_wait(seen, plan):
-    """The job was paused, the cluster could not yet count its workers, or some worker had no slot free."""
+    """The job was paused, workers may have been reconnecting, or some worker had no slot free."""
     reasons = [(span.start, span.end) for span in plan.pauses]
     reasons += [(at, at + ELECTION_S) for at in seen.elections]
+    reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
     for trouble in seen.trouble:
         outage = not seen.calm(trouble.start, trouble.end)
         reasons.append((trouble.start, trouble.end + OUTAGE_GRACE_S * outage))

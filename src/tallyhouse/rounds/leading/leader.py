@@ -293,8 +293,8 @@ class Leader:
         outlook, supply = self.sessions.outlook, self.fleet.total(spec.need)
         if outlook.outage:
             return supply.able < spec.fanout
-        may_be_reconnecting = supply.unsure or clock < outlook.lost_at + RECONNECT_S
-        return supply.able < spec.floor_count and bool(may_be_reconnecting)
+        reconnecting = math.inf if clock < outlook.lost_at + RECONNECT_S else supply.unsure
+        return supply.able < spec.floor_count <= supply.able + reconnecting
 
     def _take_commands(self, entry: Entry, pending: _Pending) -> None:
         size, changed = 0, set()

@@ -58,7 +58,7 @@ class SeatTable:
         self._attempts = attempts
         self._retries: list[Bitmap] = []  # item n has the seats that were dealt again more than n times
         self._unsent = self.seats  # sure not to have reached a worker since their last attempt was counted
-        self._offered = 0  # as any gateway has ever said
+        self._offered = 0  # as any gateway has said, and none has since taken back
         self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
         self._doubts: list[tuple[float, Bitmap]] = []  # seats, and the horizon at which they are settled
         self._union: Share | None = None  # of all shares, until one changes
@@ -130,6 +130,7 @@ class SeatTable:
         owed_before = share.running | share.unsure
         share.running, share.unsure = unpack(report.running), unpack(report.unsure)
         share.waiting, share.withdrawn = unpack(report.waiting), unpack(report.withdrawn)
+        newly_returned = unpack(report.returned) & ~share.returned
         share.offered, share.returned = unpack(report.offered), unpack(report.returned)
         share.seated, share.zones = report.seated, report.zones
         if report.fills == share.fills:
@@ -139,7 +140,9 @@ class SeatTable:
             self._doubts.append((doubt_until, no_longer_owed))
         newly_offered = share.offered & ~self._offered
         self._offered |= newly_offered
-        return bool(newly_offered)
+        if newly_returned:  # the log must not call these offered, or they would be silent to a later leader
+            self._offered &= ~newly_returned | self._all_shares().offered | self.fresh | self.failed
+        return bool(newly_offered or newly_returned)
 
     def lose(self, session: int, doubt_until: float) -> bool:
         """A session has ended, which is no news of any worker. Returns whether it had a share."""
@@ -201,7 +204,7 @@ class SeatTable:
                 held[zone] = held.get(zone, 0) | seats & share.running
                 reported[zone] = reported.get(zone, 0) | seats
         zones: dict[str, Bitmap] = {}
-        placed = 0
+        placed = ~self._offered
         for source in final, held, reported, self._zones:
             for zone in sorted(source):
                 if seats := source[zone] & ~placed:
