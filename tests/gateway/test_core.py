@@ -354,7 +354,9 @@ def test_a_worker_that_is_sent_away_is_counted_and_owes_its_seat_while_it_may_be
     bench.run(0.3)
     assert (bench.live(), bench.seats(1, "unsure")) == (1, [0])
     bench.run(0.5)
-    assert (bench.live(), bench.seats(1, "unsure"), bench.seats(1, "running")) == (0, [], [])
+    assert (bench.live(), bench.seats(1, "unsure")) == (0, [0])
+    bench.run(0.75)
+    assert (bench.seats(1, "unsure"), bench.seats(1, "running")) == ([], [])
 
 
 @pytest.mark.parametrize("frozen", [1, 2])

@@ -220,7 +220,7 @@ def test_a_wide_round_goes_to_few_gateways_of_each_node_and_all_get_their_share(
     sessions = [Session((index, node), (1, 1), 0, 0) for index in range(4) for node in "abc"]
     room, random = [3000] * 9 + [6000] * 3, Random(0)
     deals = np.array([deal_by_node(sessions, room, 2000, random) for _ in range(2000)])
-    assert set(deals.sum(axis=1)) == {2000} and set(np.count_nonzero(deals, axis=1)) == {3}
+    assert set(deals.sum(axis=1)) == {2000} and np.count_nonzero(deals, axis=1).max() == 6
     assert deals.mean(axis=0) == pytest.approx([2000 * some / sum(room) for some in room], rel=0.15)
 
 
@@ -232,3 +232,22 @@ def test_an_input_does_not_wait_for_a_crashing_worker_that_could_not_make_up_its
         bench.submit(count=int(turn == 0))
         bench.run(0.2)
     assert [seal.status for seal in bench.seals] == ["short"]
+
+
+@pytest.mark.parametrize(("key", "expected"), [("k", {"fresh": 3}), (None, {"fresh": 2, "silent": 1})])
+def test_a_silent_seat_that_the_floor_can_spare_is_tried_again_only_for_a_key(key, expected):
+    bench = Bench(floor=0.3)
+    [dead], _ = bench.hire("a"), bench.hire("bc", work_s=0)
+    bench.submit(key=key)
+    dead.freeze()
+    bench.hire("a", work_s=0)
+    bench.run(1.3)
+    assert [counts(seal) for seal in bench.seals] == [expected]
+
+
+def test_seats_that_wait_only_for_their_round_s_start_stay_where_they_were_dealt(capsys):
+    bench = Bench(input=0, every=2)
+    bench.hire("abcabc", work_s=0)
+    for _ in range(60):
+        bench.hire("a", work_s=0)[0].hang_up()
+    assert bench.seals and "withdraw" not in capsys.readouterr().out

@@ -23,7 +23,7 @@ from tallyhouse.model.job import DAY
 from tallyhouse.model.outcome import BLAMELESS
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import FillSeats, RoundSeats, Terms
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
@@ -49,6 +49,7 @@ class Assignment:
     expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
     fills: int = 0
     rank: Rank | None = None  # while the dispatcher has it
+    is_queued: bool = False  # some seats found no free worker
     waiting: Bitmap = 0
     offered: Bitmap = 0
     returned: Bitmap = 0
@@ -207,18 +208,22 @@ class SeatAssignments:
                 round_.blamed[worker] = int(self._roster.pardons[connection])
                 self._roster.watched[connection] = 1
 
-    def note_workers(self, changed: Column) -> None:
-        """Some workers' standings have changed. The mask is by connection number."""
-        rounds = list(self._rounds.values())
-        if not rounds:
-            return
-        leases = [round_.leases for round_ in rounds]
-        rows = true_at(changed[connections_of(np.concatenate(leases))])
-        ends = np.cumsum([len(some) for some in leases])
-        touched = set(np.searchsorted(ends, rows, "right").tolist())
-        numbers = set(true_at(changed).tolist())
+    def note_leases(self, leases: Column) -> None:
+        """The seats under these leases, which are sorted, may have begun or ceased to be owed."""
+        is_changed = np.zeros(self._roster.top, bool)
+        is_changed[connections_of(leases)] = True
+        rounds, held, ends = self._all_holds()
+        rows = true_at(is_changed.take(connections_of(held)))
+        for index in np.searchsorted(ends, rows[among(held[rows], leases)], "right").tolist():
+            rounds[index].note_change()
+
+    def note_workers(self, is_changed: Column) -> None:
+        """Anything about these connections' workers may have changed."""
+        rounds, held, ends = self._all_holds()
+        touched = set(np.searchsorted(ends, true_at(is_changed.take(connections_of(held))), "right").tolist())
+        numbers = set(true_at(is_changed).tolist())
         for index, round_ in enumerate(rounds):
-            if index in touched or round_.waiting or not numbers.isdisjoint(round_.loose):
+            if index in touched or round_.is_queued or not numbers.isdisjoint(round_.loose):
                 round_.note_change()
 
     def note_time(self, now: float) -> None:
@@ -261,6 +266,12 @@ class SeatAssignments:
             if self._rounds[key].forget_at < now:
                 self.forget(key)
 
+    def _all_holds(self) -> tuple[list[Assignment], Column, list[int]]:
+        """The rounds, all of their holds' leases end to end, and where each round's stop."""
+        rounds = list(self._rounds.values())
+        leases = [round_.leases for round_ in rounds]
+        return rounds, np.concatenate(leases or [_no_rows()]), list(itertools.accumulate(map(len, leases)))
+
     def _round(self, key: int) -> Assignment:
         if key not in self._rounds:
             self._rounds[key] = Assignment(self._shard, key, self.changed)
@@ -280,10 +291,12 @@ class SeatAssignments:
         are_live = self._leases.are_live(round_.leases)
         live, rest = true_at(are_live), true_at(~are_live)
         running, unsure = bitmaps.of_numbers(round_.seats.take(live)), 0
+        others = rest  # that are not UNSURE either
         if len(rest) and self._leases.reconnecting:
-            unsure = bitmaps.of_numbers(round_.seats[rest[self._leases.are_unsure(round_.leases[rest])]])
-        if len(rest) and self._leases.graces:
-            unsure |= self._in_grace(round_, now)
+            are_unsure = self._leases.are_unsure(round_.leases.take(rest))
+            unsure, others = bitmaps.of_numbers(round_.seats.take(rest[are_unsure])), rest[~are_unsure]
+        if len(others) and self._leases.graces:
+            unsure |= self._in_grace(round_, others, now)
         return RoundSeats(
             key=round_.key,
             fills=round_.fills,
@@ -297,13 +310,14 @@ class SeatAssignments:
             zones={zone: bitmaps.pack(seats) for zone, seats in round_.zones.items()},
         )
 
-    def _in_grace(self, round_: Assignment, now: float) -> Bitmap:
+    def _in_grace(self, round_: Assignment, rows: Column, now: float) -> Bitmap:
         deadline = round_.terms.due - round_.terms.start if round_.terms else math.inf
-        ends = self._leases.graces.ends(round_.leases, deadline)
-        rows = true_at(ends > now)
-        if len(rows):
-            self._grace_ends[round_.key] = float(ends[rows].min())
-        return bitmaps.of_numbers(round_.seats[rows])
+        ends = self._leases.graces.ends(round_.leases.take(rows), deadline)
+        in_grace = true_at(ends > now)
+        if not len(in_grace):
+            return 0
+        self._grace_ends[round_.key] = float(ends[in_grace].min())
+        return bitmaps.of_numbers(round_.seats[rows[in_grace]])
 
     def _count_seated(self, round_: Assignment, live: Column, rest: Column) -> int:
         """A worker that has let its seat go, or has a new connection, still counts."""

@@ -15,7 +15,7 @@ from tallyhouse.gateway.connections import Connections
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.intake import Intake
 from tallyhouse.gateway.joins import Joins
-from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.leases import Changes, Leases
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.rebalancer import Rebalancer
 from tallyhouse.gateway.relays import Relays, Rhythm
@@ -33,6 +33,8 @@ CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
 UPKEEP_S = 0.1
 TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
+GATHER_S = 0.25  # for changes that leave every seat as owed as it was, at most,
+GATHER_WORKER_S = 0.0001  # and for each worker
 FEW_NEEDS = 8  # whose supply is counted for every report
 RECOUNT_S = 0.0004  # between counts, for each further need
 
@@ -66,6 +68,8 @@ class Gateway:
             roster, self.connections, self.outbox, relays, self._joins, tickets, self.session
         )
         self._supplies: Supplies = {}
+        self._changed: list[int] = []  # connections, since `_noted`
+        self._noted = -math.inf
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
@@ -182,12 +186,26 @@ class Gateway:
             leases, since = self.leases.undelivered.pop()
             for session in self.sessions.values():
                 session.assignments.take_back(leases, since)
-        changed = self.leases.review(now)
-        has_changed = changed.any()
-        for session in self.sessions.values():
-            session.assignments.note_time(now)
-            if has_changed:
-                session.assignments.note_workers(changed)
+        self._note_changes(self.leases.review(now), now)
+
+    def _note_changes(self, changes: Changes | None, now: float) -> None:
+        """A change in whether a seat is owed goes in the next report.
+
+        Others, such as from running to unknown, are many while workers move. On a large gateway they gather.
+        """
+        assignments = [session.assignments for session in self.sessions.values()]
+        if changes:
+            self._changed += changes.connections.tolist()
+        for each in assignments:
+            each.note_time(now)
+            if changes and len(changes.leases):
+                each.note_leases(changes.leases)
+        if self._changed and now - self._noted >= min(GATHER_S, GATHER_WORKER_S * len(self.roster.hellos)):
+            is_changed = np.zeros(self.roster.top, bool)
+            is_changed[self._changed] = True
+            self._changed, self._noted = [], now
+            for each in assignments:
+                each.note_workers(is_changed)
 
     def _report(self, now: float) -> list[tuple[int, Report]]:
         ready = [(shard, session) for shard, session in self.sessions.items() if session.may_report(now)]

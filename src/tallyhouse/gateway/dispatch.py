@@ -128,6 +128,7 @@ class Dispatch:
             for round_ in stack:
                 round_.note_change()
                 if _keeps_waiting(round_, now):
+                    round_.is_queued = True
                     bisect.insort(self._queue, round_, key=_rank)
 
     def _offer(self, stack: list[Assignment], now: float) -> None:
@@ -212,7 +213,7 @@ def _rank(round_: Assignment) -> Rank:
 def _keeps_waiting(round_: Assignment, now: float) -> bool:
     """A round that does not is no longer the dispatcher's, and the caller must drop it."""
     if not round_.waiting or round_.zero + _terms(round_).due < now:
-        round_.rank = None
+        round_.rank, round_.is_queued = None, False
     return round_.rank is not None
 
 

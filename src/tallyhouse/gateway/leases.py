@@ -4,7 +4,7 @@ A worker takes out a lease when it connects, and every seat that it holds names 
 to seats when a worker falls silent, returns, moves or leaves: only the lease's standing changes.
 
     LIVE     its connection is open, and the detector hears it
-    UNSURE   its connection closed under RECONNECT_S ago
+    UNSURE   its connection closed under RECONNECT_S ago, or SENT_AWAY_S if this gateway closed it
     LOST     anything else
 
 A closed connection is not yet evidence of a death, since the worker may be on its way to another gateway.
@@ -14,6 +14,7 @@ with the old connection lapses with the old lease.
 When the cause is not the worker's own, its seats are unknown for a grace as well (see graces.py).
 """
 
+import heapq
 from collections import Counter
 from typing import NamedTuple
 
@@ -21,17 +22,23 @@ import numpy as np
 
 from tallyhouse.gateway.graces import LONGEST_S, Graces
 from tallyhouse.gateway.roster import Kind, Roster
-from tallyhouse.wire.columns import Column, among
+from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.worker import RECONNECT_S
 
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
 NO_LEASE = 0  # always LOST
+SENT_AWAY_S = 1.5  # in place of RECONNECT_S, since the first node that such a worker tries may be frozen
 
 
 class _Closed(NamedTuple):
     worker: int
     kind: Kind
     counted_until: float  # in the live count
+
+
+class Changes(NamedTuple):
+    leases: Column  # sorted: those whose seats may have begun or ceased to be owed
+    connections: Column  # those with any change, such as from LIVE to UNSURE, or in `Roster.able`
 
 
 class Leases:
@@ -46,11 +53,11 @@ class Leases:
         self._serial = 0
         self._closed: dict[int, _Closed] = {}  # the leases that are UNSURE for that reason
         self._closed_numbers = np.zeros(0, "i8")  # the same, sorted
-        self._lapses: dict[int, float] = {}  # when each will be LOST, soonest first
+        self._lapses: list[tuple[float, int]] = []  # a heap of when each will be LOST
         self._just_closed: list[int] = []
         self._excused: list[int] = []  # those of them that this gateway closed
         # As of the last review, by connection.
-        self._is_live, self._able = np.zeros(size, bool), np.zeros(size, bool)
+        self._able = np.zeros(size, bool)
         self._live = np.full(size, -1)  # its lease, if that is LIVE
 
     @property
@@ -72,7 +79,7 @@ class Leases:
             kind = Kind.of(roster.hellos[connection])
             self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until)
             self.reconnecting[kind] += 1
-            if roster.moving[connection] or is_our_doing:
+            if is_our_doing:
                 self._excused.append(lease)
 
     def lose_relay(self, connections: Column, since: float) -> None:
@@ -95,20 +102,25 @@ class Leases:
             unsure[:] = (lost_since > now - LONGEST_S) & np.isfinite(lost_since)
             self.graces.begin(leases[unsure], lost_since[unsure])
 
-    def review(self, now: float) -> Column:
-        """Bring standings up to date with the roster. Returns a mask of connection numbers with a change."""
+    def review(self, now: float) -> Changes | None:
+        """Bring standings up to date with the roster."""
         roster, top = self._roster, slice(self._roster.top)
-        is_live = roster.live[top] & ~roster.unsure[top]
         self.graces.expire(now)
+        live = np.where(roster.live[top] & ~roster.unsure[top], self.of_connection[top], -1)
         able = roster.able(now)
-        changed: Column = (is_live != self._is_live[top]) | (able != self._able[top])
-        self._is_live[top], self._able[top] = is_live, able
-        if ended := self._time_closed_leases(now):
-            changed[connections_of(np.array(ended))] = True
+        changed = true_at((live != self._live[top]) | (able != self._able[top]))
+        ended = self._time_closed_leases(now)
+        if not len(changed) and not ended:
+            return None
+        were_live, are_live = set(self._live[changed].tolist()), set(live[changed].tolist())
+        self._live[top], self._able[top] = live, able
+        if ended:
             self._closed_numbers = np.array(sorted(self._closed), "i8")
-        if changed.any():
-            self._live[top] = np.where(is_live, self.of_connection[top], -1)
-        return changed
+        leases = (were_live ^ are_live).union(ended) - {-1}
+        connections = np.concatenate((changed, connections_of(np.array(ended, "i8"))))
+        return Changes(
+            np.array(sorted(lease for lease in leases if lease not in self._closed), "i8"), connections
+        )
 
     def is_open(self, leases: Column) -> Column:
         """Which of them belong to a connection that is still open."""
@@ -137,17 +149,15 @@ class Leases:
     def _time_closed_leases(self, now: float) -> list[int]:
         """Returns the leases that have closed or lapsed since the last review."""
         closed, self._just_closed = self._just_closed, []
-        if self._excused:
-            self.graces.begin(np.array(self._excused), now)
-            self._excused = []
-        self._lapses.update((lease, now + RECONNECT_S) for lease in closed if lease in self._closed)
+        excused, self._excused = set(self._excused), []
+        if excused:
+            self.graces.begin(np.array(list(excused)), now)
+        for lease in filter(self._closed.__contains__, closed):
+            heapq.heappush(self._lapses, (now + (SENT_AWAY_S if lease in excused else RECONNECT_S), lease))
         lapsed = []
-        for lease, lapses_at in self._lapses.items():
-            if lapses_at > now:
-                break
+        while self._lapses and self._lapses[0][0] <= now:
+            _, lease = heapq.heappop(self._lapses)
             lapsed.append(lease)
-        for lease in lapsed:
-            del self._lapses[lease]
             kind = self._closed.pop(lease).kind
             self.reconnecting[kind] -= 1
             if not self.reconnecting[kind]:

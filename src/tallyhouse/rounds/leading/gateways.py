@@ -11,7 +11,7 @@ from tallyhouse.wire.mesh import Report, Supply, Update
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
 SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
-PART_SEATS = 700  # of one round that one gateway is dealt, unless all have more
+PART_SEATS = 350  # of one round that one gateway is dealt, unless all have more
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 NO_SUPPLY = Supply()
 INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,

@@ -4,7 +4,8 @@ Seats go first to gateways with idle workers, and then to any that has a worker 
 A seat is dealt once, and then costs nothing while it waits. It is dealt again only if:
 
 - its gateway was lost, or gave it back because another gateway has an idle worker;
-- it failed, and the quorum's slack cannot cover the round's failures; or
+- it failed, and the quorum's slack cannot cover the round's failures. A key is asked only once and takes no
+  late work, so in a round with a key a silent seat counts as a failure here; or
 - it failed or its worker went silent, and the floor needs it.
 """
 
@@ -81,7 +82,8 @@ class Offers:
         """The failed and silent seats that should go to other workers, if there are any."""
         round_, seats = open_round.round, open_round.seats
         spec, failed = round_.spec, labels.failed.bit_count()
-        past_slack = failed - (spec.fanout - spec.quorum_count(spec.fanout)) if failed else 0
+        lost = labels.silent.bit_count() if round_.asked.key is not None else 0
+        past_slack = failed + lost - (spec.fanout - spec.quorum_count(spec.fanout)) if failed or lost else 0
         for_floor = 0
         if labels.fresh.bit_count() < spec.floor_count:
             for_floor = failed + labels.silent.bit_count() + labels.unoffered.bit_count() - spare_seats(spec)
@@ -91,7 +93,8 @@ class Offers:
             return 0
         may_retry = ~(seats.spent | seats.failed_for_good)
         tries = bitmaps.lowest(labels.failed & may_retry, max(past_slack, for_floor))
-        return tries | bitmaps.lowest(labels.silent & may_retry, for_floor - tries.bit_count())
+        wanted = max(past_slack, for_floor) if lost else for_floor
+        return tries | bitmaps.lowest(labels.silent & may_retry, wanted - tries.bit_count())
 
     def with_workers(self, open_round: OpenRound, labels: Labels, seats: Bitmap) -> Bitmap:
         """As many of these seats as there are workers for, once the waiting seats have theirs."""

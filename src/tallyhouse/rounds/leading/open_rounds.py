@@ -103,9 +103,11 @@ class OpenRounds:
                 doubt_until = clock - HORIZON_SLACK_S
                 if not is_steady:  # their leases have given them part of the grace
                     doubt_until = clock + max(0.0, loss_grace_s(open_round.round.spec.deadline) - RECONNECT_S)
-                if open_round.seats.hear(session, report, doubt_until):
+                news = open_round.seats.hear(session, report, doubt_until)
+                if news.has_offers:
                     self._unlogged[report.key] = None
-                self._changed[report.key] = None
+                if news.may_change_base or open_round.lacks or open_round.seats.retried:
+                    self._changed[report.key] = None
 
     def lose(self, session: int, lost_at: float) -> None:
         for key, open_round in self.by_key.items():

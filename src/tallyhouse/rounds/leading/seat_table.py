@@ -10,6 +10,7 @@ outlook.py) has passed a time that depends on why it stopped. A new leader start
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
@@ -47,6 +48,13 @@ class Share:
     @property
     def queued(self) -> Bitmap:
         return self.unconfirmed | self.waiting
+
+
+class News(NamedTuple):
+    """What follows from a gateway's report."""
+
+    has_offers: bool  # that the log should have
+    may_change_base: bool  # other than by making it larger
 
 
 class SeatTable:
@@ -124,9 +132,9 @@ class SeatTable:
         share.fills += 1
         share.withdrawing |= seats
 
-    def hear(self, session: int, report: RoundSeats, doubt_until: float) -> bool:
-        """Returns whether it tells of offers that the log should have."""
+    def hear(self, session: int, report: RoundSeats, doubt_until: float) -> News:
         share = self._share(session)
+        was_settled = not (share.queued or share.strangers or share.returned)
         owed_before = share.running | share.unsure
         share.running, share.unsure = unpack(report.running), unpack(report.unsure)
         share.waiting, share.withdrawn = unpack(report.waiting), unpack(report.withdrawn)
@@ -142,7 +150,10 @@ class SeatTable:
         self._offered |= newly_offered
         if newly_returned:  # the log must not call these offered, or they would be silent to a later leader
             self._offered &= ~newly_returned | self._all_shares().offered | self.fresh | self.failed
-        return bool(newly_offered or newly_returned)
+        is_settled = was_settled and not (share.waiting or share.returned)
+        return News(
+            bool(newly_offered or newly_returned), bool(no_longer_owed & ~self.fresh) or not is_settled
+        )
 
     def lose(self, session: int, doubt_until: float) -> bool:
         """A session has ended, which is no news of any worker. Returns whether it had a share."""

@@ -137,7 +137,7 @@ class Tending:
             undealt = (labels.waiting | tries) & ~open_round.seats.queued
             if undealt and (orders := offers.deal(open_round, undealt)):
                 tended.orders[round_.key] = orders
-            elif open_round.seats.blocked:
+            elif open_round.seats.blocked and clock >= round_.started:
                 offers.withdraw(open_round, clock)
         if clock >= open_round.slow_at:
             hurry(open_round, self._sessions)
