@@ -49,6 +49,21 @@ def test_failover_takes_one_election(nodes, seed, resets, within_s):
     assert group.leader.status().term == term + 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_group_whose_replicas_are_all_starved_keeps_its_leader(seed):
+    group = Group(seed=seed).start().settle()
+    for _ in range(5):
+        for replica in group.up:
+            replica.pause(0.085)
+        group.run(0.1)
+    terms = list(group.terms)
+    for _ in range(30):
+        for replica in group.up:
+            replica.pause(group.random.choice([0.085, 0.185, 0.285, 0.385]))
+        group.run(0.4)
+    assert group.terms == terms
+
+
 def undisturbed(fault):
     group = Group().start().settle()
     group.run(0.3)

@@ -23,6 +23,7 @@ class Replica:
 
     def __init__(self):
         self.count, self.step, self.now, self.contact = LiveCount(0.0), 0, 0.0, 0.0
+        self.running = {"a"}
 
     def run(self, seconds, gateways, in_touch=True):
         counts = []
@@ -37,7 +38,7 @@ class Replica:
 
     def read(self, **query):
         self.count.tick(self.now, self.now - self.contact)
-        return self.count.read(CountLive(**query), {"a", "b"}, self.now)
+        return self.count.read(CountLive(**query), {"a", "b"}, self.running, self.now)
 
 
 BOTH = {A: census([1, 2, 3]), B: census([3, 4])}
@@ -68,6 +69,50 @@ def test_a_silent_gateways_workers_count_until_they_may_have_been_gone_too_long(
     assert not replica.read().whole
     assert replica.read(handler="h").live.count == 1
     assert replica.run(0.05, {A: BOTH[A]}) == [3]
+
+
+def test_a_silent_gateway_of_a_running_node_makes_the_count_unknown_until_its_workers_have_left(replica):
+    replica.running = {"a", "b"}
+    assert set(replica.run(2.1, {A: BOTH[A]})) == {4, None}
+    assert replica.run(0.3, {A: BOTH[A]})[-1] == 3
+
+
+def test_the_count_is_known_again_once_a_silent_gateways_workers_are_heard_elsewhere(replica):
+    replica.running = {"a", "b"}
+    assert replica.run(1.6, {A: BOTH[A]})[-1] is None
+    assert replica.run(0.4, {A: census([1, 2, 3, 4])})[-1] == 4
+
+
+def test_a_dead_gateway_of_a_running_node_is_not_waited_for(replica):
+    replica.running = {"a", "b"}
+    replica.count.disconnected(B)
+    assert set(replica.run(2, {A: BOTH[A]})) == {4, 3}
+
+
+def test_a_gateway_whose_censuses_are_all_stale_keeps_the_count_unknown(replica):
+    assert set(replica.run(5, {A: BOTH[A], B: replace(BOTH[B], age=1.5)})) == {None, 4}
+    assert best([replica.read(), answer(3, A)]) is None
+    assert replica.count.by_node(replica.now) == {"a": [3]}
+
+
+def test_workers_that_leave_a_gateway_as_it_catches_up_are_given_time_to_show_elsewhere(replica):
+    replica.run(2, {A: BOTH[A], B: replace(BOTH[B], age=1.5)})
+    assert 3 not in replica.run(0.6, {A: BOTH[A], B: census([])})
+    assert replica.run(0.4, {A: BOTH[A], B: census([])})[-1] == 3
+
+
+def test_a_node_that_thaws_after_its_workers_have_left_does_not_make_the_count_unknown(replica):
+    replica.run(3, {A: BOTH[A]})
+    replica.running = {"a", "b"}
+    counts = replica.run(0.2, {A: BOTH[A], B: replace(BOTH[B], age=3.0)})
+    counts += replica.run(0.2, {A: BOTH[A], B: replace(census([]), age=3.2)})
+    assert set(counts + replica.run(1, {A: BOTH[A], B: census([])})) == {3}
+
+
+def test_no_worker_is_sent_to_a_node_that_has_a_slow_gateway(replica):
+    replica.run(1, {**BOTH, ("b", 1): census([5])})
+    replica.run(1, BOTH)
+    assert replica.count.by_node(replica.now) == {"a": [3]}
 
 
 def answer(count, *gateways, empty=()):
@@ -108,7 +153,7 @@ def test_a_replica_that_has_never_heard_a_majority_does_not_know():
     count = LiveCount(0.0)
     for tenth in range(20):
         count.tick(tenth / 10, math.inf)
-    assert count.read(CountLive(), set(), 1.9).live.count is None
+    assert count.read(CountLive(), set(), (), 1.9).live.count is None
     assert count.by_node(1.9) == {}
 
 

@@ -15,7 +15,7 @@ def answer(hears, settled):
     count = LiveCount(-SETTLE_S if settled else 0.0)
     for node in hears:
         count.hear((node, 0), census([ord(node)]), 0.0)
-    return count.read(CountLive(), set("abc"), 0.0)
+    return count.read(CountLive(), set("abc"), (), 0.0)
 
 
 def count_at_c(*answers_of_b):

@@ -21,6 +21,8 @@ REDIAL_S = 0.1
 DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
 LEARN_S = 1.0
 HELD_S = 1.0  # a front that beat for this long after a call came was not too busy for it
+MOST_LENIENCE_S = 0.6  # of extra patience, after fronts that were given up turned out to be only slow
+LENIENCE_FADE = 0.1  # seconds lost each second
 COMPANY_S = 0.2
 PROMPT_RETRIES = 3
 PAUSE_S = (0.01, 0.05)
@@ -60,6 +62,7 @@ class _Peer:
         self.silent_s = SILENT_S + handshake_s / 2  # a handshake takes two or three round trips
         self.attempts: dict[asyncio.Timeout, _Attempt] = {}
         self.left = 0.0  # when a call last gave up on it
+        self.silent_since: float | None = None  # when it was last heard before that, until it is heard again
 
     @property
     def suspect(self) -> bool:
@@ -92,6 +95,7 @@ class Connection:
         self._company = asyncio.Event()
         self._company.set()
         self._closed = False
+        self._lenience_s = 0.0
         self._redial()
         self._tasks = [asyncio.create_task(self._watch()), asyncio.create_task(self._learn())]
 
@@ -215,6 +219,7 @@ class Connection:
             now = monotonic()
             if now - ticked > SILENT_S / 2:
                 awake = now  # after a stall of our own, silence proves nothing
+            self._lenience_s = max(0.0, self._lenience_s - LENIENCE_FADE * (now - ticked))
             ticked = now
             for peer in self._open_peers():
                 self._judge(peer, max(peer.link.heard, awake), now)
@@ -226,16 +231,20 @@ class Connection:
 
     def _judge(self, peer: _Peer, heard: float, now: float) -> None:
         """Move the calls that have heard nothing for too long, if there is somewhere better to go."""
+        if peer.silent_since is not None and not peer.suspect:
+            if peer.link.heard - peer.silent_since < HELD_S:  # moving its calls only added to the load
+                self._lenience_s = min(MOST_LENIENCE_S, self._lenience_s + SILENT_S)
+            peer.silent_since = None
         if now - heard > DEAD_S:
             peer.link.close()
-        elif now - heard > peer.silent_s:
+        elif now - heard > peer.silent_s + self._lenience_s:
             overdue = [
                 limit
                 for limit, (sent, patience_s) in peer.attempts.items()
                 if now - max(heard, sent) > patience_s and not limit.expired()
             ]
             if overdue:
-                peer.left = now
+                peer.left, peer.silent_since = now, peer.link.heard
                 self._demote(peer.node)
             if not self._open_peers()[0].suspect:
                 for limit in overdue:

@@ -13,6 +13,7 @@ from msgspec import Raw
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
+from tallyhouse.patience import Patience
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
 from tallyhouse.wire.mesh import (
     ECHO_S,
@@ -46,6 +47,7 @@ class Mesh(Handler):
         self.view = config.view()
         self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
         self.refusals: dict[str, str] = {}  # by node: why it refused the last link dialled, if it did
+        self.patience = Patience()  # a gateway or a replica looks at it in each of its steps
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_opened: Callable[[int, Link], None] = lambda group, link: None
@@ -67,12 +69,15 @@ class Mesh(Handler):
                 if now - ticked > (LEAD_SILENT_S / 2 if self._role == "front" else PROBE_S):
                     awake = now  # after a stall of our own, silence proves nothing
                 ticked = now
+                if self._role == "front":
+                    self.patience.look(now)
                 for link in [
                     link for link in self._calls if now - max(link.heard, awake) > self._silent_s(link)
                 ]:
                     self._abandon(link)
                 for _, link in self._leaders.values() if self._role == "gateway" else ():
-                    if link.greeting.group != CATALOG and now - max(link.heard, awake) > DEAF_S:
+                    silent_s = now - max(link.heard, awake)
+                    if link.greeting.group != CATALOG and silent_s > DEAF_S + self.patience.extra_s:
                         link.send(Deaf())
                 if now - probed >= PROBE_S:
                     probed = now
@@ -154,7 +159,7 @@ class Mesh(Handler):
 
     def _silent_s(self, link: Link) -> float:
         idle = self._role == "gateway" or link.greeting.group == CATALOG
-        return IDLE_SILENT_S if idle else LEAD_SILENT_S
+        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.patience.extra_s
 
     def _depose(self, group: int, link: Link) -> None:
         self._abandon(link)

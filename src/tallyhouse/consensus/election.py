@@ -30,6 +30,7 @@ class Election:
         self.trial: Ballot | None = None
         self.ballot: Ballot | None = None  # it stays open through later trials, for votes from slow disks
         self.obstacle = ""
+        self.extra_s = 0.0  # of patience with a silent leader, while this process is itself starved
         self.consent = Consent(tuning)
         self._placement = placement
         self._log = log
@@ -48,11 +49,15 @@ class Election:
         """An empty disk knows none. It asks the wanted nodes, so that it can say why the group is stopped."""
         return self._log.membership or Membership(dict.fromkeys(self._placement.nodes, VACANT))
 
+    @property
+    def wake_at(self) -> float:
+        return self.stand_at + (0.0 if self._is_hurried else self.extra_s)
+
     def postpone(self, leader: str | None, now: float) -> None:
         """There is a leader, or there may be one in a moment."""
         self.trial = self.ballot = None
         self._quiet_since = now
-        self._excused = False
+        self._excused = self._is_hurried = False
         if leader != self._leader or not leader:  # a steady leader's every message comes through here
             self._leader = leader
             self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
@@ -76,7 +81,7 @@ class Election:
     def hurry(self, ruled_out: str, now: float) -> None:
         """Stand soon, because the leader's connection has reset or a candidate's log is too short."""
         delay_s = self._delay_s(self._tuning.reset_election_s, self._tuning.reset_rank_s, ruled_out)
-        self.stand_at = min(self.stand_at, now + delay_s)
+        self.stand_at, self._is_hurried = min(self.stand_at, now + delay_s), True
 
     def excuse_stall(self, now: float) -> None:
         """The leader's beats may be waiting unread. Once is enough, or a starved process never stands."""
@@ -115,7 +120,7 @@ class Election:
         patient = now - self._quiet_since < self._tuning.patience_s
         if self.ballot and (won := self.ballot.winner(patient)):
             return won
-        if now >= self.stand_at:
+        if now >= self.wake_at:
             self._time_out(fit, now)
         if fit and self.trial and not self._gave_way:
             if self.trial.winner(patient):
@@ -131,7 +136,7 @@ class Election:
             term = (epoch(term) + self._random.randint(1, EPOCH_SPREAD)) << EPOCH_SHIFT
             membership = Membership(dict.fromkeys(roll, VACANT))
         self._writer.change(term=term, vote=self._writer.state.identity)
-        self.trial = None
+        self.trial, self._is_hurried = None, False
         self.ballot = self._open(membership, trial=False, forced=forced)
         self.ballot.roll = roll
         self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, None)
@@ -139,7 +144,7 @@ class Election:
     def _time_out(self, fit: bool, now: float) -> None:
         if self.trial:
             self.obstacle = self.trial.obstacle()
-        self.trial, self._gave_way = None, False
+        self.trial, self._gave_way, self._is_hurried = None, False, False
         self.stand_at = now + self._tuning.retry_s * self._random.uniform(1, 1.5)
         others = [node for node in self.membership.seats if node != self._placement.me]
         if self.consent.relays(now):

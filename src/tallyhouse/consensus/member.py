@@ -31,6 +31,7 @@ from tallyhouse.consensus.purge import Purge
 from tallyhouse.consensus.service import MemberStatus, Role, Service
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
+from tallyhouse.patience import Patience
 
 IDENTITY_BITS = 62
 MAX_HELD_MESSAGES = 64
@@ -68,6 +69,7 @@ class Member:
         self._follower: Follower | None = None
         self._installing: Save | None = None
         self._damage = stored.damage
+        self._patience = Patience()
         self._contact_at = -math.inf
         self._started_at = self._stepped_at = self._applied_at = now
         self._load(stored, founders, random, now)
@@ -147,10 +149,12 @@ class Member:
         self._force(now, first_hand=True)
 
     def step(self, now: float) -> Output:
+        self._patience.look(now)
         if now - self._stepped_at > self._tuning.stall_s:
             (self._leader or self._election).excuse_stall(now)
+        self._election.extra_s = self._patience.extra_s
         self._stepped_at = now
-        if self._leader and not self._leader.has_quorum(now):
+        if self._leader and not self._leader.has_quorum(now - self._patience.extra_s):
             self._abandon_term(now)
         if not self._leader:
             self._follow(now)
@@ -160,7 +164,7 @@ class Member:
         if self._writer.state.lost and self._is_repaired():
             self._writer.change(lost=False)
         self._start_jobs(now)
-        due_at = self._leader.wake_at() if self._leader else self._election.stand_at
+        due_at = self._leader.wake_at() if self._leader else self._election.wake_at
         behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
         self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6)
         return self._take_output()

@@ -23,15 +23,16 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.liveness.detector import LONG_STALL_S, STALL_S
+from tallyhouse.liveness.detector import STALL_S
 from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, LiveWorkers, Report, Update
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import HELLO
+from tallyhouse.wire.worker import GATEWAY_BEAT_S, GATEWAY_SILENT_S, HELLO
 
 CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
 UPKEEP_S = 0.1
+UNSTEADY_S = GATEWAY_SILENT_S - GATEWAY_BEAT_S - UPKEEP_S  # a longer stall may make workers leave
 TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
 GATHER_S = 0.25  # for changes that leave every seat as owed as it was, at most,
 GATHER_WORKER_S = 0.0001  # and for each worker
@@ -70,6 +71,7 @@ class Gateway:
         self._supplies: Supplies = {}
         self._changed: list[int] = []  # connections, since `_noted`
         self._noted = -math.inf
+        self._received = -math.inf
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
@@ -102,7 +104,11 @@ class Gateway:
         return self.sessions[shard]
 
     def receive(self, reads: Spans, now: float) -> None:
-        """Bytes from workers, with each connection at most once."""
+        """Bytes from workers, with each connection at most once.
+
+        Read the clock after the sockets, or a stall in between would be taken for the workers' silence.
+        """
+        self._received = now
         if reads:
             self._intake.receive(reads, now)
 
@@ -117,7 +123,7 @@ class Gateway:
 
     def step(self, now: float) -> list[tuple[int, Report]]:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
-        if self.connections.shut or now - self._stepped > LONG_STALL_S:
+        if self.connections.shut or now - self._stepped > UNSTEADY_S:
             self._opened = now
         self._stepped = now
         has_news = self._hear(now) or self._intake.has_relayed_news
@@ -156,7 +162,7 @@ class Gateway:
             return False
         roster, heard = self.roster, np.concatenate(self._intake.heard)
         self._intake.heard = []
-        roster.detector.hear(heard, now)
+        roster.detector.hear(heard, max(now, self._received))
         were_ready = roster.ready[heard].all()
         roster.ready[heard] = roster.worker[heard] != 0
         return not were_ready

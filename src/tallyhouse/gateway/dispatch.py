@@ -39,6 +39,7 @@ SENT_BYTES = 16 * limits.MIB  # and bytes of inputs
 class Dispatch:
     def __init__(self, roster: Roster, leases: Leases, outbox: Outbox) -> None:
         self.tasks = 0
+        self.behind_since = math.inf  # from then, every dispatch has had more frames to make than it may
         self._roster, self._leases, self._outbox = roster, leases, outbox
         self._shares = FairShares()
         self._arrived: list[Assignment] = []  # not yet tried
@@ -71,6 +72,8 @@ class Dispatch:
 
     def run(self, backlogged: Sequence[int], now: float) -> None:
         """A worker whose connection has a backlog is given nothing until that has been sent."""
+        if now < self.wake_at:
+            self.behind_since = math.inf
         if not self._queue and now < self.wake_at:
             return
         roster, top = self._roster, slice(self._roster.top)
@@ -84,6 +87,7 @@ class Dispatch:
         if self._unfinished:
             self._serve_queue(now)
         self._serve_arrivals(now)
+        self.behind_since = min(self.behind_since, now) if self._frames >= FRAMES else math.inf
         self._unfinished = self._is_spent and bool(self._queue)
         self._tried[top] = False if self._is_spent else self._available
         self._next = now if self._is_spent else now + min(GAP_S, self._frames * FRAME_S)

@@ -38,6 +38,9 @@ class Rebalancer:
         """Move this node's excess to emptier nodes, or else this gateway's to the others on its node."""
         if self._connections.shut:
             return
+        if self._node not in workers:
+            self._moves_per_s = 0.0
+            return
         totals = {node: sum(counts) for node, counts in workers.items()}
         mean, live = fmean(totals.values()), int(np.count_nonzero(self._roster.live))
         self._targets = {node: mean - total for node, total in totals.items() if total < mean}

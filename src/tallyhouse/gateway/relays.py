@@ -71,6 +71,7 @@ class Relays:
     def __init__(self, numbers: Numbers, roster: Roster, tickets: Tickets) -> None:
         self.hellos: dict[int, wire.LinkHello] = {}  # by the connection of each link
         self.due_at = math.inf  # when a link must next be written to
+        self.stalled_s = 0.0  # the owner's measure of its recent stalls
         self._numbers, self._roster, self._tickets = numbers, roster, tickets
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
         self._links = np.zeros(self._link_numbers.limit, LINK)
@@ -143,7 +144,9 @@ class Relays:
         self._outboxes[self._link_at[connection]] += data
 
     def pulse(self, connection: int) -> None:
-        self._links["pulse_by"][self._link_at[connection]] = -math.inf
+        """A relay asks before it switches here. It gains nothing by that while this gateway is stalling."""
+        if not self.stalled_s:
+            self._links["pulse_by"][self._link_at[connection]] = -math.inf
 
     def parse(self, reads: Spans, between_frames: Column, now: float) -> Taken:
         roster = self._roster
@@ -209,7 +212,11 @@ class Relays:
         remembered_s = self._lateness_s * 0.5 ** ((now - self._flushed) / LATENESS_HALF_LIFE_S)
         self._lateness_s = min(max(remembered_s, now - self.due_at - USUAL_LATENESS_S), MOST_ALLOWANCE_S)
         self._flushed = now
-        pulses_s = wire.BUSY_PULSE_S, wire.IDLE_PULSE_S, min(2 * self._lateness_s, MOST_ALLOWANCE_S)
+        pulses_s = (
+            wire.BUSY_PULSE_S,
+            wire.IDLE_PULSE_S,
+            min(max(2 * self._lateness_s, 2 * self.stalled_s), MOST_ALLOWANCE_S),
+        )
         table, data, self.due_at = _relays.flush(
             self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, pulses_s, now
         )

@@ -38,7 +38,7 @@ class Server:
         )
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
-        self._unled = 0  # looks, not seconds: after our own stall, the links have yet to be read
+        self._unled = 0  # looks in a row
         self._wake = asyncio.Event()
         self._view(self.mesh.view)
 
@@ -59,14 +59,16 @@ class Server:
 
     async def take_census(self) -> None:
         while True:
+            before = monotonic()
             await asyncio.sleep(CENSUS_S)
             now = monotonic()
             census = self.core.census(now)
-            census.siblings = self._config.gateways
+            census.siblings, census.is_starved = self._config.gateways, self.mesh.patience.is_starved
             for (group, _), link in self.mesh.links.items():
                 if group == CATALOG:
                     link.send(census)
-            self.open_or_close()
+            if now - before < 2 * CENSUS_S:  # after a stall of our own, the links have yet to be read
+                self.open_or_close()
 
     async def recall(self) -> None:
         """Results too old for a shard's memory get their outcomes from its history."""
@@ -86,17 +88,19 @@ class Server:
         if self.stopping or (node and node.leaving):
             rebalancer.close_up(f"node {name} is shutting down", at_once=False)
         else:
-            rebalancer.close_up(
-                f"node {name} reaches no leader" if self._unled >= ADRIFT_LOOKS else "", at_once=True
-            )
+            looks = ADRIFT_LOOKS + self.mesh.patience.extra_s // CENSUS_S
+            is_adrift = self._unled >= looks or bool(self._unled and self.core.connections.shut)
+            rebalancer.close_up(f"node {name} reaches no leader" if is_adrift else "", at_once=True)
 
     def _step(self) -> tuple[float, int]:
         """Returns when it began, and how many connections it read."""
         core, sockets, now = self.core, self.sockets, monotonic()
         self._wake.clear()
+        self.mesh.patience.look(now)
+        core.relays.stalled_s = self.mesh.patience.extra_s
         self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
-        core.receive(reads, now)
+        core.receive(reads, monotonic())
         for shard, report in core.step(now):
             self._links[shard].send(report)
         core.send(monotonic(), sockets.backlogged)

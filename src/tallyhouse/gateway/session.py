@@ -55,7 +55,7 @@ class ShardSession:
         self._roster, self._outbox, self._dispatch = roster, outbox, dispatch
         self._sent = self._applied = 0  # the serials of the last report and update
         self._out_of_step = False
-        self._known_at = -math.inf  # on our clock
+        self._known_at = self._caught_up_at = -math.inf  # on our clock
         self._supply: dict[Need, Supply] = {}  # as the leader has it
         self._wanted_bytes = 0, 0  # likewise
         self._zones: list[str] = []  # likewise
@@ -142,12 +142,14 @@ class ShardSession:
         more = bool(self.assignments.changed)
         if not more and not self.results.has_fresh:
             self._known_at = judged_at
+            self._caught_up_at = min(now, self._dispatch.behind_since)
         self._sent, self._reported = self._sent + 1, now
         report = Report(
             session=self.id,
             serial=self._sent,
             known_at=self.clock.read(self._known_at),
             open_for=open_for,
+            caught_up_at=self.clock.read(self._caught_up_at),
             applied=self._applied,
             out_of_step=self._out_of_step,
             rounds=rounds,

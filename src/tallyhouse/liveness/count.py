@@ -1,6 +1,12 @@
-"""The live count: the union of the sets of workers that the gateways hear. Time is handed in."""
+"""The live count: the union of the sets of workers that the gateways hear. Time is handed in.
+
+A gateway that is dead or on a silent node is left out once its census is old, since its workers are on their
+way to others. One that is only **behind** keeps its workers, so while it holds any that no other gateway
+counts, the count is unknown.
+"""
 
 from collections import Counter
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +14,9 @@ from msgspec import Struct
 
 from tallyhouse.liveness.detector import CAP_S, PROMPT_S
 from tallyhouse.wire.api import CountLive, Live
+from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.mesh import BENCHED, CENSUS_S, LiveWorkers
+from tallyhouse.wire.worker import GATEWAY_SILENT_S, RECONNECT_S
 
 UNHEARD_S = 1.75  # no worker is counted longer after its last frame, which leaves 0.25 s of the promised two
 FRESH_S = UNHEARD_S - CAP_S  # the age up to which all of a census counts,
@@ -16,6 +24,8 @@ KEPT_S = UNHEARD_S - PROMPT_S  # and its prompt workers do
 CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
+DESERTED_S = GATEWAY_SILENT_S + RECONNECT_S  # a gateway that has been silent this long has no workers left
+MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
 DRIFT = 0.05  # how much faster than a gateway's this clock may run
 
 Gateway = tuple[str, int]  # its node and index
@@ -26,7 +36,7 @@ class Count(Struct, array_like=True):
 
     live: Live
     counted: set[Gateway] = set()  # whose workers are in it
-    heard: set[Gateway] = set()  # those of them that have workers and whose censuses are fresh
+    heard: set[Gateway] = set()  # those with workers that a count must include: fresh, or behind
     whole: bool = False  # it has a fresh census from every gateway of every node
 
 
@@ -42,9 +52,22 @@ class _Heard(NamedTuple):
     judged: float
 
 
+class _Latest(NamedTuple):
+    workers: bytes
+    arrived: float
+
+
+class _Held(NamedTuple):
+    """What a gateway listed while it was behind. Those that leave it take a moment to show elsewhere."""
+
+    workers: Column
+    until: float
+
+
 class _Merged(NamedTuple):
     censuses: dict[Gateway, LiveWorkers]
     fresh: dict[Gateway, LiveWorkers]
+    ids: Column  # sorted
     distinct: int
     surplus: int  # listed workers that moved and so are listed twice, or that no longer count
     judged: float  # the oldest
@@ -57,6 +80,8 @@ class LiveCount:
     def __init__(self, now: float) -> None:
         self._heard: dict[Gateway, _Heard] = {}
         self._sent: dict[Gateway, tuple[float, float]] = {}  # its last census, by its clock and by ours
+        self._latest: dict[Gateway, _Latest] = {}  # from each whose link is open
+        self._held: dict[Gateway, _Held] = {}
         self._merged: _Merged | None = None
         self._ticked = now
         self._trusted_from = now + SETTLE_S
@@ -64,6 +89,10 @@ class LiveCount:
     def connected(self, gateway: Gateway) -> None:
         """It may have rebooted, and so have another clock."""
         self._sent.pop(gateway, None)
+
+    def disconnected(self, gateway: Gateway) -> None:
+        self._latest.pop(gateway, None)
+        self._held.pop(gateway, None)
 
     def hear(self, gateway: Gateway, census: LiveWorkers, now: float) -> None:
         """A partition's end lets through censuses that are seconds old, so their own stamps date them."""
@@ -73,21 +102,32 @@ class LiveCount:
         if gateway not in self._heard:
             self._merged = None
         self._heard[gateway] = _Heard(census, sent - census.age)
+        before, self._latest[gateway] = self._latest.get(gateway), _Latest(census.workers, now)
+        if census.stamp - stamp >= DESERTED_S:
+            self._latest[gateway] = _Latest(b"", now)
+        elif before and census.age > FRESH_S:
+            held = self._held[gateway].workers.tobytes() if gateway in self._held else b""
+            workers = np.unique(np.frombuffer(held + before.workers, "<u8"))
+            self._held[gateway] = _Held(workers, now + RECONNECT_S)
 
     def tick(self, now: float, contact_age: float) -> None:
         """Call more often than STALL_S, and before each read, with the time since a majority was heard."""
         for gateway in [key for key, heard in self._heard.items() if now - heard.judged > KEPT_S]:
             del self._heard[gateway]
+        self._held = {gateway: held for gateway, held in self._held.items() if now < held.until}
         if now - self._ticked > STALL_S or contact_age > CONTACT_S:
             self._trusted_from = now + SETTLE_S
         self._ticked = now
 
-    def read(self, query: CountLive, nodes: set[str], now: float) -> Count:
+    def read(self, query: CountLive, nodes: set[str], running: Collection[str], now: float) -> Count:
+        """`running` are the nodes from which any process has just been heard."""
         merged = self._merge(now)
         censuses, fresh = merged.censuses, merged.fresh
         heard = {gateway for gateway, census in fresh.items() if census.workers}
         if now < self._trusted_from:  # it can still bear out another replica's count, or belie it
             return Count(Live(count=None, age=0.0), set(censuses), heard)
+        if behind := self._behind(merged, running, now):
+            return Count(Live(count=None, age=0.0), set(censuses), heard | behind)
         live = Live(count=merged.distinct, age=now - merged.judged)
         if query.handler is not None or query.version is not None or query.tags:
             # Pools come as numbers, so take the most that is sure to hold no worker twice.
@@ -100,8 +140,27 @@ class LiveCount:
         return Count(live, set(censuses), heard, nodes <= whole)
 
     def by_node(self, now: float) -> dict[str, list[int]]:
-        """Workers on each gateway that is heard. Empty while the count is unknown."""
-        return {} if now < self._trusted_from else _by_node(self._fresh(now))
+        """Workers on each gateway, for the nodes that workers may be sent to or from.
+
+        A node with a slow gateway is left out. It would look empty, and that gateway would get its share.
+        """
+        fresh = self._fresh(now)
+        slow = {node for node, index in self._latest if (node, index) not in fresh}
+        slow |= {node for (node, _), census in fresh.items() if census.is_starved}
+        nodes = {node: counts for node, counts in _by_node(fresh).items() if node not in slow}
+        return {} if now < self._trusted_from else nodes
+
+    def _behind(self, merged: _Merged, running: Collection[str], now: float) -> set[Gateway]:
+        uncounted = {
+            gateway: np.frombuffer(latest.workers, "<u8")
+            for gateway, latest in self._latest.items()
+            if gateway not in merged.fresh and latest.workers
+            if gateway[0] in running and now - latest.arrived < DESERTED_S
+        }
+        for gateway, held in self._held.items():
+            uncounted[gateway] = np.union1d(uncounted.get(gateway, held.workers), held.workers)
+        missing = sum(len(ids) - int(among(ids, merged.ids).sum()) for ids in uncounted.values())
+        return set(uncounted) if missing > MISSING_SHARE * merged.distinct else set()
 
     def _fresh(self, now: float) -> dict[Gateway, LiveWorkers]:
         return {key: heard.census for key, heard in self._heard.items() if now - heard.judged <= FRESH_S}
@@ -117,7 +176,7 @@ class LiveCount:
         surplus = sum(map(sum, _by_node(censuses).values())) - distinct
         judged = min((heard.judged for heard in self._heard.values()), default=now)
         ends = (heard.judged + (FRESH_S if key in fresh else KEPT_S) for key, heard in self._heard.items())
-        self._merged = _Merged(censuses, fresh, distinct, surplus, judged, min([now + CENSUS_S, *ends]))
+        self._merged = _Merged(censuses, fresh, ids, distinct, surplus, judged, min([now + CENSUS_S, *ends]))
         return self._merged
 
 

@@ -39,6 +39,7 @@ class Detector:
             self._heard_any = now
         if now - self._looked > LONG_STALL_S:  # these frames may be old, so each worker must be heard again
             _detector.hear(self.heard, connections, now - CAP_S + 1.5 * BEAT_S, 0, 0)
+            self._blind_until, self._unsure_until = now + 1.5 * BEAT_S, now + CAP_S
         else:  # an outage says nothing about jitter
             self._gaps += _detector.hear(self.heard, connections, now, BEAT_S, CAP_S)
 
@@ -47,9 +48,10 @@ class Detector:
         if len(self._gaps) >= 8 * SAMPLES:
             self._learn()
         if now - self._looked > self._stall_s:
-            self._unsure_until = now + BEAT_S  # whatever stalled us may have stalled them
+            # Whatever stalled us may have stalled them, and congestion looks just like a crowd.
+            self._unsure_until = min(max(now, self._unsure_until) + BEAT_S, now + CAP_S)
         if now - self._looked > LONG_STALL_S:
-            self._blind_until = now + 1.5 * BEAT_S
+            self._blind_until = max(self._blind_until, now + 1.5 * BEAT_S)
         if now > self._blind_until:
             self.current_at = now
         self._looked = now
@@ -61,7 +63,7 @@ class Detector:
         )
         crowd = max(self._crowd_least, CROWD_SHARE * living)
         if deaf_s > self.margin and unconfirmed >= crowd:
-            self._unsure_until = now + DEAF_S
+            self._unsure_until = max(self._unsure_until, now + DEAF_S)
         patience = CAP_S if now < self._unsure_until else min(CAP_S, LONE_BEATS * BEAT_S + self.margin)
         if now >= self._unsure_until and lately >= crowd:
             patience = 0.0

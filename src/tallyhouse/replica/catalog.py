@@ -8,7 +8,7 @@ from tallyhouse.catalog.commands import Adopt, Command
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.config.init import PROFILES
 from tallyhouse.errors import ProtocolError
-from tallyhouse.liveness.count import LiveCount
+from tallyhouse.liveness.count import DESERTED_S, LiveCount
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, TokenInfo
@@ -17,6 +17,7 @@ from tallyhouse.wire.mesh import LiveWorkers, NewView, WorkerCounts
 
 TICK_S = 0.1
 CROWD_S = 1.0
+RUNNING_S = 0.5  # a node that froze has been silent for longer by the time that its censuses are stale
 
 
 class CatalogApp(App):
@@ -28,6 +29,7 @@ class CatalogApp(App):
         super().__init__(replica)
         self.service = CatalogService()
         self._count = LiveCount(monotonic())
+        self._opened: dict[Link, float] = {}
         self._told: View = self.service.catalog.stored.view
         self._adopting: tuple[int, int] | None = None  # the term and version last proposed
 
@@ -45,10 +47,16 @@ class CatalogApp(App):
                 self._send_crowd(now)
 
     def opened(self, link: Link) -> None:
+        self._opened[link] = monotonic()
         if link.greeting.role == "gateway":
             self._count.connected((link.greeting.node, link.greeting.index))
         if self._told.nodes:
             link.send(NewView(self._told))
+
+    def closed(self, link: Link) -> None:
+        del self._opened[link]
+        if link.greeting.role == "gateway":
+            self._count.disconnected((link.greeting.node, link.greeting.index))
 
     def notice(self, link: Link, message: LiveWorkers) -> None:
         if len(message.workers) % 8:
@@ -57,7 +65,8 @@ class CatalogApp(App):
 
     async def answer(self, link: Link, call: Command | CountLive) -> Any:
         if isinstance(call, CountLive):
-            return self._count.read(call, set(self.replica.mesh.view.nodes), self._tick())
+            now = self._tick()
+            return self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
         self._adopt()
         return await self.through_log(lambda done: self.service.submit(call, done))
 
@@ -80,6 +89,14 @@ class CatalogApp(App):
             tokens = [TokenInfo(id=id, role=role, note=f"{id}.toml") for id, role in PROFILES.items()]
             self.service.submit(Adopt(view=view, tokens=tokens), lambda reply: None)
             self.replica.host.poke()
+
+    def _running(self, now: float) -> set[str]:
+        """A new link does not count, since a node that has rebooted has none of its old gateways."""
+        links = (link for link, opened in self._opened.items() if now - opened > DESERTED_S)
+        return {
+            self.replica.config.name,
+            *(link.greeting.node for link in links if now - link.heard < RUNNING_S),
+        }
 
     def _tick(self) -> float:
         now = monotonic()

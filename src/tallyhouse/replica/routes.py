@@ -6,6 +6,7 @@ answers by none, the followers have witnessed that the fault is not in the leade
 
 import itertools
 import logging
+import math
 from dataclasses import dataclass, field
 from time import monotonic
 
@@ -31,7 +32,7 @@ QUIET_S = 2 * LEAD_BEAT_S  # before a gateway is hailed
 IDLE_QUIET_S = IDLE_BEAT_S + QUIET_S
 ANSWER_S = 0.06  # for its answer, after a follower's word that the hail was passed on
 REHAIL_S = 0.4
-NODE_HEARD_S = 0.15
+NODE_HEARD_S = 0.22  # a node under a CPU quota may miss a whole period of 0.1 s
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +44,7 @@ class _Hailing:
     strict: bool  # the route may work one way only, so only an answer clears it
     answers: list[Link] = field(default_factory=list)
     witnesses: list[float] = field(default_factory=list)  # when each spoke
-    outrun: bool = False  # at the last look, only other paths had answered
+    outrun_at: float = math.inf  # the first look at which only other paths had answered
 
 
 @dataclass(slots=True)
@@ -103,13 +104,19 @@ class Routes:
     def tend(self, leader: Leader) -> None:
         """Call every beat while leading."""
         awaited = self._shard.machine.open or leader.sessions.takeover_ends
-        now, quiet_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
+        now, usual_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
         for name, route in self._routes.items():
             hailing, heard = route.hailing, self._heard(name)
             forwarded = route.via is not self._direct.get(name)
-            if hailing and self._follow_answers(name, hailing, heard):
+            extra_s = leader.sessions[name].extra_patience_s + self._replica.mesh.patience.extra_s
+            quiet_s = usual_s + extra_s
+            if hailing and self._follow_answers(name, hailing, heard, extra_s):
                 continue
-            if hailing and now - hailing.at < REHAIL_S and (heard < hailing.at or now - heard < quiet_s):
+            if (
+                hailing
+                and now - hailing.at < REHAIL_S + extra_s
+                and (heard < hailing.at or now - heard < quiet_s)
+            ):
                 continue
             if forwarded or now - heard > quiet_s:
                 self._hail(name, leader.term, strict=forwarded)
@@ -119,9 +126,8 @@ class Routes:
         now, node, hailing = monotonic(), name[1], self._routes[name].hailing
         if not hailing or hailing.answers or hailing.at < self._heard(name):
             return False
-        heard = (
-            link.heard > now - NODE_HEARD_S for link in self._replica.links if link.greeting.node == node
-        )
+        lately = now - NODE_HEARD_S - self._replica.mesh.patience.extra_s
+        heard = (link.heard > lately for link in self._replica.links if link.greeting.node == node)
         witnesses = sum(now - at >= ANSWER_S for at in hailing.witnesses)
         return self._make_majority(witnesses) and node != self._replica.config.name and not any(heard)
 
@@ -156,18 +162,18 @@ class Routes:
         for via in filter(None, (self._direct.get(name), *self._reach)):
             self._send(name, via, hail)
 
-    def _follow_answers(self, name: Name, hailing: _Hailing, heard: float) -> bool:
-        """Returns whether the route is changing. A busy gateway answers by all paths at once."""
+    def _follow_answers(self, name: Name, hailing: _Hailing, heard: float, extra_s: float) -> bool:
+        """Returns whether the route is changing. A starved gateway may stall between two of its answers."""
         via, direct = self._routes[name].via, self._direct.get(name)
         paths = [path for path in self._paths(name) if path in hailing.answers]
         cleared = via in paths or (heard > hailing.at and not hailing.strict)
         if not paths or paths[0] is via or (cleared and paths[0] is not direct):
             return False
-        if hailing.outrun:
+        if monotonic() > hailing.outrun_at + extra_s:
             log.info("gateway %d of node %s is now reached through node %s", *name, paths[0].greeting.node)
             self._switch(name, paths[0])
             self._routes[name].heard = monotonic()
-        hailing.outrun = True
+        hailing.outrun_at = min(hailing.outrun_at, monotonic())
         return True
 
     def _mend(self) -> None:

@@ -130,6 +130,7 @@ class Server(Handler):
             link.send(message)
 
     def _flush(self) -> None:
+        self.mesh.patience.look(monotonic())
         term = self.app.leading
         if term != self._told:
             log.info("following" if term is None else f"leading in term {term}")
@@ -140,18 +141,22 @@ class Server(Handler):
                 self.app.beat()
         self.app.flush()
 
+    @property
+    def _unheard_s(self) -> float:
+        return UNHEARD_S + self.mesh.patience.extra_s
+
     def _is_due(self, link: Link, now: float) -> bool:
         """Readers wait behind a front, so it must miss a shard's leader quickly. Others need not."""
         role = link.greeting.role
         if role == "front" and self.group != CATALOG:
             return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
-        changed = (now - link.heard > UNHEARD_S) != (link in self._unheard)
+        changed = (now - link.heard > self._unheard_s) != (link in self._unheard)
         return role in ("gateway", "front") and (changed or now - link.sent > IDLE_BEAT_S)
 
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
-            hears = monotonic() - max(link.heard, self._listening_since) < UNHEARD_S
+            hears = monotonic() - max(link.heard, self._listening_since) < self._unheard_s
             (self._unheard.discard if hears else self._unheard.add)(link)
             link.send(Lead(self._told or 0, self._told is not None and hears))
 

@@ -5,7 +5,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
-from time import monotonic
+from time import monotonic, thread_time
 from typing import Any
 
 from tallyhouse import limits
@@ -65,7 +65,7 @@ class ShardApp(App):
         super().__init__(replica)
         config = replica.config
         self._anchor = Anchor(config.anchor(replica.group), lambda: self.service.machine.stood_still)
-        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name), monotonic)
+        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name), thread_time)
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )
@@ -110,6 +110,7 @@ class ShardApp(App):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
             self.service.clock.heard(message.term, message.now, monotonic())
+            self._surroundings.start_rate, self._surroundings.pressure = message.start_rate, message.pressure
 
     def beat(self) -> None:
         self._routes.tend(self._leader())
@@ -169,7 +170,9 @@ class ShardApp(App):
         status.alarm = status.alarm or self.archive.alarm or self._disk_refusal()
         status.jobs = sum(not job.ended for job in machine.jobs.values())
         status.load = sum(job.load for job in machine.jobs.values())
-        gauges = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
+        gauges: dict[str, float] = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
+        if leader := self.service.leader:
+            gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
 
     async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
@@ -220,7 +223,7 @@ class ShardApp(App):
 
     def _info(self, job: Job) -> JobInfo:
         leader, jobs = self.service.leader, self.service.machine.jobs
-        blocked = (leader.refusal if leader else "") or jobs.standing_refusal(job)
+        blocked = (leader.why_blocked(job) if leader else "") or jobs.standing_refusal(job)
         if not blocked and job.awaits_workers and job.has_input:
             blocked = "it was restored, and waits for enough workers to reach its floor"
         return job.info(self.replica.group, blocked)
@@ -240,8 +243,9 @@ class ShardApp(App):
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
 
     def _send_clock(self, leader: Leader) -> None:
+        now, surroundings = self.service.clock.read(monotonic()), self._surroundings
         for link in self._peers():
-            link.send(Clock(leader.term, self.service.clock.read(monotonic())))
+            link.send(Clock(leader.term, now, surroundings.start_rate, surroundings.pressure))
 
     async def _mind_strain(self) -> None:
         strain = Strain()

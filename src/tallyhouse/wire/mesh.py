@@ -66,6 +66,8 @@ class Clock(Notice):
 
     term: int
     now: float
+    start_rate: float = math.inf  # these two let the next leader carry on with overload control
+    pressure: float = 0.0
 
 
 class Terms(Struct, array_like=True, gc=False):
@@ -156,6 +158,7 @@ class Report(Notice):
     # The leader has now been told all that the gateway's workers had sent by then, on the shard's clock.
     known_at: float
     open_for: float | None  # seconds for which it has taken workers without a break; None while it does not
+    caught_up_at: float = math.inf  # when no task or fresh result last had to wait in it; likewise
     applied: int = 0  # the serial of the last update that it has applied
     out_of_step: bool = False  # it missed an update, and needs a new session
     results: bytes = b""
@@ -183,6 +186,7 @@ class LiveWorkers(Notice):
     stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
     siblings: int = 1  # gateways on its node
     prompt: int = 0  # the first so many of its workers were heard within PROMPT_S
+    is_starved: bool = False  # of CPU, so it should be sent no more workers
 
 
 class WorkerCounts(Notice):

@@ -209,7 +209,7 @@ def _stand_ins(module):
         return here().time()
 
     for name, value in vars(module).items():
-        if value is time.monotonic:
+        if value is time.monotonic or value is time.thread_time:
             yield name, monotonic
         elif value is time:
             yield name, SimpleNamespace(monotonic=monotonic, time=lambda: here().wall_time())

@@ -21,6 +21,7 @@ import numpy as np
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import JobSpec, Need
 from tallyhouse.rounds.leading.fleet import Fleet
+from tallyhouse.rounds.leading.overload import Overload
 from tallyhouse.rounds.leading.schedule import may_start
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.jobs import Jobs
@@ -62,8 +63,10 @@ class _Line:
 class Admission:
     """For each entry, call `begin`, then `open_queued`, and then `open_at_once` for each new input."""
 
-    def __init__(self, jobs: Jobs, fleet: Fleet, must_wait: Callable[[JobSpec, float], bool]) -> None:
-        self._jobs, self._fleet, self._must_wait = jobs, fleet, must_wait
+    def __init__(
+        self, jobs: Jobs, fleet: Fleet, overload: Overload, must_wait: Callable[[JobSpec, float], bool]
+    ) -> None:
+        self._jobs, self._fleet, self._overload, self._must_wait = jobs, fleet, overload, must_wait
         self._lines: dict[Need, _Line] = {}
         self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
         self._serials = itertools.count()
@@ -147,12 +150,15 @@ class Admission:
     def _open(self, job: Job, line: _Line, clock: float) -> Open | None:
         if self._opened >= ENTRY_OPENS or self._must_wait(job.spec, clock):
             return None
+        if self._overload.holds_back(job.spec):
+            return None
         for need in self._fleet.choices(job, job.spec):
             supply, demand = self._fleet.total(need), self._demand.setdefault(need, Demand())
             seats = min(job.spec.fanout, supply.able)
             if _may_open(job, seats, supply, demand, line):
                 demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
                 self._opened += 1
+                self._overload.started(job.spec, supply.live)
                 return Open(job.id, clock, supply.live, need.version)
         return None
 

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 STEP_S = 0.02  # for checks, and as much again for seals
 
-Stopwatch = Callable[[], float]  # real time, which passes during a step as the shard's clock does not
+Stopwatch = Callable[[], float]  # CPU time, so that a starved leader still gets as much done in a step
 
 T = TypeVar("T")
 

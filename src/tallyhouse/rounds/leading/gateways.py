@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
-from tallyhouse.wire.mesh import Report, Supply, Update
+from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Supply, Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
@@ -14,6 +14,8 @@ SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
 PART_SEATS = 350  # of one round that one gateway is dealt, unless all have more
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 NO_SUPPLY = Supply()
+LAG_HALF_LIFE_S = 1.0
+FARTHEST_S = 0.25  # a round trip to a gateway
 INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,
 SMALL_INPUT_BYTES = 4096  # not counting those under this size
 
@@ -24,11 +26,17 @@ class Session:
     id: tuple[int, int]
     heard: float
     known_at: float  # it has told the leader all that it knew then
+    caught_up_at: float = 0.0  # no work was then waiting in it
+    distance_s: float = FARTHEST_S  # the least age of any report, which shedding work would not lessen
+    worst_gap_s: float = 0.0  # of its recent silences, while it had reason to speak
+    worst_lag_s: float = 0.0  # likewise, of the times by which it has been behind
+    trust: float = 1.0  # the share of its idle workers that are dealt seats
     update: Update | None = None  # being filled, to be sent after this step
     updated_at: float = -math.inf
     updates: int = 0  # sent,
     reports: int = 0  # and heard
     lost: bool = False
+    was_lost: bool = False  # its gateway had been given up, wrongly, just before it began
     is_prompt: bool = True
     has_told_all: bool = False  # of the seats that it had when the session began
     opened_at: float | None = None  # since when it has been taking workers
@@ -51,6 +59,11 @@ class Session:
         return any(supply.live or supply.unsure for supply in self.supply.values())
 
     @property
+    def extra_patience_s(self) -> float:
+        """A gateway that has been slow to speak, and was alive, is given longer before anything is done."""
+        return 3 * max(0.0, self.worst_gap_s - 1.5 * LEAD_BEAT_S)
+
+    @property
     def next_update(self) -> Update:
         if self.update is None:
             self.update = Update(self.id, self.updates + 1)
@@ -64,6 +77,8 @@ class Session:
     def hear(self, report: Report, clock: float) -> None:
         self.reports, self.heard = report.serial, clock
         self.known_at = max(self.known_at, min(clock, report.known_at))
+        self.caught_up_at = max(self.caught_up_at, min(clock, report.caught_up_at))
+        self.distance_s = min(self.distance_s, clock - self.caught_up_at)
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
         self.fresh_bytes, self.late_bytes = report.wanted_bytes
@@ -77,6 +92,14 @@ class Session:
             del self.supply[need]
         if self.unread_inputs:
             self.unread_inputs = [sent for sent in self.unread_inputs if sent[0] > report.applied]
+
+    def lag_s(self, clock: float) -> float:
+        """Its age is taken here, so this includes the time for which reports waited for the leader."""
+        return clock - self.caught_up_at - self.distance_s
+
+    def forget_lag(self, elapsed_s: float) -> None:
+        kept = 0.5 ** (elapsed_s / LAG_HALF_LIFE_S)
+        self.worst_gap_s, self.worst_lag_s = self.worst_gap_s * kept, self.worst_lag_s * kept
 
     def grant(self, fresh_bytes: int, late_bytes: int, clock: float) -> None:
         self.next_update.grant = fresh_bytes, late_bytes
@@ -92,7 +115,8 @@ class Session:
     def idle_workers(self, need: Need) -> int:
         """How many seats of one round it could give out at once, as far as the leader can tell."""
         supply = self.offers(need)
-        return max(0, min(supply.free, supply.room[-1] - self.promised.get(need, 0))) if self.is_prompt else 0
+        idle = max(0, min(supply.free, supply.room[-1] - self.promised.get(need, 0)))
+        return math.ceil(idle * self.trust) if self.is_prompt else 0
 
     def can_take_input(self, size: int) -> bool:
         return size < SMALL_INPUT_BYTES or sum(sent for _, sent in self.unread_inputs) < INPUT_WINDOW_BYTES

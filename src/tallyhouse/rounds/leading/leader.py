@@ -21,6 +21,7 @@ from tallyhouse.rounds.leading.grants import Grants
 from tallyhouse.rounds.leading.hurry import slow_at
 from tallyhouse.rounds.leading.offers import Offers, Orders
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.overload import Overload
 from tallyhouse.rounds.leading.pace import Pacer
 from tallyhouse.rounds.leading.schedule import Schedule, starts
 from tallyhouse.rounds.leading.sessions import TAKEOVER_S, Sessions
@@ -71,7 +72,8 @@ class Leader:
             cluster, machine, self.rounds, self.sessions, self.fleet, offers, surroundings
         )
         self._schedule = Schedule(machine.jobs)
-        self._admission = Admission(machine.jobs, self.fleet, self._must_wait)
+        self.overload = Overload(surroundings, rng, clock)
+        self._admission = Admission(machine.jobs, self.fleet, self.overload, self._must_wait)
         self._pacer = Pacer(machine, surroundings, clock)
         self._grants = Grants()
         self._review_jobs()
@@ -145,12 +147,16 @@ class Leader:
         """Why no round can open now, or ""."""
         return capacity.memory_refusal(self._machine.seats_held) or self._surroundings.blocked
 
+    def why_blocked(self, job: Job) -> str:
+        return self.refusal or self.overload.explain(job.spec)
+
     def propose(self, clock: float) -> Entry | None:
         if clock < self.wake_at:
             return None
         entry, pending = Entry(FORMAT, clock), _Pending()
         self._decide_results(entry, pending)
         self.sessions.judge(bool(self._reports), clock)
+        self.overload.follow(self.sessions.lag_s, clock)
         self.fleet.recount()
         tended = pending.tended = self._tending.tend(entry)
         self._start_rounds(entry)
@@ -168,6 +174,7 @@ class Leader:
 
     def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
         pending, self._pending = self._pending, _Pending()
+        self.overload.committed(clock - entry.clock)
         for session, outcomes in pending.outcomes:
             session.next_update.outcomes.append(outcomes)
         for key in pending.tended.sealed:
@@ -238,6 +245,7 @@ class Leader:
         specs += [round_.spec for round_ in self._machine.open.values()]
         self.sessions.needs = list(dict.fromkeys(spec.need for spec in specs))
         self._pacer.suit(specs)
+        self.overload.suit(job.spec for job in self._machine.jobs.values() if job.state == "running")
 
     def _decide_results(self, entry: Entry, pending: _Pending) -> None:
         taken, size = [], 0
@@ -252,6 +260,7 @@ class Leader:
         reports, stopwatch = [report for _, report in taken], self._surroundings.stopwatch
         verdicts = decide(self._machine, reports, self._routes, self._tending.sealing, stopwatch, entry.clock)
         entry.runs, entry.errors = verdicts.runs, verdicts.errors
+        self.overload.decided(b"".join(verdicts.outcomes))
         self.rounds.settle(verdicts.runs, zip(taken, verdicts.outcomes, strict=True))
         pending.outcomes = list(zip([session for session, _ in taken], verdicts.outcomes, strict=True))
 
@@ -270,14 +279,16 @@ class Leader:
             return
         jobs = self._machine.jobs
         is_blocked = bool(self.refusal or jobs.standing_refusal(job)) or self.fleet.lacks_floor(job)
-        skip, times = starts(job, clock, is_blocked)
+        skip, times = starts(job, clock, is_blocked or self.overload.sheds(job.id, job.spec))
         if len(times) > 1 and jobs.standing_refusal(job, len(times)):
             times = times[:1]
         if skip:
             entry.skips.append(skip)
         for started in times:
             need = self.fleet.choices(job, job.spec)[0]
-            entry.opens.append(Open(job.id, started, self.fleet.total(need).live, need.version))
+            live = self.fleet.total(need).live
+            entry.opens.append(Open(job.id, started, live, need.version))
+            self.overload.started(job.spec, live)
 
     def _awaits_supply(self, spec: JobSpec, clock: float) -> bool:
         return clock < self._supply_due and self.fleet.is_uncounted(spec)

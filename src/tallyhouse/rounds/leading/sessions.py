@@ -6,6 +6,7 @@ silent for so long that its workers have left it. Its seats then stay unknown fo
 """
 
 import math
+import statistics
 from collections.abc import Iterable, Iterator
 
 from tallyhouse.model.job import Need
@@ -13,7 +14,7 @@ from tallyhouse.rounds.leading.gateways import Name, Session
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.outlook import LAG_S, OUTAGE_GRACE_S, Outlook
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.wire.mesh import IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
+from tallyhouse.wire.mesh import IDLE_BEAT_S, IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
 from tallyhouse.wire.worker import GATEWAY_SILENT_S
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to report the seats of open rounds,
@@ -21,8 +22,13 @@ TAKEOVER_STEP_S = 0.01  # then, at a time, for those that are only slow,
 MOST_TAKEOVER_S = 1.0  # and in all
 OVERDUE_S = 0.35  # of the second by which a start or seal may be late; another failover needs the rest
 MOST_PATIENCE_S = GATEWAY_SILENT_S  # with a silent gateway; its workers have given it up by then
+GONE_S = 0.26  # of silence, by which a whole node has usually been found gone
+MOST_GAP_S = 0.3  # that is remembered of one silence
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 PROMPT_S = 0.1  # a gateway that has been silent for longer is dealt seats only if others have no room
+# A gateway that has lately lagged by more than both of these is dealt fewer seats, and none at twice as much.
+TRUSTED_LAG_S = 0.12
+TRUSTED_TIMES = 2  # the median gateway's lag
 STEADY_S = 2.0  # for which a gateway must have been taking workers, for their leaving to be their own doing
 FOUNDING_S = 0.5  # gateways of a new cluster that open this close together are not returning from an outage
 
@@ -36,6 +42,7 @@ class Sessions:
         self.needs: list[Need] = []  # what gateways report their supply for
         self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
         self.outlook = Outlook(-math.inf, taking_over=True)  # as of the last `judge`
+        self.lag_s = 0.0  # by which most gateways are behind, as of then too
         self._term, self._rounds, self._surroundings = term, rounds, surroundings
         self._named: dict[Name, Session] = {}
         self._started = 0
@@ -59,8 +66,13 @@ class Sessions:
             self._started += 1
             session_id = self._term, self._started
             start = Update(session_id, start=list(self._rounds.by_key), needs=self.needs)
-            session = Session(name, session_id, heard=clock, known_at=clock, update=start)
-            if (old := self._named.get(name)) and not old.lost:
+            session = Session(name, session_id, heard=clock, known_at=clock, caught_up_at=clock, update=start)
+            old = self._named.get(name)
+            if old and clock - old.heard < MOST_PATIENCE_S:
+                session.caught_up_at, session.distance_s = old.caught_up_at, old.distance_s
+                session.worst_gap_s, session.worst_lag_s = old.worst_gap_s, old.worst_lag_s
+                session.was_lost = old.lost or (old.was_lost and not old.has_told_all)
+            if old and not old.lost:
                 session.heard, session.known_at = old.heard, old.known_at
                 self._end(old, clock)
             self._named[name] = session
@@ -81,6 +93,8 @@ class Sessions:
         if report.serial > session.reports + 1 or report.out_of_step:
             self.attach([session.name], clock)
             return False
+        if self._is_busy(session.heard):
+            session.worst_gap_s = max(session.worst_gap_s, min(clock - session.heard, MOST_GAP_S))
         session.hear(report, clock)
         if report.open_for is None and session.has_workers:
             self._lost_at = clock
@@ -100,9 +114,10 @@ class Sessions:
         """Give up the gateways that are lost, and bring `outlook` up to date."""
         stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
         self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
-        self._looked = clock
         if not self._rounds.by_key:  # gateways speak less often then
             self._busy_since = clock
+        self._measure_lag(clock - self._looked, clock)
+        self._looked = clock
         is_busy = self._busy_since + self._patience < clock
         patience = self._patience if is_busy else max(self._patience, IDLE_SILENT_S)
         for session in self:
@@ -111,7 +126,7 @@ class Sessions:
             if clock - session.heard >= MOST_PATIENCE_S:
                 self._end(session, clock)
             elif self._is_gone(session, clock, patience):  # and was, by the time that it missed two reports
-                self._end(session, clock - LEAD_SILENT_S + 2 * LEAD_BEAT_S)
+                self._end(session, max(session.heard, clock - GONE_S) + 2 * LEAD_BEAT_S)
         if self.takeover_ends is not None:
             self._take_over(self.takeover_ends + stalled, clock)
         horizon = min((session.known_at for session in self), default=-math.inf)
@@ -119,9 +134,28 @@ class Sessions:
             horizon=-math.inf if has_unread_results else horizon,
             lagging={session.number for session in self if session.known_at < clock - LAG_S},
             lost_at=self._lost_at,
-            outage=horizon < self._outage_ends(),
+            outage=horizon < self._outage_ends() or any(s.was_lost and not s.has_told_all for s in self),
             taking_over=self.takeover_ends is not None,
         )
+
+    def _is_busy(self, since: float) -> bool:
+        """Whether gateways have known of open rounds, and so had to report often, ever since then."""
+        return self._busy_since + IDLE_BEAT_S < since
+
+    def _measure_lag(self, elapsed_s: float, clock: float) -> None:
+        excused_s = 0.0 if self._is_busy(clock) else IDLE_BEAT_S
+        lags = {session: max(0.0, session.lag_s(clock) - excused_s) for session in self}
+        if not lags:
+            self.lag_s = 0.0
+            return
+        self.lag_s = statistics.median_low(lags.values())
+        for session, lag_s in lags.items():
+            session.forget_lag(elapsed_s)
+            session.worst_lag_s = max(session.worst_lag_s, min(lag_s, MOST_PATIENCE_S))
+        usual_s = statistics.median_low(session.worst_lag_s for session in lags)
+        trusted_s = max(TRUSTED_LAG_S, TRUSTED_TIMES * usual_s)
+        for session in lags:
+            session.trust = min(1.0, max(0.0, 2 - session.worst_lag_s / trusted_s))
 
     def _outage_ends(self) -> float:
         """The grace runs from when most nodes took workers again, or else from when the rest were lost.
@@ -157,7 +191,8 @@ class Sessions:
 
     def _is_gone(self, session: Session, clock: float, patience: float) -> bool:
         """Whether it has gone with its whole node. Any other silent gateway may be busy, or cut off."""
-        return clock - session.heard >= patience and self._surroundings.is_gone(session.name)
+        silent_s = clock - session.heard
+        return silent_s >= patience + session.extra_patience_s and self._surroundings.is_gone(session.name)
 
     def _end(self, session: Session, lost_at: float) -> None:
         if session.has_workers or not session.has_told_all:

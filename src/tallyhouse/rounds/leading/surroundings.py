@@ -1,5 +1,6 @@
 """What a shard's leader must know of its process and cluster. The replica keeps it current."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -16,3 +17,6 @@ class Surroundings:
     phase: float = 0.0  # the time of one tick on the shard's clock
     nodes: int = 1  # in the cluster, not counting those that are leaving it
     place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards
+    # Overload control keeps these here, and followers copy their leader's, so they outlast an election.
+    start_rate: float = math.inf
+    pressure: float = 0.0

@@ -1,0 +1,31 @@
+"""How much longer a process that is short of CPU should wait before it acts on another's silence.
+
+Whatever starves it is likely to be starving its peers. Each remedy for a silence (an election, a new route, a
+resend, a reconnect) is more work for both, so timeouts that suit a healthy cluster would keep a starved one
+from ever catching up. One stall earns little, however long it is, so a failover after a freeze stays quick.
+"""
+
+import math
+
+STALL_S = 0.08  # between two looks of a loop that means to look more often
+MOST_EACH_S = 0.15  # that one stall earns,
+MOST_S = 0.8  # and all together
+FADE = 0.3  # seconds lost each second
+
+
+class Patience:
+    def __init__(self) -> None:
+        self.extra_s = 0.0  # as of the last look
+        self._looked = math.inf
+
+    @property
+    def is_starved(self) -> bool:
+        return self.extra_s > 2 * MOST_EACH_S
+
+    def look(self, now: float) -> None:
+        """Call it more often than STALL_S, for as long as the process runs."""
+        gap_s, self._looked = max(0.0, now - self._looked), now
+        if gap_s > STALL_S:
+            self.extra_s = min(MOST_S, self.extra_s + min(gap_s, MOST_EACH_S))
+        else:
+            self.extra_s = max(0.0, self.extra_s - FADE * gap_s)

@@ -1,0 +1,216 @@
+"""Promise 3: a cluster that is past its capacity sheds new work, never accepted work.
+
+Capacity is not known beforehand. What is measured is **lag**: how long ago most gateways last had no work
+waiting, as the leader hears them, or else how much longer than usual its entries take to commit. Lag that is
+brief, or is a minority's, sheds nothing. Lag that lasts builds **pressure**, which turns the control on.
+
+It then sets a **start rate**, in seats a second, with each round counting ROUND_SEATS more. A cluster that
+lags is doing all that it can, so the rate at which results then come through is its capacity. The start rate
+is that, less a cut that works off the lag. While lag stays calm the rate climbs, ever faster, and the control
+is off again once it is more than is asked for.
+
+Priorities share the rate out from the highest down. Within one, submitted inputs wait, and periodic jobs get
+equal rates: one that asks for less skips nothing, and those that ask for the same skip as often.
+"""
+
+import math
+import random
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from tallyhouse.limits import ROUND_SEATS
+from tallyhouse.model.job import JobSpec
+from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.state import load_of
+
+# Lags.
+CALM_S = 0.05  # under this there is room to spare
+TARGET_S = 0.14
+BEHIND_S = 0.18  # with more, the cluster is doing all that it can
+ONSET_S = 0.22  # more builds pressure, and makes submitted inputs wait though the control is off
+STOP_S = 0.75  # from here no round starts
+
+SLOWEST_COMMIT_S = 0.3  # that is put down to disks and distance, if none has been quicker
+SMOOTHING_S = 0.15  # of lag
+THROUGHPUT_S = 0.4  # over which results are counted
+RATE_S = 1.0  # and starts
+LONGEST_STEP_S = 0.3  # that one reading may stand for, so that a single stall proves little
+SUSTAIN_S = 0.5  # of pressure, that turns the control on
+
+# A round's results come a while after it starts, so a rate that moved faster would swing.
+DRIFT = 0.4  # e-foldings of the rate a second, for each second by which lag is off its target
+CLIMB = 3.5  # and for each second that it has been calm,
+CALM_FOR_S = 1.1  # beyond the first so many
+
+LEAST_SHARE = 0.03  # of the rate that is asked for, which bounds the climb back to 3 s
+SPARE_SHARE = 1.5  # of it, at which the control turns off
+BURST_S = 0.1  # of their allowance, that submitted inputs may save up
+
+
+class Overload:
+    def __init__(self, surroundings: Surroundings, rng: random.Random, clock: float) -> None:
+        self.lag_s = TARGET_S if surroundings.start_rate < math.inf else 0.0
+        self._kept, self._rng, self._looked = surroundings, rng, clock
+        self._quickest_commit_s, self._commit_lag_s = SLOWEST_COMMIT_S, 0.0
+        self._calm_s = 0.0  # for which lag has been calm
+        self._throughput = _Throughput()
+        self._loads: dict[int, Counter[float]] = {}  # by priority: how many periodic jobs ask for each rate
+        self._periodic: dict[int, float] = {}  # the rate that they ask for together,
+        self._submitted: dict[int, float] = defaultdict(float)  # and at which its inputs have been starting
+        self._savings: dict[int, float] = {}  # by priority: seats that submitted inputs may start
+        self._credits: dict[int, float] = {}  # by periodic job: the part of a start that it has earned
+        self._held_at = -math.inf  # when an input last had to wait
+
+    @property
+    def is_on(self) -> bool:
+        return self._kept.start_rate < math.inf
+
+    def suit(self, specs: Iterable[JobSpec]) -> None:
+        """Tell it of the jobs that are running."""
+        self._loads, self._periodic = defaultdict(Counter), defaultdict(float)
+        for spec in specs:
+            if load := load_of(spec, ROUND_SEATS):
+                self._loads[spec.priority][load] += 1
+                self._periodic[spec.priority] += load
+
+    def started(self, spec: JobSpec, live: int) -> None:
+        """A round is starting, with so many live workers."""
+        seats = spec.fanout + ROUND_SEATS
+        self._throughput.expect(seats, min(spec.fanout, live))
+        if spec.every is None:
+            self._submitted[spec.priority] += seats / RATE_S
+            if self.is_on:
+                self._savings[spec.priority] -= seats
+
+    def decided(self, outcomes: bytes) -> None:
+        """Results that must be sent again are not through yet."""
+        self._throughput.count(int(np.count_nonzero(np.frombuffer(outcomes, "<u4") < Code.WAIT.value)))
+
+    def committed(self, took_s: float) -> None:
+        self._quickest_commit_s = min(self._quickest_commit_s, took_s)
+        self._commit_lag_s = took_s - self._quickest_commit_s
+
+    def follow(self, gateways_lag_s: float, clock: float) -> None:
+        """Call it for each entry, before any round starts."""
+        elapsed_s, self._looked = clock - self._looked, clock
+        step_s = min(elapsed_s, LONGEST_STEP_S)
+        lag_s, self._commit_lag_s = min(max(gateways_lag_s, self._commit_lag_s), STOP_S), 0.0
+        self.lag_s += (lag_s - self.lag_s) * min(1.0, step_s / SMOOTHING_S)
+        self._calm_s = self._calm_s + step_s if self.lag_s < CALM_S else 0.0
+        self._throughput.follow(elapsed_s)
+        for priority in self._submitted:
+            self._submitted[priority] *= math.exp(-elapsed_s / RATE_S)
+        if self.is_on:
+            self._steer(step_s)
+        else:
+            self._build_pressure(min(lag_s, self.lag_s), step_s)
+
+    def sheds(self, job_id: int, spec: JobSpec) -> bool:
+        """Whether a periodic job should skip the start that is due. Ask once for each."""
+        if not self.is_on:
+            return False
+        credit = self._credits.get(job_id, self._rng.random()) + self._periodic_share(spec)
+        self._credits[job_id] = credit % 1
+        return credit < 1
+
+    def holds_back(self, spec: JobSpec) -> bool:
+        """Whether a submitted input should stay queued."""
+        is_held = self._savings.setdefault(spec.priority, 0.0) <= 0 if self.is_on else self.lag_s > ONSET_S
+        if is_held:
+            self._held_at = self._looked
+        return is_held
+
+    def explain(self, spec: JobSpec) -> str:
+        """What overload is doing to such a job, or ""."""
+        if not self.is_on:
+            return ""
+        cause = f"the cluster is overloaded (it is {self.lag_s:.2f} s behind)"
+        if spec.every is None:
+            return f"{cause}, so inputs wait to start" if self._holds_inputs else ""
+        skipped = 1 - self._periodic_share(spec)
+        return f"{cause}, so about {skipped:.0%} of this job's starts are skipped" if skipped else ""
+
+    @property
+    def _asked(self) -> float:
+        return max(ROUND_SEATS, sum(self._periodic.values()) + sum(self._submitted.values()))
+
+    @property
+    def _capacity(self) -> float:
+        """While the cluster lags. A flood of late work is no reason to start more than is asked for."""
+        return min(self._throughput.seats_per_s, math.inf if self._holds_inputs else self._asked)
+
+    @property
+    def _holds_inputs(self) -> bool:
+        return self._held_at > self._looked - RATE_S
+
+    def _build_pressure(self, lag_s: float, step_s: float) -> None:
+        kept = self._kept
+        kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -step_s / 2))
+        if kept.pressure >= SUSTAIN_S:
+            kept.start_rate = max(LEAST_SHARE * self._asked, self._capacity)
+
+    def _steer(self, step_s: float) -> None:
+        kept, rate = self._kept, self._kept.start_rate
+        if self.lag_s > BEHIND_S:
+            rate += (self._capacity - rate) * min(1.0, step_s / THROUGHPUT_S)
+        else:
+            climb = CLIMB * max(0.0, self._calm_s - CALM_FOR_S)
+            rate *= math.exp((climb + DRIFT * (TARGET_S - self.lag_s)) * step_s)
+        kept.start_rate = max(LEAST_SHARE * self._asked, rate)
+        self._save_up(step_s)
+        if rate > SPARE_SHARE * self._asked and (not self._holds_inputs or self._calm_s > 4 * CALM_FOR_S):
+            kept.start_rate, kept.pressure = math.inf, 0.0
+            self._credits, self._savings = {}, {}
+
+    def _left_for(self, priority: int) -> float:
+        """The rate that lag and higher priorities leave."""
+        cut = max(0.0, self.lag_s - TARGET_S) / (STOP_S - TARGET_S)
+        rates = *self._periodic.items(), *self._submitted.items()
+        taken = sum(rate for other, rate in rates if other > priority)
+        return max(0.0, self._kept.start_rate * (1 - cut) - taken)
+
+    def _periodic_share(self, spec: JobSpec) -> float:
+        """Periodic and submitted work each get half if they can use it."""
+        left, loads = self._left_for(spec.priority), self._loads.get(spec.priority, Counter())
+        left -= min(self._submitted.get(spec.priority, 0.0), left / 2)
+        jobs = loads.total()
+        for load, count in sorted(loads.items()):
+            if load * jobs > left:
+                return min(1.0, left / jobs / load_of(spec, ROUND_SEATS))
+            left, jobs = left - load * count, jobs - count
+        return 1.0
+
+    def _save_up(self, step_s: float) -> None:
+        for priority, saved in self._savings.items():
+            left = self._left_for(priority)
+            allowance = max(left / 2, left - self._periodic.get(priority, 0.0))
+            self._savings[priority] = min(saved + allowance * step_s, allowance * max(step_s, BURST_S))
+
+
+class _Throughput:
+    """The rate of results, in the seats of the rounds that it takes to get so many."""
+
+    def __init__(self) -> None:
+        self._results_per_s = 0.0
+        self._uncounted = 0
+        self._seats = self._expected = 1.0  # of recent rounds; only their ratio matters
+
+    @property
+    def seats_per_s(self) -> float:
+        return self._results_per_s * self._seats / self._expected
+
+    def expect(self, seats: int, results: int) -> None:
+        self._seats = self._seats * 0.99 + seats
+        self._expected = self._expected * 0.99 + max(1, results)
+
+    def count(self, results: int) -> None:
+        self._uncounted += results
+
+    def follow(self, elapsed_s: float) -> None:
+        if elapsed_s > 0:
+            weight = 1 - math.exp(-elapsed_s / THROUGHPUT_S)
+            self._results_per_s += (self._uncounted / elapsed_s - self._results_per_s) * weight
+            self._uncounted = 0

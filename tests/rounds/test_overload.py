@@ -1,0 +1,124 @@
+"""Overload control against a model: one queue, which each round's seats join as its workers finish."""
+
+import itertools
+from collections import Counter, deque
+from random import Random
+
+import pytest
+
+from tallyhouse.aggregates import Sum
+from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.overload import Overload
+from tallyhouse.rounds.leading.surroundings import Surroundings
+
+STEP_S, WORK_S, FANOUT = 0.02, 0.4, 200
+
+
+def spec(**fields):
+    return JobSpec(handler="h", aggregate=Sum(), fanout=FANOUT, deadline=2, **fields)
+
+
+class Cluster:
+    """Its capacity is in rounds a second. Each periodic job asks for one, and a backlog for `submits`."""
+
+    def __init__(self, capacity, priorities=(), submits=0, submit_priority=0):
+        self.capacity, self.submits, self.backlog = capacity, submits, spec(priority=submit_priority)
+        self.jobs = [spec(every=1.0, priority=priority) for priority in priorities]
+        self.control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
+        self.control.suit(self.jobs)
+        self.steps, self.queued = itertools.count(1), 0.0
+        self.at_workers = deque([0] * round(WORK_S / STEP_S))
+
+    def run(self, seconds):
+        """Returns the starts of each job in this time, and the worst lag."""
+        started, worst_s, period = Counter(), 0.0, round(1 / STEP_S)
+        for step in itertools.islice(self.steps, round(seconds / STEP_S)):
+            self.queued += self.at_workers.popleft()
+            done = min(self.queued, self.capacity * STEP_S)
+            self.queued -= done
+            self.control.decided(bytes(4 * round(done * FANOUT)))
+            worst_s = max(worst_s, self.queued / self.capacity)
+            self.control.follow(self.queued / self.capacity, step * STEP_S)
+            due = range(step % period, len(self.jobs), period)
+            opened = [job for job in due if not self.control.sheds(job, self.jobs[job])]
+            for job in opened:
+                self.control.started(self.jobs[job], FANOUT)
+            for _ in range(round(self.submits * STEP_S)):
+                if not self.control.holds_back(self.backlog):
+                    self.control.started(self.backlog, FANOUT)
+                    opened.append("submitted")
+            started.update(opened)
+            self.at_workers.append(len(opened))
+        return started, worst_s
+
+
+def test_nothing_is_shed_within_capacity():
+    started, _ = Cluster(100, [0] * 95).run(20)
+    assert set(started.values()) == {20}
+
+
+@pytest.mark.parametrize("offered", [150, 200, 400, 800])
+@pytest.mark.parametrize("periodic", [True, False])
+def test_past_capacity_goodput_holds_and_lag_is_bounded(offered, periodic):
+    cluster = Cluster(100, [0] * offered) if periodic else Cluster(100, submits=offered)
+    cluster.run(15)
+    started, worst_s = cluster.run(30)
+    assert started.total() > 0.9 * 100 * 30
+    assert worst_s < 0.5
+
+
+def test_jobs_of_one_priority_skip_equal_shares():
+    cluster = Cluster(100, [0] * 200)
+    cluster.run(15)
+    started, _ = cluster.run(30)
+    assert len(started) == 200
+    assert max(started.values()) - min(started.values()) <= 3
+
+
+def test_the_lowest_priority_is_shed_first_and_only_it_is_told_why():
+    cluster = Cluster(100, [1, 0, 0, 0, 0] * 40)
+    cluster.run(15)
+    started, _ = cluster.run(30)
+    assert {started[job] for job in range(0, 200, 5)} == {30}
+    assert cluster.control.explain(cluster.jobs[0]) == ""
+    assert "of this job's starts are skipped" in cluster.control.explain(cluster.jobs[1])
+
+
+def test_a_job_that_asks_for_little_skips_nothing_beside_one_that_asks_for_much():
+    cluster = Cluster(100, [0] * 200)
+    modest = spec(every=10.0)
+    cluster.control.suit([*cluster.jobs, modest])
+    cluster.run(15)
+    assert cluster.control.explain(cluster.jobs[0])
+    assert not any(cluster.control.sheds(-1, modest) for _ in range(10))
+
+
+def test_a_backlog_leaves_periodic_jobs_their_half():
+    cluster = Cluster(100, [0] * 30, submits=400)
+    cluster.run(15)
+    started, _ = cluster.run(30)
+    assert started.pop("submitted") > 0.8 * 70 * 30
+    assert set(started.values()) == {30}
+
+
+def test_an_urgent_backlog_goes_ahead_of_periodic_jobs():
+    cluster = Cluster(100, [0] * 200, submits=50, submit_priority=1)
+    cluster.run(15)
+    assert cluster.run(30)[0]["submitted"] > 0.85 * 50 * 30
+
+
+@pytest.mark.parametrize("capacity", [1, 10, 50])
+def test_full_service_is_back_within_4_s(capacity):
+    cluster = Cluster(capacity, [0] * 100)
+    cluster.run(20)
+    cluster.capacity = 300
+    cluster.run(4)
+    assert not cluster.control.is_on
+
+
+def test_a_disk_that_is_always_slow_sheds_nothing():
+    control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
+    for entry in range(1, 100):
+        control.committed(0.45)
+        control.follow(0.0, entry * 0.45)
+    assert not control.is_on
