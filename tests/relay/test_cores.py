@@ -178,6 +178,18 @@ def test_a_relay_that_stalled_blames_neither_its_gateway_nor_its_workers():
     assert machine.active is node and node.seats(1, "running") == EVERY_SEAT
 
 
+def test_a_thawed_relay_does_not_vouch_for_a_worker_that_died_meanwhile():
+    machine = Machine()
+    machine.ask(1, 4)
+    machine.frozen.add("relay")
+    machine.run(0.3)
+    machine.frozen.add(1)
+    machine.run(0.9)
+    machine.frozen.remove("relay")
+    counts = [machine.run(0.01) or machine.active.live() for _ in range(60)]
+    assert max(counts) == counts[-1] == 3
+
+
 def test_a_closed_socket_is_evidence_at_once_and_silence_after_three_beats():
     machine = Machine()
     tasks, node = machine.ask(1, 4), machine.active

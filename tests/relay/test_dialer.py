@@ -54,7 +54,7 @@ def test_a_returning_worker_stops_its_offers_and_takes_those_on_their_way():
     assert frames(core.flush(0))[0][0] == DRAIN
     started, _ = core.receive(tasks(1), 0.01)
     assert len(started) == 1 and not core.hangup
-    core.flush(core.wake_at)
+    core.flush(core.wake_at + 0.5)  # however late it wakes
     assert core.hangup.nodes == [RELAY]
 
 

@@ -37,13 +37,14 @@ static const char *take_values(Buffer *sent, uint32_t connection, char *data, si
 }
 
 static PyObject *parse(PyObject *module, PyObject *args) {
-    BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(done); BORROWED(leaving);
+    BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(done); BORROWED(leaving); BORROWED(moving);
     Py_ssize_t most_bytes;
     PyObject *decode;
-    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*", &table, &data, &between_frames, &most_bytes, &decode, &done, &leaving))
+    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*", &table, &data, &between_frames, &most_bytes, &decode, &done, &leaving,
+                          &moving))
         return NULL;
     size_t connections = between_frames.len;
-    REQUIRE(COUNT(done, uint16_t) == connections && COUNT(leaving, uint8_t) == connections);
+    REQUIRE(COUNT(done, uint16_t) == connections && COUNT(leaving, uint8_t) == connections && moving.len == leaving.len);
     BUFFER(heard); BUFFER(sent); BUFFER(rests);
     OWNED blobs = PyList_New(0);
     OWNED faults = PyDict_New();
@@ -62,8 +63,10 @@ static PyObject *parse(PyObject *module, PyObject *args) {
             if (header.kind == NUMBERS) fault = take_rows(&sent, span.connection, payload, header.size, -1);
             else if (header.kind == VALUES)
                 fault = take_values(&sent, span.connection, payload, header.size, decode, blobs);
-            else if (header.kind == DRAIN) AT(leaving, uint8_t, span.connection) = 1;
-            else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
+            else if (header.kind == DRAIN) {
+                AT(leaving, uint8_t, span.connection) = 1;
+                AT(moving, uint8_t, span.connection) |= header.size > 0;
+            } else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
         }
         if (at > span.start) append(&heard, &(Py_ssize_t){span.connection}, sizeof(Py_ssize_t));
         if (fault) {

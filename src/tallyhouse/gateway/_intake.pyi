@@ -12,12 +12,13 @@ def parse(
     decode: Callable[[bytes], tuple[bytes, list[bytes]]],
     done: Column,
     leaving: Column,
+    moving: Column,
     /,
 ) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
-    """Takes the whole frames that start each span, where `between_frames`, and sets `done` and `leaving`.
+    """Takes the whole frames that start each span, where `between_frames`.
 
-    Returns the connections heard, the rows and blobs for `route`, the table of what is left, and faults by
-    connection.
+    Sets `done`, and `leaving` and `moving` for a DRAIN. Returns the connections heard, the rows and blobs for
+    `route`, the table of what is left, and faults by connection.
     """
 
 def route(

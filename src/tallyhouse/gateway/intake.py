@@ -68,9 +68,9 @@ class Intake:
         """Returns the bytes that are left."""
         if not reads.table:
             return reads
-        roster = self._roster
+        columns = self._roster.done, self._roster.leaving, self._roster.moving
         heard, sent, blobs, rests, faults = _intake.parse(
-            reads.table, reads.data, between_frames, most_bytes, _values, roster.done, roster.leaving
+            reads.table, reads.data, between_frames, most_bytes, _values, *columns
         )
         self.heard.append(np.frombuffer(heard, np.intp))
         self._route(sent, blobs, faults, len(reads.data), now)

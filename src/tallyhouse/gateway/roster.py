@@ -48,7 +48,7 @@ class Roster:
         self.live = np.zeros(size, bool)
         self.unsure = np.zeros(size, bool)  # it cannot be judged, for a cause that is not its own
         self.leaving = np.zeros(size, bool)  # draining, or told to move
-        self.moving = np.zeros(size, bool)  # told to move
+        self.moving = np.zeros(size, bool)  # told to move, or returning to its relay
         self.resuming_until = np.zeros(size)  # its results may be for seats that another gateway gave it
         self.wants_keys = np.zeros(size, bool)
         self.zone = np.zeros(size, "u2")

@@ -71,6 +71,11 @@ class Detector:
         _detector.judge(self.heard, connected, live, alive, now, overdue_s, patience)
         return alive
 
+    def rest(self, now: float) -> None:
+        """There has been nobody to judge, so the time since the last look was no stall."""
+        self._looked = self.current_at = now
+        self._blind_until = 0.0
+
     def prompt(self, connections: int) -> Column:
         """Who had been heard within PROMPT_S at the last current verdict."""
         prompt: Column = self.heard[:connections] >= self.current_at - PROMPT_S

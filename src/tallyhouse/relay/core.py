@@ -150,15 +150,14 @@ class Relay:
         if active is not self._carrier:
             self._carrier, self._tick = active, math.nan
             workers.relink()
+        workers.is_linked = active is not None and now < active.heard + active.within + STALL_S
         if active:
             self._linked = now
-        elif now - self._linked > ADRIFT_S:
+        workers.shut = "the relay is shutting down" if self.draining else ""
+        if now - self._linked > ADRIFT_S:
+            workers.shut = "the relay reaches no node"
             for number in list(workers.hellos):
-                workers.reject(number, errors.Unavailable("the relay reaches no node"))
-        if self.draining:
-            workers.shut = "the relay is shutting down"
-        else:
-            workers.shut = "" if active else "the relay reaches no node"
+                workers.reject(number, errors.Unavailable(workers.shut))
 
     def _send_some_away(self, now: float) -> None:
         self._drain_owed += self._drain_per_s * (now - self._looked)
@@ -187,7 +186,8 @@ class Relay:
         if link.offset == -math.inf:
             return
         link.reported = now
-        head = wire.STATE_HEAD.pack(now + link.offset, link.echo, within, within == BUSY_REPORT_S)
+        stamp = self.workers.current_at + link.offset
+        head = wire.STATE_HEAD.pack(stamp, link.echo, within, within == BUSY_REPORT_S)
         link.outbox.append(frame(wire.STATE, head + states, len(states) // wire.WORKER_STATE.size))
 
     def _plan(self, now: float) -> None:

@@ -63,7 +63,8 @@ class Workers:
         self.writes: list[Spans] = []  # in order; the owner takes them
         self.drops: list[int] = []  # connections to close once their writes are tried; likewise
         self.upward: list[bytes] = []  # frames for the active link; likewise
-        self.shut = "the relay is starting"  # why no worker is let in
+        self.shut = ""  # why no worker is let in
+        self.is_linked = False  # to a gateway that is on time. If not, new workers wait and probes fail.
         self.stirred_at = -math.inf  # when a worker last connected or was greeted, and so will speak at once
         self.kept_bytes = 0
         self.counters: Counter[str] = Counter()
@@ -87,6 +88,11 @@ class Workers:
     @property
     def connections(self) -> int:
         return len(self._streams)
+
+    @property
+    def current_at(self) -> float:
+        """When its verdicts last rested on recent frames. After a stall, a frame may be from the dead."""
+        return self._detector.current_at
 
     def connect(self, number: int, now: float) -> None:
         self._streams.open(number)
@@ -114,6 +120,8 @@ class Workers:
 
     def receive(self, reads: Spans, now: float) -> None:
         """All that had arrived by `now`, with each connection at most once. Also judges who is live."""
+        if not self.hellos:
+            self._detector.rest(now)
         heard, rests = self._take(reads, self._streams.between_frames, now)
         if rests.table:
             whole = Spans.of([(number, self._split(number, data)) for number, data in rests])
@@ -188,9 +196,9 @@ class Workers:
 
     def _take(self, reads: Spans, between_frames: Column, now: float) -> tuple[bytes, Spans]:
         """Take whole frames in bulk. Returns the numbers that were heard, and the bytes that are left."""
-        most_bytes = limits.WORKER_FRAME_BYTES
+        columns = self._done, self._draining, self._draining  # here, moving is one more way of draining
         heard, sent, blobs, rests, faults = _intake.parse(
-            reads.table, reads.data, between_frames, most_bytes, _values, self._done, self._draining
+            reads.table, reads.data, between_frames, limits.WORKER_FRAME_BYTES, _values, *columns
         )
         if len(reads.data) > limits.VALUE_BYTES:
             blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
@@ -224,8 +232,8 @@ class Workers:
             raise ProtocolError("a worker must wait for its welcome")
         if kind not in (wire.HELLO, wire.BEAT):
             raise ProtocolError(f"expected a worker's hello, not frame type {kind}; this is a relay")
-        if self.shut:
-            raise Unavailable(self.shut)
+        if self.shut or (kind == wire.BEAT and not self.is_linked):
+            raise Unavailable(self.shut or "the relay has no working link")
         if kind == wire.BEAT:
             self._dismiss(number, frame(wire.BEAT))
             return

@@ -29,7 +29,7 @@ ANSWERS = 50  # ANSWER rows
 PULSE = 51  # PULSE_BODY. It ends each write.
 
 SERIAL = struct.Struct("<I")
-# The gateway's clock, counted on from its pulses, which shows how long this frame was held up; its clock in
+# When the verdicts were current, on the gateway's clock as the relay counts it on from pulses; that clock in
 # the last PULSE, which shows what has arrived; the seconds to the next STATE at most; whether it has work.
 STATE_HEAD = struct.Struct("<ddfI")
 # The count in the worker's last frame, from its JOIN; its silence in SILENCE_UNIT_S; flags.

@@ -13,7 +13,7 @@ HELLO = 1  # Hello. Nothing else may be sent before WELCOME, and some frame must
 BEAT = 2  # empty; also sent by the gateway
 NUMBERS = 3  # rows of kind FLOAT, INT, HELD or RELEASED
 VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR or ABSTAINED, with one blob each
-DRAIN = 5  # empty: offer me nothing more. Tasks already on their way are RELEASED.
+DRAIN = 5  # offer me nothing more. Empty if I am leaving for good, and MOVING if I will connect elsewhere.
 # From a gateway.
 WELCOME = 16  # Welcome; sent again when the nodes change
 REJECT = 17  # Reject, then the connection closes
@@ -21,6 +21,8 @@ TASKS = 18  # `count` tickets, then a msgpack list of as many Offers
 OUTCOMES = 19  # 16 bytes each: the first twelve of a ticket, then a model.outcome number
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
 HURRY = 21  # empty: a round is slower than usual, so the tasks that you have now get no lull
+
+MOVING = b"\x01"
 
 BEAT_S = 0.25  # a worker sends some frame at least this often
 GATEWAY_BEAT_S = 0.9  # and a gateway this often

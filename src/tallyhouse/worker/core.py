@@ -157,7 +157,7 @@ class WorkerCore:
             self._give_up_at = max(self._give_up_at, now + STALL_S)
         elif now >= self._give_up_at:
             self.hangup = errors.Unavailable("the node went silent") if self.welcome else NoWelcome()
-        elif now >= self._move_at:
+        if now >= self._move_at:
             self.hangup = Moved([RELAY])
         self.first_sent = []
         if self.welcome is None or self.hangup:
@@ -173,9 +173,8 @@ class WorkerCore:
         self.wake_at = wake_at if wake_at < self._give_up_at else self._give_up_at
         if self._move_at < inf:
             self.wake_at = min(self.wake_at, self._move_at)
-        elif not self.draining:
-            return data
-        return frame(wire.DRAIN, b"", done) + data
+            return frame(wire.DRAIN, wire.MOVING, done) + data
+        return frame(wire.DRAIN, b"", done) + data if self.draining else data
 
     def return_to_relay(self, now: float) -> None:
         """Ask for no more tasks on this connection, and hang up once those on their way have arrived."""
