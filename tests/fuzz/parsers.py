@@ -206,7 +206,7 @@ _DOWN = [
         1,
     ),
     frame(link_wire.ANSWERS, link_wire.ANSWER.pack(1, bytes(16))),
-    frame(link_wire.PULSE, link_wire.PULSE_BODY.pack(101, 101, 0.032, 0.06)),
+    frame(link_wire.PULSE, link_wire.PULSE_BODY.pack(101, 101, 0.032, 0.06, 0)),
     *(frame(link_wire.TELL, bytes(4) + told, 1) for told in (welcome(), *_TOLD)),
     welcome(),
     *_TOLD[2:],

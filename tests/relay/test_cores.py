@@ -41,6 +41,23 @@ def test_more_outcomes_than_a_box_holds_all_arrive():
     assert machine.relay.workers.kept_bytes == 0
 
 
+def test_a_burst_of_large_values_holds_up_no_other_result_and_survives_a_switch():
+    machine = Machine(workers=8)
+    large, small = machine.ask(1, 8, deadline=30), machine.ask(2, 8)
+    old, new = machine.active, machine.standby
+    old.stalled = True
+    for number in large:
+        machine.workers[number].finish(large[number], results.of_value(bytes(600_000)), machine.now)
+    machine.run(0.02)
+    machine.finish(small)
+    [waiting] = old.unread.values()
+    assert len(waiting) < 1_300_000
+    assert all(task.ticket in waiting for task in small.values())
+    machine.until(lambda: 1 in new.rounds and new.seats(1, "running"))
+    assert new.seats(1, "running") == list(range(8))
+    machine.until(lambda: new.gateway.roster.unanswered.sum() == 16, 0.2)
+
+
 def test_an_idle_relay_forwards_no_beat_and_seldom_wakes():
     machine = Machine(workers=40)
     machine.counts.clear()

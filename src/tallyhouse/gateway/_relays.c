@@ -10,10 +10,16 @@
 
 #define LINK_WORKERS 4096
 #define FRAME_BYTES (4 << 20)
+#define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
 #define LONGEST_TRANSIT_S 0.5
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 
-typedef struct { double transit, promised, arrived, acknowledged, written, pulse_by; uint16_t connection, top; uint8_t busy; } Link;
+typedef struct {
+    double transit, promised, arrived, acknowledged, written, pulse_by;
+    uint64_t taken, told_taken;
+    uint16_t connection, top;
+    uint8_t busy;
+} Link;
 typedef struct { uint16_t connections[LINK_WORKERS]; } Members;
 typedef struct { uint32_t serial; uint16_t link, number; } Route;
 
@@ -55,7 +61,7 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     return NULL;
 }
 
-static const char *take_rows(Intake *intake, const Members *members, Header header, const char *payload) {
+static const char *take_rows(Intake *intake, Link *link, const Members *members, Header header, const char *payload) {
     const Sent *rows = (const Sent *)payload;
     if (header.count * sizeof(Sent) > header.size) return "a ROWS frame is shorter than its rows";
     size_t left = header.size - header.count * sizeof(Sent);
@@ -72,6 +78,7 @@ static const char *take_rows(Intake *intake, const Members *members, Header head
         Sent one = {rows[at].row, members->connections[rows[at].sender]};
         size_t size = has_blob(one.row.kind) ? one.row.word : 0;
         blob += size;
+        link->taken += size > BULKY_BYTES ? size : 0;
         if (!one.sender) continue;
         if (has_blob(one.row.kind)) {
             OWNED copy = PyBytes_FromStringAndSize(blob - size, size);
@@ -115,7 +122,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
             if (header.kind == STATE)
                 fault = take_state(&intake, &AT(links, Link, link), &AT(members, Members, link), header, payload);
             else if (header.kind == ROWS)
-                fault = take_rows(&intake, &AT(members, Members, link), header, payload);
+                fault = take_rows(&intake, &AT(links, Link, link), &AT(members, Members, link), header, payload);
             else {
                 OWNED other = Py_BuildValue("IHHy#", span.connection, header.kind, header.count, payload, (Py_ssize_t)header.size);
                 if (!other || PyList_Append(others, other)) return NULL;
@@ -284,13 +291,16 @@ static PyObject *flush(PyObject *module, PyObject *args) {
          * early, so that idle links come to share wake-ups. */
         link->pulse_by = Py_MIN(link->pulse_by, link->written + within);
         int due = PyByteArray_GET_SIZE(outbox) || now >= Py_MIN(link->pulse_by, link->written + 0.8 * idle_s);
+        due |= link->taken - link->told_taken >= TELL_TAKEN_BYTES;
         size_t start = data.size;
         if (due || prompt) add_answers(&data, link, &AT(members, Members, index), boxes, filled);
         if (due || data.size > start) {
             append(&data, PyByteArray_AS_STRING(outbox), PyByteArray_GET_SIZE(outbox));
             if (PyByteArray_Resize(outbox, 0)) return NULL;
             add_header(&data, sizeof(Pulse), PULSE, 0);
-            append(&data, &(Pulse){now, tick - link->transit, gather, within + allowance_s}, sizeof(Pulse));
+            Pulse pulse = {now, tick - link->transit, gather, within + allowance_s, link->taken};
+            append(&data, &pulse, sizeof pulse);
+            link->told_taken = link->taken;
             add_span(&table, link->connection, start, data.size);
             link->written = now;
             link->pulse_by = now + within;

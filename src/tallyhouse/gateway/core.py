@@ -76,7 +76,7 @@ class Gateway:
 
     def next_step(self, last: float) -> float:
         """Each step should handle a batch. They are as far apart as the shards afford, and on their ticks."""
-        if self._joins.oldest < math.inf:
+        if self._joins.oldest < math.inf or self._intake.is_mid_frame:  # a whole machine waits behind either
             return last
         sessions = self.sessions.values()
         pace = min((session.pace for session in sessions if session.assignments.open), default=0.0)
@@ -109,6 +109,7 @@ class Gateway:
         Read the clock after the sockets, or a stall in between would be taken for the workers' silence.
         """
         self._received = now
+        self._intake.is_mid_frame = False
         if reads:
             self._intake.receive(reads, now)
 

@@ -46,6 +46,7 @@ class Intake:
         self.heard: list[Column] = []  # connections; the owner takes them
         self.hellos: list[tuple[int, int, bytes]] = []  # strangers' connections and frames; likewise
         self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
+        self.is_mid_frame = False  # the last read of some link ended within a frame; likewise
         self._roster, self._connections, self._outbox = roster, connections, outbox
         self._relays, self._joins, self._tickets, self._session = relays, joins, tickets, session
         self._everyone = np.ones(len(roster.worker), bool)
@@ -120,6 +121,7 @@ class Intake:
         try:
             frames = self._connections.split(connection, data)
             if connection in self._relays.hellos:
+                self.is_mid_frame = True
                 return joined(frames)
             if connection not in self._roster.hellos:
                 self.hellos += [(connection, kind, payload) for kind, _, payload in frames[:2]]

@@ -40,6 +40,8 @@ LINK = np.dtype(
         ("acknowledged", "f8"),  # the relay has had all that was written until then
         ("written", "f8"),
         ("pulse_by", "f8"),
+        ("taken", "u8"),  # bytes of bulky values
+        ("told_taken", "u8"),
         ("connection", "u2"),  # its socket's; 0 if the row is unused
         ("top", "u2"),  # none of its workers has a number from here up
         ("busy", "?"),  # its workers have tasks or results in hand
@@ -91,7 +93,19 @@ class Relays:
         if link == len(self._outboxes):
             self._outboxes.append(bytearray())
         self.hellos[connection], self._link_at[connection] = hello, link
-        self._links[link] = math.inf, now + wire.LONGEST_PROMISE_S, now, now, now, now, connection, 0, False
+        self._links[link] = (
+            math.inf,
+            now + wire.LONGEST_PROMISE_S,
+            now,
+            now,
+            now,
+            now,
+            0,
+            0,
+            connection,
+            0,
+            False,
+        )
 
     def close(self, connection: int) -> None:
         """Its members must have been detached."""

@@ -54,6 +54,18 @@ static int forget(PyObject *tasks, Worker *worker, const void *ticket, int runni
     return PyDict_DelItem(tasks, key);
 }
 
+/* Keep a bulky result, and add it to the list. Returns -1 with an exception. */
+static int set_aside(PyObject *bulky, PyObject *tasks, Worker *worker, Sent one, const char *blob, uint64_t now_ms) {
+    OWNED key = PyBytes_FromStringAndSize((char *)&one.row, KEY_BYTES);
+    if (!key) return -1;
+    PyObject *held = PyDict_GetItem(tasks, key);
+    int is_late = held && is_running(held) && ((Row *)PyBytes_AS_STRING(held))->word < now_ms;
+    if (keep(tasks, worker, one.row, blob, one.row.word)) return -1;
+    PyObject *kept = PyDict_GetItem(tasks, key);
+    OWNED item = Py_BuildValue("ION", one.sender, kept, PyBool_FromLong(is_late));
+    return item ? PyList_Append(bulky, item) : -1;
+}
+
 static void end_rows(Buffer *frames, Buffer *rows, Buffer *blobs) {
     if (!rows->size) return;
     add_header(frames, rows->size + blobs->size, ROWS, rows->size / sizeof(Sent));
@@ -69,6 +81,8 @@ static PyObject *take_rows(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*O!w*O!d", &sent, &PyList_Type, &all_blobs, &workers, &PyList_Type, &all_tasks, &now))
         return NULL;
     BUFFER(frames); BUFFER(rows); BUFFER(blobs);
+    OWNED bulky = PyList_New(0);
+    if (!bulky) return NULL;
     for (size_t at = 0; at < COUNT(sent, Sent); at++) {
         Sent one = AT(sent, Sent, at);
         REQUIRE(one.sender < COUNT(workers, Worker));
@@ -82,6 +96,10 @@ static PyObject *take_rows(PyObject *module, PyObject *args) {
             if (!item || PyBytes_AsStringAndSize(item, &blob, &blob_bytes)) return NULL;
             one.row.word = blob_bytes;
         }
+        if (blob_bytes > BULKY_BYTES && worker->welcomed) {
+            if (set_aside(bulky, tasks, worker, one, blob, now * 1000)) return NULL;
+            continue;
+        }
         Row kept = one.row;
         if (kept.kind == KIND_HELD) kept.word = Py_MIN(kept.word, LONGEST_MS) + (uint64_t)(now * 1000);
         if (kept.kind == KIND_RELEASED ? forget(tasks, worker, &kept, 1) : keep(tasks, worker, kept, blob, blob_bytes))
@@ -92,7 +110,7 @@ static PyObject *take_rows(PyObject *module, PyObject *args) {
         if (rows.size == FRAME_ROWS * sizeof(Sent) || blobs.size > FRAME_BLOB_BYTES) end_rows(&frames, &rows, &blobs);
     }
     end_rows(&frames, &rows, &blobs);
-    return Py_BuildValue("y#", BYTES(frames));
+    return Py_BuildValue("y#O", BYTES(frames), bulky);
 }
 
 static PyObject *take_answers(PyObject *module, PyObject *args) {

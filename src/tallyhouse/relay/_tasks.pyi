@@ -12,9 +12,12 @@ Kept = list[dict[bytes, bytes]]
 
 BOX_BYTES: int
 
-def take_rows(sent: bytes, blobs: list[bytes], workers: Column, tasks: Kept, now: float, /) -> bytes:
+def take_rows(
+    sent: bytes, blobs: list[bytes], workers: Column, tasks: Kept, now: float, /
+) -> tuple[bytes, list[tuple[int, bytes, bool]]]:
     """Keeps SENT rows, and returns ROWS frames of those whose workers are welcomed.
 
+    Bulky results are returned apart, each as its worker, what is kept, and whether it is past its deadline.
     A task's first result takes the place of its HELD. RELEASED forgets a task that has no result.
     """
 

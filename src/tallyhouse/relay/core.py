@@ -75,6 +75,7 @@ class Relay:
             self.links.fail(link, error, now)
         except (ValueError, struct.error) as error:
             self.links.fail(link, errors.ProtocolError(f"the node sent a bad frame: {error}"), now)
+        self._send_bulky()
         self.workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
         self._plan(now)
 
@@ -108,6 +109,7 @@ class Relay:
         if self.draining:
             self._send_some_away(now)
         self._report(reads is not None, now)
+        self._send_bulky()
         workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
         self._looked, self._quiet = now, reads is not None and not reads.table
         self._plan(now)
@@ -135,7 +137,7 @@ class Relay:
             raise errors.ProtocolError(f"unknown frame type {kind}")
 
     def _take_pulse(self, link: Link, payload: bytes, now: float) -> None:
-        clock, tick, gather_s, link.within = wire.PULSE_BODY.unpack(payload)
+        clock, tick, gather_s, link.within, taken_bytes = wire.PULSE_BODY.unpack(payload)
         if not (math.isfinite(clock) and 0 <= gather_s <= 1 and 0 <= link.within <= wire.LONGEST_PROMISE_S):
             raise errors.ProtocolError("a pulse's times are out of range")
         # The pulse that was held up least gives the largest offset.
@@ -143,6 +145,7 @@ class Relay:
         link.pulsed, link.echo = now, clock
         if link is self.links.active:
             self._gather_s = gather_s
+            self.workers.bulky.taken_bytes = taken_bytes if link is self._carrier else 0
             self._tick = tick - link.offset if abs(tick - link.offset - now) < 1 else math.nan
 
     def _follow_link(self, now: float) -> None:
@@ -176,6 +179,10 @@ class Relay:
                 self._send_state(active, states, within, now)
         if standby and standby.node and now - standby.reported > EMPTY_REPORT_S:
             self._send_state(standby, b"", EMPTY_REPORT_S, now)
+
+    def _send_bulky(self) -> None:
+        if self.workers.bulky and self._carrier:
+            self._carrier.outbox += self.workers.bulky.take_frames()
 
     def _report_within(self) -> float:
         if self.workers.kept_bytes:

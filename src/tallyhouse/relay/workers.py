@@ -10,6 +10,7 @@ joins and resends on the worker's behalf, and the worker's connection and count 
 
 import itertools
 import math
+from array import array
 from collections import Counter
 from collections.abc import Iterable
 
@@ -21,6 +22,7 @@ from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavai
 from tallyhouse.gateway import _intake
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.relay import _tasks
+from tallyhouse.relay.bulky import Bulky
 from tallyhouse.values import BLOB
 from tallyhouse.wire import relay as link
 from tallyhouse.wire import worker as wire
@@ -35,6 +37,7 @@ HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
 STALL_S = 0.25  # a gap in the relay's own looking
 CROWD_LEAST = 3  # no network lies between a relay and its workers, so a few silences confirm each other
+BULKY_WAIT_MS = 10_000
 PARTIAL_BYTES = 64 * limits.MIB  # of all workers' frames that are cut short
 
 WORKER = np.dtype(
@@ -63,9 +66,12 @@ class Workers:
         self.writes: list[Spans] = []  # in order; the owner takes them
         self.drops: list[int] = []  # connections to close once their writes are tried; likewise
         self.upward: list[bytes] = []  # frames for the active link; likewise
+        self.bulky = Bulky()  # results that follow them, as the link has room
         self.shut = ""  # why no worker is let in
         self.is_linked = False  # to a gateway that is on time. If not, new workers wait and probes fail.
-        self.stirred_at = -math.inf  # when a worker last connected or was greeted, and so will speak at once
+        self.stirred_at = (
+            -math.inf
+        )  # when a worker last connected, was greeted or was cut short; more will follow
         self.kept_bytes = 0
         self.counters: Counter[str] = Counter()
         self.live = np.zeros(size, bool)
@@ -125,7 +131,10 @@ class Workers:
         heard, rests = self._take(reads, self._streams.between_frames, now)
         if rests.table:
             whole = Spans.of([(number, self._split(number, data)) for number, data in rests])
-            heard += self._take(whole, self._everyone, now)[0]
+            self._take(whole, self._everyone, now)
+            sending = [number for number, _ in rests if self._greeted[number]]
+            heard += array("q", sending).tobytes()  # part of a long frame is a sign of life too
+            self.stirred_at = now if sending else self.stirred_at
         if self._unready:
             answered = self._unready.intersection(memoryview(heard).cast("q"))
             self._ready[list(answered)] = True
@@ -182,7 +191,7 @@ class Workers:
 
     def relink(self) -> None:
         """The active link has changed. Whatever was meant for the last one is in `_tasks` too."""
-        self.upward.clear()
+        self.upward, self.bulky = [], Bulky()
         self._welcomed[:] = False
         for number in self.hellos:
             self._join(number)
@@ -210,8 +219,11 @@ class Workers:
         return heard, Spans(rests, reads.data)
 
     def _send_rows(self, sent: bytes, blobs: list[bytes], now: float) -> None:
-        if frames := _tasks.take_rows(sent, blobs, self._rows, self._tasks, now):
+        frames, bulky = _tasks.take_rows(sent, blobs, self._rows, self._tasks, now)
+        if frames:
             self.upward.append(frames)
+        for result in bulky:
+            self.bulky.add(*result)
 
     def _split(self, number: int, data: bytes) -> bytes:
         """The frames of a greeted worker that these bytes make whole."""
@@ -278,6 +290,8 @@ class Workers:
             elif kind >= BLOB:
                 word = len(blobs)
                 blobs.append(entry[wire.ROW_BYTES :])
+                if len(blobs[-1]) > link.BULKY_BYTES:  # the gateway must know of its seat while it waits
+                    sent.append(link.SENT.pack(ticket, wire.HELD, BULKY_WAIT_MS, number))
             sent.append(link.SENT.pack(ticket, kind, word, number))
         self._send_rows(b"".join(sent), blobs, now)
 
@@ -291,6 +305,7 @@ class Workers:
         if self._serials.pop(number, None):
             self.upward.append(frame(link.LEAVE, bytes([alive]), number))
         self._streams.close(number)
+        self.bulky.discard(number)
         self.hellos.pop(number, None)
         self._tasks[number] = {}
         self._rows[number] = self._done[number] = 0

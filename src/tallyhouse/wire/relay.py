@@ -35,12 +35,15 @@ STATE_HEAD = struct.Struct("<ddfI")
 # The count in the worker's last frame, from its JOIN; its silence in SILENCE_UNIT_S; flags.
 WORKER_STATE = struct.Struct("<HBB")
 SENT = struct.Struct("<22sHQI")  # a worker's row (ticket, kind and word), then its number
+NUMBER = struct.Struct("<I")  # the same alone
 OFFER_HEAD = struct.Struct("<II")  # the bytes of the encoded Offer; the milliseconds to its round's deadline
 TASK = struct.Struct("<HH22s")  # a worker's number, an offer's place in this frame, and the ticket
 ANSWER = struct.Struct("<H16s")  # a worker's number, and a row of its OUTCOMES
 # The gateway's clock; when, by that clock as the relay reads it, results must leave to be in time for one of
-# the shards' ticks, or else NaN; how long results may gather; the seconds to the next PULSE at most.
-PULSE_BODY = struct.Struct("<ddff")
+# the shards' ticks, or else NaN; how long results may gather; the seconds to the next PULSE at most; the
+# bytes of all the bulky values that it has taken from this link.
+PULSE_BODY = struct.Struct("<ddffQ")
+BULKY_BYTES = 2048  # a longer value waits for room on the link
 
 # Flags. Without WELCOMED, the rest of a WORKER_STATE means nothing.
 WELCOMED = 1
