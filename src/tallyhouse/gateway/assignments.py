@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tallyhouse.gateway import _holds
 from tallyhouse.gateway.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.fairness import Rank
@@ -23,7 +24,7 @@ from tallyhouse.model.job import DAY
 from tallyhouse.model.outcome import BLAMELESS
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import FillSeats, RoundSeats, Terms
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
@@ -74,7 +75,7 @@ class Assignment:
 
     def add_answerers(self, workers: Column) -> None:
         """Workers that have answered for seats which this gateway may not have given them."""
-        if len(unknown := np.setdiff1d(workers, self.workers)):
+        if len(unknown := np.array(sorted(set(workers.tolist()).difference(self.workers.tolist())), "i8")):
             self.add_holds(unknown, np.full(len(unknown), NO_LEASE), np.full(len(unknown), NO_SEAT))
             self.note_change()
 
@@ -208,22 +209,17 @@ class SeatAssignments:
                 round_.blamed[worker] = int(self._roster.pardons[connection])
                 self._roster.watched[connection] = 1
 
-    def note_leases(self, leases: Column) -> None:
-        """The seats under these leases, which are sorted, may have begun or ceased to be owed."""
-        is_changed = np.zeros(self._roster.top, bool)
-        is_changed[connections_of(leases)] = True
-        rounds, held, ends = self._all_holds()
-        rows = true_at(is_changed.take(connections_of(held)))
-        for index in np.searchsorted(ends, rows[among(held[rows], leases)], "right").tolist():
+    def note_leases(self, leases: set[int]) -> None:
+        """Something about the workers that have or had these leases has changed."""
+        rounds = list(self._rounds.values())
+        for index in _holds.find_any([round_.leases for round_ in rounds], np.array(sorted(leases), "i8")):
             rounds[index].note_change()
 
-    def note_workers(self, is_changed: Column) -> None:
-        """Anything about these connections' workers may have changed."""
-        rounds, held, ends = self._all_holds()
-        touched = set(np.searchsorted(ends, true_at(is_changed.take(connections_of(held))), "right").tolist())
-        numbers = set(true_at(is_changed).tolist())
-        for index, round_ in enumerate(rounds):
-            if index in touched or round_.is_queued or not numbers.isdisjoint(round_.loose):
+    def note_unseated(self, leases: set[int]) -> None:
+        """Likewise, for the rounds that count such workers though they hold no seat under those leases."""
+        connections = {connections_of(lease) for lease in leases}
+        for round_ in self._rounds.values():
+            if round_.is_queued or not connections.isdisjoint(round_.loose):
                 round_.note_change()
 
     def note_time(self, now: float) -> None:
@@ -266,12 +262,6 @@ class SeatAssignments:
             if self._rounds[key].forget_at < now:
                 self.forget(key)
 
-    def _all_holds(self) -> tuple[list[Assignment], Column, list[int]]:
-        """The rounds, all of their holds' leases end to end, and where each round's stop."""
-        rounds = list(self._rounds.values())
-        leases = [round_.leases for round_ in rounds]
-        return rounds, np.concatenate(leases or [_no_rows()]), list(itertools.accumulate(map(len, leases)))
-
     def _round(self, key: int) -> Assignment:
         if key not in self._rounds:
             self._rounds[key] = Assignment(self._shard, key, self.changed)
@@ -288,27 +278,39 @@ class SeatAssignments:
         return ended
 
     def _describe(self, round_: Assignment, now: float) -> RoundSeats:
-        are_live = self._leases.are_live(round_.leases)
-        live, rest = true_at(are_live), true_at(~are_live)
-        running, unsure = bitmaps.of_numbers(round_.seats.take(live)), 0
-        others = rest  # that are not UNSURE either
-        if len(rest) and self._leases.reconnecting:
-            are_unsure = self._leases.are_unsure(round_.leases.take(rest))
-            unsure, others = bitmaps.of_numbers(round_.seats.take(rest[are_unsure])), rest[~are_unsure]
-        if len(others) and self._leases.graces:
-            unsure |= self._in_grace(round_, others, now)
+        leases, roster = self._leases, self._roster
+        running, rows = _holds.sort_out(
+            round_.leases, round_.seats, leases.live, leases.of_connection, roster.unsure
+        )
+        # A worker that has let its seat go, or has a new connection, still counts as seated.
+        connections = map(roster.connection_of.get, round_.workers[rows].tolist()) if rows else ()
+        round_.loose = [connection for connection in connections if connection]
         return RoundSeats(
             key=round_.key,
             fills=round_.fills,
             waiting=bitmaps.pack(round_.waiting),
-            running=bitmaps.pack(running),
-            unsure=bitmaps.pack(unsure),
+            running=running,
+            unsure=bitmaps.pack(self._unsure_seats(round_, rows, now)) if rows else b"",
             offered=bitmaps.pack(round_.offered),
             returned=bitmaps.pack(round_.returned),
             withdrawn=bitmaps.pack(round_.withdrawn),
-            seated=self._count_seated(round_, live, rest),
+            seated=_holds.count_able(round_.leases, round_.loose, leases.live, leases.able),
             zones={zone: bitmaps.pack(seats) for zone, seats in round_.zones.items()},
         )
+
+    def _unsure_seats(self, round_: Assignment, rows: list[int], now: float) -> Bitmap:
+        """The seats of those among these holds whose leases are UNSURE, or are in a grace."""
+        unsure, others = 0, []
+        for row, lease, seat in zip(
+            rows, round_.leases[rows].tolist(), round_.seats[rows].tolist(), strict=True
+        ):
+            if self._leases.is_unsure(lease):
+                unsure |= 1 << seat
+            elif lease != NO_LEASE:
+                others.append(row)
+        if others and self._leases.graces:
+            unsure |= self._in_grace(round_, np.array(others), now)
+        return unsure
 
     def _in_grace(self, round_: Assignment, rows: Column, now: float) -> Bitmap:
         deadline = round_.terms.due - round_.terms.start if round_.terms else math.inf
@@ -318,13 +320,3 @@ class SeatAssignments:
             return 0
         self._grace_ends[round_.key] = float(ends[in_grace].min())
         return bitmaps.of_numbers(round_.seats[rows[in_grace]])
-
-    def _count_seated(self, round_: Assignment, live: Column, rest: Column) -> int:
-        """A worker that has let its seat go, or has a new connection, still counts."""
-        seated = np.zeros(self._roster.top, bool)
-        seated[connections_of(round_.leases.take(live))] = True
-        if len(rest) or round_.loose:
-            connections = map(self._roster.connection_of.get, round_.workers.take(rest).tolist())
-            round_.loose = [connection for connection in connections if connection]
-            seated[round_.loose] = True
-        return int(np.count_nonzero(seated & self._leases.able))

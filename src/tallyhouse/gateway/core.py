@@ -69,7 +69,7 @@ class Gateway:
             roster, self.connections, self.outbox, relays, self._joins, tickets, self.session
         )
         self._supplies: Supplies = {}
-        self._changed: list[int] = []  # connections, since `_noted`
+        self._changes = Changes(set(), set())  # that rounds have yet to take note of
         self._noted = -math.inf
         self._received = -math.inf
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
@@ -193,29 +193,35 @@ class Gateway:
             leases, since = self.leases.undelivered.pop()
             for session in self.sessions.values():
                 session.assignments.take_back(leases, since)
-        self._note_changes(self.leases.review(now), now)
+        if changes := self.leases.review(now):
+            self._changes.urgent.update(changes.urgent)
+            self._changes.leases.update(changes.leases)
 
-    def _note_changes(self, changes: Changes | None, now: float) -> None:
+    def _note_changes(self, now: float) -> None:
         """A change in whether a seat is owed goes in the next report.
 
         Others, such as from running to unknown, are many while workers move. On a large gateway they gather.
         """
-        assignments = [session.assignments for session in self.sessions.values()]
-        if changes:
-            self._changed += changes.connections.tolist()
-        for each in assignments:
-            each.note_time(now)
-            if changes and len(changes.leases):
-                each.note_leases(changes.leases)
-        if self._changed and now - self._noted >= min(GATHER_S, GATHER_WORKER_S * len(self.roster.hellos)):
-            is_changed = np.zeros(self.roster.top, bool)
-            is_changed[self._changed] = True
-            self._changed, self._noted = [], now
-            for each in assignments:
-                each.note_workers(is_changed)
+        urgent, leases = self._changes
+        is_due = now - self._noted >= min(GATHER_S, GATHER_WORKER_S * len(self.roster.hellos))
+        for session in self.sessions.values():
+            session.assignments.note_time(now)
+            if is_due and leases:
+                session.assignments.note_leases(leases)
+                session.assignments.note_unseated(leases)
+            elif urgent:
+                session.assignments.note_leases(urgent)
+        urgent.clear()
+        if is_due and leases:
+            self._noted = now
+            leases.clear()
 
     def _report(self, now: float) -> list[tuple[int, Report]]:
         ready = [(shard, session) for shard, session in self.sessions.items() if session.may_report(now)]
+        if ready or len(self._changes.leases) > len(
+            self.roster.worker
+        ):  # or they would grow without a leader
+            self._note_changes(now)
         if not ready:
             return []
         if now - self._counted >= RECOUNT_S * (len(self._supplies) - FEW_NEEDS):

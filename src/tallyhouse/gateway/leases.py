@@ -16,18 +16,20 @@ When the cause is not the worker's own, its seats are unknown for a grace as wel
 
 import heapq
 from collections import Counter
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from tallyhouse.gateway.graces import LONGEST_S, Graces
 from tallyhouse.gateway.roster import Kind, Roster
-from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.worker import RECONNECT_S
 
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
 NO_LEASE = 0  # always LOST
 SENT_AWAY_S = 1.5  # in place of RECONNECT_S, since the first node that such a worker tries may be frozen
+
+Leased = TypeVar("Leased", int, Column)
 
 
 class _Closed(NamedTuple):
@@ -37,8 +39,8 @@ class _Closed(NamedTuple):
 
 
 class Changes(NamedTuple):
-    leases: Column  # sorted: those whose seats may have begun or ceased to be owed
-    connections: Column  # those with any change, such as from LIVE to UNSURE, or in `Roster.able`
+    urgent: set[int]  # the leases whose seats may have begun or ceased to be owed
+    leases: set[int]  # those with any change, such as from LIVE to UNSURE, or in `Roster.able`
 
 
 class Leases:
@@ -52,13 +54,12 @@ class Leases:
         self._roster = roster
         self._serial = 0
         self._closed: dict[int, _Closed] = {}  # the leases that are UNSURE for that reason
-        self._closed_numbers = np.zeros(0, "i8")  # the same, sorted
         self._lapses: list[tuple[float, int]] = []  # a heap of when each will be LOST
         self._just_closed: list[int] = []
         self._excused: list[int] = []  # those of them that this gateway closed
         # As of the last review, by connection.
         self._able = np.zeros(size, bool)
-        self._live = np.full(size, -1)  # its lease, if that is LIVE
+        self.live = np.full(size, -1)  # its lease, if that is LIVE
 
     @property
     def needs_review(self) -> bool:
@@ -108,32 +109,23 @@ class Leases:
         self.graces.expire(now)
         live = np.where(roster.live[top] & ~roster.unsure[top], self.of_connection[top], -1)
         able = roster.able(now)
-        changed = true_at((live != self._live[top]) | (able != self._able[top]))
+        changed = true_at((live != self.live[top]) | (able != self._able[top]))
         ended = self._time_closed_leases(now)
         if not len(changed) and not ended:
             return None
-        were_live, are_live = set(self._live[changed].tolist()), set(live[changed].tolist())
-        self._live[top], self._able[top] = live, able
-        if ended:
-            self._closed_numbers = np.array(sorted(self._closed), "i8")
-        leases = (were_live ^ are_live).union(ended) - {-1}
-        connections = np.concatenate((changed, connections_of(np.array(ended, "i8"))))
-        return Changes(
-            np.array(sorted(lease for lease in leases if lease not in self._closed), "i8"), connections
-        )
+        were_live, are_live = set(self.live[changed].tolist()), set(live[changed].tolist())
+        self.live[top], self._able[top] = live, able
+        leases = (were_live | are_live).union(ended) - {-1}
+        flipped = (were_live ^ are_live).union(ended) - {-1}
+        return Changes({lease for lease in flipped if lease not in self._closed}, leases)
 
     def is_open(self, leases: Column) -> Column:
         """Which of them belong to a connection that is still open."""
         is_open: Column = (self.of_connection[connections_of(leases)] == leases) & (leases != NO_LEASE)
         return is_open
 
-    def are_live(self, leases: Column) -> Column:
-        """As of the last review."""
-        are_live: Column = self._live.take(connections_of(leases)) == leases
-        return are_live
-
-    def are_unsure(self, leases: Column) -> Column:
-        return among(leases, self._closed_numbers)
+    def is_unsure(self, lease: int) -> bool:
+        return lease in self._closed
 
     @property
     def able(self) -> Column:
@@ -165,6 +157,6 @@ class Leases:
         return closed + lapsed
 
 
-def connections_of(leases: Column) -> Column:
-    connections: Column = leases & (1 << CONNECTION_BITS) - 1
-    return connections
+def connections_of(leases: Leased) -> Leased:
+    """Of one lease, or of a column of them."""
+    return leases & (1 << CONNECTION_BITS) - 1

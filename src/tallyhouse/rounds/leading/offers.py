@@ -4,8 +4,8 @@ Seats go first to gateways with idle workers, and then to any that has a worker 
 A seat is dealt once, and then costs nothing while it waits. It is dealt again only if:
 
 - its gateway was lost, or gave it back because another gateway has an idle worker;
-- it failed, and the quorum's slack cannot cover the round's failures. A key is asked only once and takes no
-  late work, so in a round with a key a silent seat counts as a failure here; or
+- it failed, and the quorum's slack cannot cover the round's failures. In a job with no period, a round
+  that carries no late work is its input's only chance, so there a silent seat counts as a failure; or
 - it failed or its worker went silent, and the floor needs it.
 """
 
@@ -82,7 +82,7 @@ class Offers:
         """The failed and silent seats that should go to other workers, if there are any."""
         round_, seats = open_round.round, open_round.seats
         spec, failed = round_.spec, labels.failed.bit_count()
-        lost = labels.silent.bit_count() if round_.asked.key is not None else 0
+        lost = labels.silent.bit_count() if spec.every is None and not round_.carries else 0
         past_slack = failed + lost - (spec.fanout - spec.quorum_count(spec.fanout)) if failed or lost else 0
         for_floor = 0
         if labels.fresh.bit_count() < spec.floor_count:

@@ -1,0 +1,9 @@
+"""The passes over a round's holds. hold_rules.py defines them. Numbers in columns have 64 bits."""
+
+from tallyhouse.wire.columns import Column
+
+def sort_out(
+    leases: Column, seats: Column, live: Column, of_connection: Column, unsure: Column, /
+) -> tuple[bytes, list[int]]: ...
+def count_able(leases: Column, others: list[int], live: Column, able: Column, /) -> int: ...
+def find_any(rounds: list[Column], wanted: Column, /) -> list[int]: ...
