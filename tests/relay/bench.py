@@ -60,6 +60,7 @@ class Machine:
         self.now = 100.0
         self.relay = Relay({name: f"{name}:1" for name in self.nodes}, LINK_HELLO, Random(0), self.now)
         self.workers, self.frozen, self.cut, self.outcomes = {}, set(), False, []
+        self.backlogged = []
         self.counts, self.down = Counter(), b""  # of steps and writes; all that the active link has carried
         self._unread, self._arrived, self._places = defaultdict(bytes), [], {}
         self.run(0.5)
@@ -138,7 +139,9 @@ class Machine:
                 relay.receive(link, data, now)
         if now >= relay.wake_at or (relay.listening and any(self._unread.values())):
             reads, self._unread = self._unread, defaultdict(bytes)
-            relay.step(Spans.of([(number, data) for number, data in reads.items() if data]), now)
+            relay.step(
+                Spans.of([(number, data) for number, data in reads.items() if data]), now, self.backlogged
+            )
             self.counts["steps"] += 1
         for number, data in chain(*relay.workers.writes):
             if number in self.workers:

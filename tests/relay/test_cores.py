@@ -58,6 +58,15 @@ def test_a_burst_of_large_values_holds_up_no_other_result_and_survives_a_switch(
     machine.until(lambda: new.gateway.roster.unanswered.sum() == 16, 0.2)
 
 
+def test_a_worker_that_has_not_read_its_last_tasks_is_given_no_more():
+    machine = Machine()
+    machine.backlogged = [2]
+    machine.run(0.15)
+    assert machine.ask(1, 4).keys() == {1, 3, 4}
+    machine.backlogged = []
+    machine.until(lambda: machine.workers[2].tasks, 0.2)
+
+
 def test_an_idle_relay_forwards_no_beat_and_seldom_wakes():
     machine = Machine(workers=40)
     machine.counts.clear()

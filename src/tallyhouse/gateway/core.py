@@ -136,7 +136,7 @@ class Gateway:
     def send(self, now: float, backlogged: Sequence[int] = ()) -> None:
         """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
         self._upkeep(now)
-        self._dispatch.run(self.relays.with_members(backlogged), now)
+        self._dispatch.run(self.relays.backlogged(backlogged), now)
         self.outbox.flush(self._rhythm(now), now)
 
     def take_writes(self) -> tuple[list[Spans], list[int]]:

@@ -192,10 +192,11 @@ class Relays:
         connections: list[int] = links["connection"][true_at(links["arrived"] < before)].tolist()
         return [connection for connection in connections if connection]
 
-    def with_members(self, connections: Sequence[int]) -> list[int]:
-        """These connections, and the workers on those that are links."""
+    def backlogged(self, connections: Sequence[int]) -> list[int]:
+        """Those with a backlog: these, the workers on any that are links, and those that relays name."""
         links = [connection for connection in connections if connection in self.hellos]
-        return [*connections, *(member for link in links for member in self.members(link).tolist())]
+        named = true_at(self._flags[: self._roster.top] & wire.BACKLOGGED).tolist() if self.hellos else []
+        return [*connections, *named, *(member for link in links for member in self.members(link).tolist())]
 
     def offer(self, given: Column, offers: list[tuple[int, int, bytes, int]]) -> Column:
         """Send relayed workers their tasks. Returns the GIVEN rows of the other workers."""

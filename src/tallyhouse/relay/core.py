@@ -12,7 +12,7 @@ What a gateway sends is passed on at once, since tasks' starts count from their 
 
 import math
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from random import Random
 
 from msgspec.msgpack import Decoder
@@ -89,10 +89,11 @@ class Relay:
         self.draining = True
         self._drain_per_s = max(DRAIN_LEAST_PER_S, len(self.workers.hellos) / DRAIN_S)
 
-    def step(self, reads: Spans | None, now: float) -> None:
+    def step(self, reads: Spans | None, now: float, backlogged: Sequence[int] = ()) -> None:
         """`reads` is all that workers had sent by `now`, or None if the link has no room and none were read.
 
         With None the relay vouches for nobody, so the gateway finds it lagging and takes seats as unknown.
+        `backlogged` are the workers whose sockets have not taken all that was written to them.
         """
         workers, links = self.workers, self.links
         late_s = now - max(self.wake_at, self._looked)
@@ -108,7 +109,7 @@ class Relay:
                 workers.upkeep(now)
         if self.draining:
             self._send_some_away(now)
-        self._report(reads is not None, now)
+        self._report(reads is not None, backlogged, now)
         self._send_bulky()
         workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
         self._looked, self._quiet = now, reads is not None and not reads.table
@@ -168,9 +169,9 @@ class Relay:
             self.workers.move(number)
         self._drain_owed %= 1
 
-    def _report(self, current: bool, now: float) -> None:
+    def _report(self, current: bool, backlogged: Sequence[int], now: float) -> None:
         workers, active, standby = self.workers, self.links.active, self.links.standby
-        changed, states = workers.describe(now)
+        changed, states = workers.describe(backlogged, now)
         upward, workers.upward = workers.upward, []
         if active:
             active.outbox += upward

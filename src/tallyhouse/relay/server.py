@@ -125,7 +125,7 @@ class RelayServer:
         if active and active.transport and active.transport.get_write_buffer_size() > UNSENT_BYTES:
             core.step(None, now)
         else:
-            core.step(self._sockets.poll(now), now)
+            core.step(self._sockets.poll(now), now, self._sockets.backlogged)
         self._watching = False
         self.follow()
 

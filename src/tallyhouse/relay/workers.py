@@ -12,7 +12,7 @@ import itertools
 import math
 from array import array
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.msgpack import Decoder, encode
@@ -87,6 +87,7 @@ class Workers:
         self._detector = Detector(size, STALL_S, CROWD_LEAST)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
         self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link
+        self._backlogged: Sequence[int] = ()  # as last described
         self._serial = itertools.count()
         self._doubted_until = -math.inf
         self._looked = math.inf
@@ -146,7 +147,7 @@ class Workers:
             self._doubted_until = now + STALL_S
         self._looked = now
 
-    def describe(self, now: float) -> tuple[bool, bytes]:
+    def describe(self, backlogged: Sequence[int], now: float) -> tuple[bool, bytes]:
         """Each worker's WORKER_STATE, and before that whether a gateway would act on a change in them."""
         top, heard = self.numbers.top, self._detector.heard
         changed, self.kept_bytes = _tasks.describe(
@@ -155,7 +156,12 @@ class Workers:
         if self.kept_bytes > limits.RELAY_KEPT_BYTES:
             largest = int(self._rows["kept_bytes"].argmax())
             self.reject(largest, Overloaded("the relay holds too many results that await outcomes"))
-        return changed, bytes(self._states[: top * link.WORKER_STATE.size])
+        states = self._states[: top * link.WORKER_STATE.size]
+        for number in backlogged:
+            states[(number + 1) * link.WORKER_STATE.size - 1] |= link.BACKLOGGED
+        changed |= backlogged != self._backlogged
+        self._backlogged = backlogged
+        return changed, bytes(states)
 
     def take_offers(self, payload: bytes, count: int, now: float) -> None:
         frames = _tasks.take_offers(payload, count, self._rows, self._tasks, self._boxes, now)

@@ -50,6 +50,7 @@ WELCOMED = 1
 READY = 2  # it has answered its first welcome
 LIVE = 4
 DRAINING = 8
+BACKLOGGED = 16  # it has yet to read its last tasks, and must be given no more
 SILENCE_UNIT_S = 0.01
 
 BUSY_PULSE_S = 0.06  # between a gateway's writes to a link with work in hand
