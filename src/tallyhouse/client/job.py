@@ -39,6 +39,7 @@ from tallyhouse.wire.calls import (
     Taken,
     new_request,
 )
+from tallyhouse.wire.pages import read_all
 
 POLL_S = 20.0
 IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
@@ -235,7 +236,7 @@ class Job:
         def read(page: int) -> Awaitable[bytes]:
             return self._forward(ReadPage(job=self.id, round=round, page=page), bytes)
 
-        return [body async for body in pages.read_all(read)]
+        return [body async for body in read_all(read)]
 
     async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
         if follow:

@@ -15,7 +15,6 @@ from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.rounds.replicated import pages
 from tallyhouse.web import large
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import find, on_job
@@ -24,6 +23,7 @@ from tallyhouse.web.shapes import PAGE
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import FindKey, ReadDetail, ReadPage, ReadSeals, Seals, Submit, new_request
 from tallyhouse.wire.link import decoder
+from tallyhouse.wire.pages import read_all
 
 KEEP_ALIVE_S = 10.0
 DETAIL_BYTES = 8 * limits.MIB  # as stored; JSON takes several times as much
@@ -155,7 +155,7 @@ async def _render_large(x: Exchange, job: JobInfo, order: large.Order) -> None:
         body: bytes = decoder(bytes).decode(await x.ask(Forward(shard=job.shard, call=call, local=True)))
         return body
 
-    await x.render_large(order, pages.read_all(read))
+    await x.render_large(order, read_all(read))
 
 
 async def _page(

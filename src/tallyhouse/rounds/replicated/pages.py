@@ -10,10 +10,9 @@ values itself and checks the hash. With `keep_values`, many values are read from
 - Page 0 says how many there are. It is stored with the seal, and until then a round's pages mean nothing.
 """
 
-import asyncio
 import hashlib
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -31,7 +30,6 @@ from tallyhouse.wire.mesh import job_of, round_key
 PAGE_BYTES = limits.MIB
 MANY_BYTES = 8 * limits.MIB  # of values. With fewer, a round's pages can wait for its seal.
 SEALED_WITHIN_S = 600.0  # of its deadline, or else pages stored earlier would expire too soon
-READ_AT_ONCE = 4  # twice as quick as one, and still leaves a replica's other readers their turns
 
 Stored = tuple[bytes, bytes, float]  # a record's key, body and expiry
 
@@ -75,14 +73,6 @@ def _kept_s(round_: Round) -> float:
     """As long as the seal if its result may need them, and otherwise as long as the contributors."""
     spec = round_.spec
     return min(spec.keep or math.inf, math.inf if spec.aggregate.grows else spec.keep_contributors)
-
-
-async def read_all(read: Callable[[int], Awaitable[bytes]]) -> AsyncIterator[bytes]:
-    """A sealed round's pages from 1, in order."""
-    pages = range(1, int.from_bytes(await read(0)) + 1)
-    for start in range(0, len(pages), READ_AT_ONCE):
-        for body in await asyncio.gather(*map(read, pages[start : start + READ_AT_ONCE])):
-            yield body
 
 
 def with_result(seal: SealRecord, aggregate: Aggregate, pages: list[bytes]) -> SealRecord:
