@@ -238,7 +238,7 @@ class SealedRound:
         seen, since = self.seen, self.at - grace_s(self.seal.deadline) - LIVE_S
         visits = [visit for visits in seen.visits.values() for visit in visits]
         return (
-            bool(seen.troubles(since, self.at))
+            bool(seen.troubles(since, self.at) or seen.relay_troubles(since, self.at))
             or any(since <= at <= self.at for at in seen.elections)
             or not seen.calm(self.at - OUTAGE_GRACE_S - ELECTION_S, self.at)
             or any(

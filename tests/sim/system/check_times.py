@@ -113,6 +113,7 @@ def _reasons_to_wait(seen, plan):
     reasons = [(span.start, span.end) for span in plan.pauses]
     reasons += [(at, at + ELECTION_S) for at in seen.elections]
     reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
+    reasons += [(trouble.start, trouble.end) for trouble in seen.relay_trouble]
     for trouble in seen.trouble:
         outage = not seen.calm(trouble.start, trouble.end)
         reasons.append((trouble.start, trouble.end + OUTAGE_GRACE_S * outage))
@@ -148,10 +149,13 @@ def _surely_live(seen, node, since, at):
         return []
     troubles = [trouble for trouble in seen.troubles(since, at) if trouble.harm in ("loss", "cut")]
     lost = {one for trouble in troubles for one in seen.nodes_of(trouble)}
+    lost |= {trouble.node for trouble in seen.relay_troubles(since, at) if trouble.harm == "loss"}
     live = []
     for worker, visits in seen.visits.items():
         stays = [
-            (v.start, v.end + RECONNECT_S * (v.ended_by == "move")) for v in visits if v.node not in lost
+            (v.start, v.end + RECONNECT_S * (v.ended_by == "move"))
+            for v in visits
+            if not {v.node, v.relay} & lost
         ]
         well = not any(span.start <= at and span.end >= since for span in seen.absences[worker])
         if well and not intervals.gaps(stays, since, at):

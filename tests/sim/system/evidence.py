@@ -1,8 +1,8 @@
 """When the cluster may hold a worker to be gone, by promise 4. It is worked out from the faults alone.
 
 There are two grounds. One is evidence about the worker: it died, froze or was cut off. The other is a grace
-that ran out while the worker had no gateway that the cluster could hear. Nothing else counts: not a slow or
-starved process, not a new leader, and not a time without a majority, which only lengthens the grace.
+that ran out while its gateway or relay was lost. Nothing else counts: not a slow or starved process, not a
+new leader, and not a time without a majority, which only lengthens the grace.
 
 A ground stands until the cluster has surely heard the worker again, since its last news may be old.
 """
@@ -103,10 +103,14 @@ class Evidence:
         """(start, end, cause) of each time in which it was out of the cluster's reach."""
         visits = self._seen.visits[worker]
         for visit, after in zip(visits, [*visits[1:], None], strict=False):
-            for start, end in intervals.within(self._lost(visit.node), visit.start, visit.end):
+            stranded = [(t.start, t.end) for t in self._relay_trouble(visit) if t.harm == "loss"]
+            for start, end in intervals.within(self._lost(visit.node) + stranded, visit.start, visit.end):
                 yield start, end, "loss"
             if visit.end < math.inf:
                 yield visit.end, after.start if after else math.inf, visit.ended_by
+
+    def _relay_trouble(self, visit):
+        return [trouble for trouble in self._seen.relay_trouble if trouble.node == visit.relay]
 
     def _find_gaps(self, worker):
         """Those times, joined where the leader had no time to hear of the worker in between."""
@@ -126,5 +130,6 @@ class Evidence:
                 or (t.harm != "replica" and visit.node in seen.nodes_of(t))
                 or any(visit.node in pair for pair in t.cut)
             ]
+            hurt += [(t.start, t.end) for t in self._relay_trouble(visit)]
             found += intervals.gaps(away + hurt, visit.start, visit.end)
         return found

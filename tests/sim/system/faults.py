@@ -1,6 +1,11 @@
 """Any faults at all, except that only a minority of disks is old, empty or damaged at one time."""
 
+import math
+from functools import partial
+
+from tests.sim.system import relay_faults
 from tests.sim.system.network import RESEND_S
+from tests.sim.system.relay_faults import RelayFaults
 from tests.sim.system.seen import Span, Trouble
 
 LOOK_S = 0.05
@@ -15,7 +20,7 @@ def _harm(parts):
     return "replica" if all(role == "replica" for role, _ in parts) else "loss"
 
 
-class Faults:
+class Faults(RelayFaults):
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
     def __init__(self, world, only):
@@ -24,14 +29,18 @@ class Faults:
         self.active = 0  # faults that are not yet undone
         self._bad = {}  # nodes whose disks are yet to be repaired, and a count of the harm done to each
         self._images = {node: [({}, {})] for node in world.nodes}
-        kinds = [name for name in dir(self) if name.startswith("fault_")]
+        kinds = [name for name in dir(self) if name.startswith("fault_") and "relay" not in name]
         self._kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
         self._kinds += ["fault_mid_seal"] * self.random.randint(0, 2)
+        given = only
         if not only and (draw := self.random.random()) < 0.25:
             only = self._some(GENTLE)
         elif not only and draw < 0.5:
             only = ["no_majority", *(kind.removeprefix("fault_") for kind in self._kinds[:2])]
         self._kinds = [f"fault_{name}" for name in only] or self._kinds
+        if world.relays and not given:
+            more = self._some(relay_faults.KINDS)
+            self._kinds += [f"fault_{name}" for name in more] * max(1, len(self._kinds) // 2 // len(more))
 
     def inject(self):
         nodes, kind = self.world.nodes, self.random.choice(self._kinds)
@@ -118,19 +127,18 @@ class Faults:
                 (self.world.nodes, gateways, self.random.choice([0.1, 0.3])),
             ]
         )
-        ends = self.clock.now + max(wait_s, self.random.uniform(0.5, 2.5))
-        self.world.note(f"    {parts} wait up to {wait_s}")
-
-        def wait(one):
-            seconds = min(wait_s * self.random.uniform(0.5, 1), ends - self.clock.now)
-            if seconds > 0:
-                one.pause(parts, seconds)
-                self.clock.after(seconds + self.random.uniform(0.005, 0.03), wait, one)
-
-        if not any(trouble.harm == "lag" for trouble in self.seen.troubles(self.clock.now, ends)):
+        seconds = max(wait_s, self.random.uniform(0.5, 2.5))
+        if not any(trouble.harm == "lag" for trouble in self.seen.troubles(self.clock.now, math.inf)):
+            self.world.note(f"    {parts} wait up to {wait_s}")
             for one in nodes:
-                wait(one)
-                self._lasting(one, lambda: None, seconds=ends - self.clock.now, harm="lag")
+                self._starve(partial(one.pause, parts), wait_s, seconds)
+                self._lasting(one, lambda: None, seconds=seconds, harm="lag")
+
+    def _starve(self, pause, wait_s, seconds):
+        if seconds > 0:
+            pause(paused_s := min(wait_s * self.random.uniform(0.5, 1), seconds))
+            turn_s = paused_s + self.random.uniform(0.005, 0.03)
+            self.clock.after(turn_s, self._starve, pause, wait_s, seconds - turn_s)
 
     def fault_terminate(self, node):
         """SIGTERM. Its workers are sent away, so its gateways count as lost only once they have exited."""
@@ -147,11 +155,11 @@ class Faults:
 
     def fault_sent_away(self, node):
         """A gateway sends some workers elsewhere, as in rebalancing."""
-        process = node.running.get(("gateway", 0))
-        if process and not process.paused and (gateway := getattr(process, "gateway", None)):
-            slots = sorted(slot for slot in gateway.roster.hellos if gateway.roster.live[slot])
-            for slot in self._some(slots) if slots else ():
-                gateway.connections.move(slot, [], process.time())
+        if gateway := node.gateway():
+            direct = gateway.roster.live & ~gateway.relays.is_relayed[: len(gateway.roster.live)]
+            connections = sorted(connection for connection in gateway.roster.hellos if direct[connection])
+            for connection in self._some(connections) if connections else ():
+                gateway.connections.move(connection, [], node.time())
 
     def fault_failover(self, node):
         if node.leads(1) and not self.active:
@@ -343,7 +351,7 @@ class Faults:
 
     def fault_worker_moves(self, _):
         for worker in self._some(self.world.workers):
-            if worker.end:
+            if worker.end and not worker.end.local:
                 worker.end.reset() if self.random.random() < 0.5 else worker.end.break_off()
 
     def fault_lost_receipts(self, node):

@@ -4,6 +4,7 @@ from collections import Counter, deque
 
 SYN_RETRY_S = 1.0
 RESEND_S = 0.2  # the most that held bytes wait once their path is open again
+LOCAL_S = 0.00005
 CLOSED = None  # in place of bytes
 
 
@@ -14,6 +15,7 @@ class End:
         self.process, self.protocol, self.peer = process, None, None
         self.closed = False
         self.broken = False  # by a fault of the connection itself
+        self.local = False  # both ends are on one machine
         self.splits = False  # what it writes may arrive in pieces
         self.held = deque()  # arrivals behind a partition
         self.written_at = 0.0  # in true time, of the bytes that are being read
@@ -76,7 +78,7 @@ class End:
 
     def _send(self, data):
         network = self._network
-        self._arrival = max(self._arrival, network.clock.now + network.delay())
+        self._arrival = max(self._arrival, network.clock.now + (LOCAL_S if self.local else network.delay()))
         network.clock.at(self._arrival, self.peer._arrive, data, network.clock.now)
 
     def _arrive(self, data, written_at):

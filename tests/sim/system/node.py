@@ -33,6 +33,9 @@ class Machine:
         self.wall = 1.8e9 + random.uniform(-1e5, 1e5)
         world.network.machines[name] = self
 
+    def time(self):
+        return self.origin + self.world.clock.now * self.rate
+
     def new_process(self):
         process = Process(self.world.network, self, self.world.random)
         self.world.processes.append(process)
@@ -95,6 +98,11 @@ class Node(Machine):
 
     def leads(self, group):
         return group in self.apps and self.apps[group].leading is not None
+
+    def gateway(self):
+        """The core of its first gateway, while that runs."""
+        process = self.running.get(("gateway", 0))
+        return getattr(process, "gateway", None) if process and not process.paused else None
 
     def start(self):
         self.powered = True

@@ -134,6 +134,12 @@ class Process(asyncio.AbstractEventLoop):
         end.attach(factory())
         return end, end.protocol
 
+    def add_reader(self, listener, action):
+        listener.on_knock = action
+
+    def remove_reader(self, listener):
+        listener.on_knock = None
+
     def get_debug(self):
         return False
 

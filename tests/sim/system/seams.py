@@ -8,21 +8,26 @@ import random
 import sys
 import time
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
+from tallyhouse.relay import server as relay_server
 from tallyhouse.replica import anchor
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.leading.pace import PACE_S, Pacer
 from tallyhouse.wire import link
+from tallyhouse.wire.mesh import job_of
 from tallyhouse.wire.spans import Spans
 from tests.sim.replica import SimReplica
 
-SHELLS = tuple(f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "wire.link"))
+SHELLS = tuple(
+    f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "relay.", "wire.link")
+)
 SLOTS = 256
 
 here = asyncio.get_running_loop
@@ -109,19 +114,37 @@ class InlineArchive(Archive):
 
 def _gateway(*arguments):
     here().gateway = Gateway(*arguments, size=SLOTS)
+    here().gateway.relays.offer = partial(_offer_to_relays, here().gateway, here().gateway.relays.offer)
     return here().gateway
 
 
+def _offer_to_relays(gateway, offer, given, offers):
+    """Tell each relayed worker's stand-in of its task as that leaves the gateway."""
+    machine = here().machine
+    for seat, place, connection in given[gateway.relays.is_relayed[given["connection"]]].tolist():
+        key, worker = offers[place][1], machine.world.network.machines[gateway.roster.hellos[connection].name]
+        worker.note_issued(job_of(key), key & 0xFFFFFFFF, seat, machine.name)
+    return offer(given, offers)
+
+
+class Listener:
+    def __init__(self, where, shared=False):
+        self.port, self.on_knock = where[1], None
+
+    def fileno(self):
+        return 0
+
+
 class Sockets:
-    """A gateway's worker connections. Bytes gather here even while its process is paused."""
+    """A gateway's or a relay's worker connections. Bytes gather here even while its process is paused."""
 
     busy, backlogged = False, ()
 
-    def __init__(self, where, tls, numbers, opened, closed):
-        self._numbers = numbers
+    def __init__(self, listener, tls, numbers, opened, closed):
+        self._listener, self._numbers = listener, numbers
         self._opened, self._closed, self._process = opened, closed, here()
         self._open, self._waiting, self._watcher = {}, [], None
-        here().network.listen(here(), where[1], self._accept, lambda action, *more: action(*more))
+        here().network.listen(here(), listener.port, self._accept, lambda action, *more: action(*more))
 
     def poll(self, now):
         reads = []
@@ -162,6 +185,8 @@ class Sockets:
 
     def _accept(self):
         self._waiting.append(_Socket(self))
+        if self._listener.on_knock:
+            self._process.call_soon(self._listener.on_knock)
         return self._waiting[-1]
 
 
@@ -213,6 +238,8 @@ def _stand_ins(module):
             yield name, monotonic
         elif value is time:
             yield name, SimpleNamespace(monotonic=monotonic, time=lambda: here().wall_time())
+        elif value is random.Random:
+            yield name, seeded
         elif value is random:
             yield name, SimpleNamespace(Random=seeded, SystemRandom=seeded)
 
@@ -232,7 +259,15 @@ def simulated(ticking=False):
         (replica_shard, "Archive", InlineArchive),
         (replica_shard.Strain, "measure", lambda strain: None),  # it reads the real machine
         (gateway_server, "Sockets", Sockets),
-        (gateway_server, "listen_tcp", lambda where, shared: where),
+        (gateway_server, "listen_tcp", Listener),
+        (relay_server, "listen_tcp", Listener),
+        (relay_server, "Sockets", Sockets),
+        (relay_server, "relay_uses_tls", lambda where: False),
+        (
+            relay_server,
+            "load_profile",
+            lambda nodes: SimpleNamespace(nodes=nodes, token="", tls=lambda: None),
+        ),
         (gateway_server, "Gateway", _gateway),
         (link, "_strangers", {}),  # or the last run's would be left in it
         (link.Link, "__hash__", serial),

@@ -28,7 +28,7 @@ class Profile(NamedTuple):
     version: str | None
 
 
-@dataclass
+@dataclass(eq=False)
 class Assignment:
     """One task, from the moment that it left a gateway, whether or not it arrived."""
 
@@ -44,9 +44,10 @@ class Assignment:
 
 @dataclass
 class Visit:
-    """One connection of a worker, from its welcome."""
+    """A worker's time at one gateway, from its welcome."""
 
     node: str
+    relay: str | None
     start: float
     end: float = math.inf
     ended_by: Literal["move", "reset", "loss"] = "loss"  # "loss" is of the gateway, or of the worker itself
@@ -134,6 +135,7 @@ class Seen:
     expired: list = field(default_factory=list)  # and those that it called expired
     counts: list = field(default_factory=list)  # (time asked, time answered, node, count, age)
     trouble: list[Trouble] = field(default_factory=list)
+    relay_trouble: list[Trouble] = field(default_factory=list)  # each names a relay in place of a node
     halts: list[Halt] = field(default_factory=list)
     elections: list = field(default_factory=list)  # when a shard had a new leader, as it may with no fault
     reboots: list = field(default_factory=list)  # (time, node)
@@ -148,6 +150,9 @@ class Seen:
 
     def troubles(self, start, end):
         return [trouble for trouble in self.trouble if trouble.start <= end and trouble.end >= start]
+
+    def relay_troubles(self, start, end):
+        return [trouble for trouble in self.relay_trouble if trouble.start <= end and trouble.end >= start]
 
     def nodes_of(self, trouble):
         return [trouble.node] if trouble.node else self.nodes

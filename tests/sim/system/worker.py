@@ -2,7 +2,6 @@
 
 import math
 import struct
-from collections import deque
 from functools import partial
 
 from tallyhouse import values
@@ -11,7 +10,7 @@ from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, Dialer, Moved
+from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, Moved
 from tallyhouse.worker.task import Task
 from tests.sim.system.node import Machine
 from tests.sim.system.seen import Assignment, Profile, Sent, Span, Visit, Work
@@ -45,7 +44,9 @@ class Worker(Machine):
         )
         self.core = WorkerCore(hello, self._welcomed)
         profile = {name: node.address for name, node in world.view.nodes.items()}
-        self._dialer = Dialer(profile, random, self.process.time())
+        self._relay = random.choice([*world.relays * 4, None])
+        self._dialer = Dialer(profile, random, self.process.time(), self._relay and self._relay.address)
+        self._on_their_way = []  # tasks that have left a gateway
         self.process.call_soon(self._dial)
 
     def die(self, resets):
@@ -63,16 +64,27 @@ class Worker(Machine):
     def connection_made(self, end):
         self.end, end.splits, self._tap = end, True, Splitter(1 << 30)
         end.peer.on_arrival = lambda: self.seen.heard[self.name].append(self.clock.now)
-        self._on_their_way = deque()
-        end.peer.on_write = partial(self._note_issued, end, self._on_their_way, Splitter(1 << 30))
+        end.local = end.peer.local = self._dialer.dial.node == RELAY
+        if not end.local:
+            end.peer.on_write = partial(self._tap_gateway, end, Splitter(1 << 30))
         self._extra = [self._finished[work] for work in sorted(self.awaited) if not self._core_has(work)]
         end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s))
         self._follow()
 
+    def note_issued(self, job, origin, seat, node):
+        assignment = Assignment(Work(job, origin, seat, self.name), node, self.clock.now)
+        self.seen.assignments[job, origin].append(assignment)
+        self.seen.tally["tasks_through_relays" if self.visit and self.visit.relay else "tasks"] += 1
+        self._on_their_way.append(assignment)
+        if not self.visit or self.visit.node != node:
+            assignment.dropped_at = self.clock.now  # unless it arrives after all
+
+    def unlinked(self, how):
+        """Its relay has lost the gateway, and whatever was on its way from there."""
+        self._end_visit(how)
+
     def connection_lost(self, _):
         self._end_visit()
-        while self.end and self._on_their_way:
-            self._on_their_way.pop().dropped_at = self.clock.now
         self.end = None
         if self.process.alive:
             self.process.call_at(
@@ -86,7 +98,7 @@ class Worker(Machine):
             if kind == wire.OUTCOMES:
                 self._note_outcomes(payload)
             elif kind == wire.TASKS:
-                self._take([self._on_their_way.popleft() for _ in range(count)], started)
+                self._take([self._arrived(payload[n * wire.TICKET_BYTES :]) for n in range(count)], started)
                 if self._greedy:
                     self._grab(payload[: count * wire.TICKET_BYTES], now)
         for task in ended:
@@ -108,16 +120,23 @@ class Worker(Machine):
     def _welcomed(self, welcome):
         self._dialer.welcomed(welcome)
         if not self.visit:
-            self.visit = Visit(welcome.node, self.clock.now)
+            self.visit = Visit(welcome.node, self._relay.name if self.end.local else None, self.clock.now)
             self.seen.visits[self.name].append(self.visit)
 
-    def _end_visit(self):
+    def _end_visit(self, how=None):
         if self.visit:
-            if isinstance(self.core.hangup, Moved):
-                self.visit.ended_by = "move"
-            elif self.end.broken:
-                self.visit.ended_by = "reset"
+            moved = isinstance(self.core.hangup, Moved)
+            self.visit.ended_by = how or ("move" if moved else "reset" if self.end.broken else "loss")
             self.visit.end, self.visit = self.clock.now, None
+        for assignment in self._on_their_way:
+            assignment.dropped_at = min(assignment.dropped_at, self.clock.now)
+
+    def _arrived(self, ticket):
+        work = self._work(ticket)
+        assignment = next(one for one in reversed(self._on_their_way) if one.work == work)
+        self._on_their_way.remove(assignment)
+        assignment.dropped_at = math.inf
+        return assignment
 
     def _work(self, ticket):
         return Work(*struct.unpack_from("<III", ticket), self.name)
@@ -178,15 +197,11 @@ class Worker(Machine):
                 self._extra.append(task)
                 self._note_sent(task)
 
-    def _note_issued(self, end, on_their_way, tap, data):
+    def _tap_gateway(self, end, tap, data):
         for kind, count, payload in tap.feed(data):
             for n in range(count if kind == wire.TASKS else 0):
-                work = self._work(payload[n * wire.TICKET_BYTES :])
-                assignment = Assignment(work, end.peer.process.machine.name, self.clock.now)
-                self.seen.assignments[work.job, work.origin].append(assignment)
-                on_their_way.append(assignment)
-                if end.closed:
-                    assignment.dropped_at = self.clock.now
+                job, origin, seat, _ = self._work(payload[n * wire.TICKET_BYTES :])
+                self.note_issued(job, origin, seat, end.peer.process.machine.name)
 
     def _note_sent(self, task):
         work = self._work(task.ticket)
@@ -217,6 +232,10 @@ class Worker(Machine):
         self._timer, self._timer_at = None, math.inf
         if self.end is None or self.end.closed:
             return
+        if (now := self.process.time()) >= self._dialer.probe_at and self._dialer.probed(
+            PROBE * self._relay.serving, now
+        ):
+            self.core.return_to_relay(now)
         for task in self.core.expire(self.process.time()) if self._expires else ():
             task.note.expired_at = self.clock.now
         if data := self.core.flush(self.process.time()):

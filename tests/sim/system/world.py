@@ -13,6 +13,7 @@ from tests.sim.system.clients import Clients, watch_count
 from tests.sim.system.faults import Faults
 from tests.sim.system.network import Network
 from tests.sim.system.node import Node
+from tests.sim.system.relay import Relay
 from tests.sim.system.seams import simulated
 from tests.sim.system.seen import Seen, Trouble
 from tests.sim.system.worker import Worker
@@ -49,6 +50,8 @@ class World:
         self.seen.tally[f"seeds_{name}"] = 1
         self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
         self.nodes = [Node(self, name, 2 if random.random() < 0.1 else 1) for name in names]
+        self.relays = [Relay(self, f"r{number}") for number in range(random.choice([0] * 5 + [1, 2]))]
+        self.seen.tally["seeds_with_relays"] = int(bool(self.relays))
 
     def note(self, text):
         if self.verbose:
@@ -103,6 +106,7 @@ class World:
             node.start()
             if self.view.groups[0]:
                 node.front.run(watch_count(self, node))
+        self._await("the relays", lambda: all(relay.serving for relay in self.relays))
         for _ in range(self.random.randint(3, 8)):
             self.add_worker()
         self.seen.jobs = {plan.id: plan for plan in self.plan_jobs()}
