@@ -370,3 +370,17 @@ def test_a_seat_that_was_handed_back_is_not_silent_when_its_gateway_is_lost(fail
         bench.elect()
     bench.run(2)
     assert bench.labels() == {"fresh": 1, "unoffered": 1}
+
+
+def test_a_short_freeze_of_the_other_nodes_does_not_use_up_the_grace_of_a_lost_one():
+    bench, slow = waiting_for_one()
+    bench.nodes["a"].kill()
+    for name in "bc":
+        bench.nodes[name].freeze()
+    bench.run(0.6, leaders=False)
+    for name in "bc":
+        bench.nodes[name].recover()
+    bench.run(2)
+    slow.connect("b")
+    bench.run(0.1)
+    assert_it_counts_the_slow_worker(bench, slow)
