@@ -121,10 +121,11 @@ class Faults(RelayFaults):
         gateways = [part for part in node.parts if part[0] == "gateway"]
         nodes, parts, wait_s = self.random.choice(
             [
-                ([node], gateways, self.random.choice([0.1, 0.3, 0.6, 1.2])),
+                ([node], gateways, self.random.choice([0.1, 0.3, 0.6])),
+                ([node], gateways, 1.2),
                 ([node], REPLICA, self.random.choice([0.05, 0.1, 0.3])),
                 ([node], node.parts, 0.1),
-                (self.world.nodes, gateways, self.random.choice([0.1, 0.3])),
+                (self.world.nodes, gateways, self.random.choice([0.1, 0.3, 0.6, 0.6])),
             ]
         )
         seconds = max(wait_s, self.random.uniform(0.5, 2.5))

@@ -33,7 +33,6 @@ from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
-from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT
 from tests.sim.system.promises import Broken
 from tests.sim.system.world import simulate
@@ -153,13 +152,14 @@ def silent_workers_stay_live(judge, detector, connected, live, now):
     return connected.copy()
 
 
-@bug(SeatTable, "evidence", "starve", workload="long")
-def lagging_gateways_seats_are_silent(evidence, table, outlook, *workers):
-    known = evidence(table, outlook, *workers)
-    behind = bitmaps.union(
-        share.running for session, share in table.shares.items() if session in outlook.lagging
-    )
-    return known._replace(doubted=known.doubted & ~behind)
+@bug(Sessions, "judge", "starve", workload="long")
+def lagging_gateways_seats_are_silent(judge, sessions, *arguments):
+    judge(sessions, *arguments)
+    for session in sessions.outlook.lagging:
+        for key, open_round in sessions._rounds.by_key.items():
+            if share := open_round.seats.shares.get(session):
+                share.running, open_round.seats._union = 0, None
+                sessions._rounds.touch([key])
 
 
 @bug(Tending, "_begin_sealing", "duplicates", workload="scarce")
@@ -184,8 +184,8 @@ def no_grace_after_a_lost_gateway(lose, rounds, session, lost_at):
 
 
 @bug(Leases, "close", "sent_away", workload="long")
-def moving_workers_are_silent(close, leases, connection, may_return):
-    close(leases, connection, False)
+def moving_workers_are_silent(close, leases, connection, *_):
+    close(leases, connection, False, False)
 
 
 @bug(Outlook, "expects_workers", "duplicates", workload="long")

@@ -39,6 +39,16 @@ FINDINGS = {
     "wall_clock_is_believed": "early",
 }
 
+# Few seeds catch these.
+RARE = {
+    "no_grace_after_an_outage",
+    "worker_counts_twice",
+    "old_disk_is_trusted",
+    "no_grace_after_a_lost_gateway",
+    "followers_never_relay",
+}
+SLOW = [pytest.mark.slow, pytest.mark.timeout(600)]
+
 
 @pytest.mark.parametrize(
     "seed", [*range(30), *(pytest.param(n, marks=pytest.mark.slow) for n in range(30, 400))]
@@ -47,9 +57,9 @@ def test_no_promise_breaks(seed):
     simulate(seed)
 
 
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.parametrize("name", [pytest.param(name, marks=SLOW * (name in RARE)) for name in BUGS])
 def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
-    findings = (finding for seed in range(100) for finding in BUGS[name].findings(seed))
+    findings = (finding for seed in range(300) for finding in BUGS[name].findings(seed))
     if name in FINDINGS:
         assert any(FINDINGS[name] in text for _, text in findings)
     else:

@@ -24,6 +24,7 @@ class Workload(NamedTuple):
     slots: tuple = (1, 2, 8, 32)
     deadlines_s: tuple = (0.1, 0.3, 0.6, 1.0)
     periods_s: tuple = (None, 0.25, 0.4, 0.7)
+    quorums: tuple = (0.5, 0.7, 0.9, 1.0)
     floors: tuple = (0.1, 0.5, 0.8, 1.0)
     closing_rules: tuple = ("quorum", "quorum", "quorum", "deadline", "decided")
     flaws: tuple = (0, 0.05, 0.3)  # the share of a worker's answers that fail
@@ -50,6 +51,7 @@ WORKLOADS = {
         slots=(1, 2, 8, 8),
         deadlines_s=(4.0, 4.0, 6.0, 6.0, 10.0, 30.0),
         periods_s=(None, None, 1.5),
+        quorums=(0.7, 0.9, 1.0, 1.0),
         floors=(0.1, 0.1, 0.3, 0.5),
         closing_rules=("quorum", "quorum", "quorum", "quorum", "decided"),
         flaws=(0, 0, 0.05),
@@ -72,7 +74,7 @@ def plan_job(random, workload, number, shard, workers, versions):
         fanout=random.choice(fanouts),
         deadline=random.choice(workload.deadlines_s),
         version=random.choice([None, None, "*", versions[-1]]),
-        quorum=random.choice([0.5, 0.7, 0.9, 1.0]),
+        quorum=random.choice(workload.quorums),
         floor=random.choice(workload.floors),
         every=random.choice(workload.periods_s),
         late=random.choice(["auto", "auto", "carry", "carry", "refuse"]),
