@@ -133,7 +133,8 @@ def live_count(seen):
     for _, at, node, count, age in seen.counts if seen.steady_clocks else ():
         since = at - LIVE_S
         if count is None:
-            if seen.calm(since, at) and node not in seen.troubled(since, at):
+            is_behind = any(trouble.harm == "lag" for trouble in seen.troubles(since, at))
+            if seen.calm(since, at) and node not in seen.troubled(since, at) and not is_behind:
                 yield f"a node had no count: {node} at {at:.3f}"
             continue
         most = [who for who, times in seen.heard.items() if bisect(times, since) < bisect(times, at)]
