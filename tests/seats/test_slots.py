@@ -251,3 +251,24 @@ def test_seats_that_wait_only_for_their_round_s_start_stay_where_they_were_dealt
     for _ in range(60):
         bench.hire("a", work_s=0)[0].hang_up()
     assert bench.seals and "withdraw" not in capsys.readouterr().out
+
+
+def test_an_idle_shard_is_not_overloaded_by_the_drift_of_its_gateways_clocks():
+    bench = Bench()
+    bench.hire("abc", work_s=0)
+    for _ in range(60):
+        for node in bench.nodes.values():
+            node.gateway.session(1).clock.offset -= 0.01
+        bench.run(0.5)
+    assert not bench.shards[1].leader.overload.is_on
+    bench.submit()
+    bench.run(0.5)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
+def test_a_gateway_that_has_just_started_is_not_behind_in_its_count():
+    bench = Bench()
+    bench.nodes["a"].kill()
+    bench.restart("a")
+    bench.hire("a")
+    assert bench.nodes["a"].gateway.census(bench.now).age < 0.1

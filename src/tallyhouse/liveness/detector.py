@@ -5,6 +5,8 @@ silence is given a few beats. Many silences at once confirm each other, and are 
 provided that someone else is heard meanwhile: a gateway that hears nobody suspects its own network.
 """
 
+import math
+
 import numpy as np
 
 from tallyhouse.liveness import _detector
@@ -31,7 +33,8 @@ class Detector:
         self.margin = FIRST_MARGIN_S
         self._gaps = bytearray()  # doubles: the late beats since the margin was last learned
         self.current_at = 0.0  # the last verdict that rested on recent frames only
-        self._looked = self._unsure_until = self._blind_until = self._heard_any = 0.0
+        self._looked = math.inf  # the time before the first look is no stall
+        self._unsure_until = self._blind_until = self._heard_any = 0.0
 
     def hear(self, connections: Column | bytes, now: float) -> None:
         """The connections' numbers have 64 bits."""

@@ -36,6 +36,7 @@ from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Update, job_o
 from tallyhouse.wire.worker import RECONNECT_S
 
 RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
+IDLE_UPDATE_S = 2.0
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
 
@@ -128,9 +129,12 @@ class Leader:
             reply(NotLeader("the shard's leader changed"))
 
     def updates(self, clock: float) -> list[tuple[Name, Update]]:
-        """While rounds are open each gateway gets one now and then, since it dates its reports by them."""
+        """Each gateway gets one now and then, since it dates its reports by them.
+
+        One whose clock had drifted would seem to lag, and lag keeps inputs from starting.
+        """
         self._grants.give(self.sessions, sum(len(report.blobs) for _, report in self._reports), clock)
-        stale_at = clock - IDLE_BEAT_S if self.rounds.by_key else -math.inf
+        stale_at = clock - (IDLE_BEAT_S if self.rounds.by_key or self._admission.has_jobs else IDLE_UPDATE_S)
         due = [session for session in self.sessions if session.update or session.updated_at < stale_at]
         updates = [(session.name, session.take_update(clock)) for session in due]
         pace = self._pacer.pace(clock) if updates else 0.0
