@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -13,11 +14,14 @@ from msgspec.structs import replace
 
 import tallyhouse as th
 from tallyhouse import limits
-from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.config.profile import Profile, load_profile, write_profile
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
+from tallyhouse.relay.links import Link
+from tallyhouse.relay.server import RelayServer
 from tallyhouse.wire.frames import HEADER, Splitter, frame
 from tallyhouse.wire.worker import HELLO, NUMBERS, REJECT, Hello
+from tallyhouse.worker.dialer import Dial
 from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually, script, serving
 
@@ -191,6 +195,16 @@ def test_a_relay_that_cannot_serve_safely_ends_and_says_why(cluster, relay, tmp_
     assert Path(file).read_text() == "precious"
     assert "needs the role worker" in run_relay(cluster.profile("reader"), relay.where + "2")
     assert relay.metric("linked")
+
+
+def test_a_token_is_not_sent_in_the_clear_to_a_machine_that_only_a_node_names(path):
+    async def dial_elsewhere():
+        server = RelayServer(Profile(cluster="c", token="t", nodes={"a": "127.0.0.1:1"}), str(path))
+        elsewhere = Link(Dial("b", "127.1", 1, 0, 1), 0, [])  # this machine, but not by its looks
+        with closing(server), pytest.raises(th.Unavailable, match="does not set `tls`"):
+            await server.open_link(elsewhere, asyncio.Protocol())
+
+    asyncio.run(dial_elsewhere())
 
 
 def test_both_sides_of_a_relay_can_use_tls(tmp_path):

@@ -158,6 +158,8 @@ class Links:
         self._redial(Unavailable("the standby has become the active link"), now)
 
     def _redial(self, why: TallyhouseError, now: float) -> None:
+        if self.active and not isinstance(why, Unavailable):  # no refusal is final while a link works
+            why = Unavailable(str(why))
         try:
             self.dialer.failed(why, now)
         except TallyhouseError as refusal:

@@ -58,7 +58,7 @@ class LinkSocket(asyncio.Protocol):
         except ssl.SSLCertVerificationError as error:
             why = f"the certificate of node {link.dial.node!r} is not trusted: {error.verify_message}"
             server.link_lost(link, Unauthorized(why))
-        except OSError as error:
+        except (OSError, Unavailable) as error:
             server.link_lost(link, Unavailable(str(error) or "no answer"))
         else:
             server.follow()
@@ -81,7 +81,7 @@ class RelayServer:
         hello = LinkHello(protocol=RELAY_PROTOCOL, token=profile.token, name=socket.gethostname())
         self.core = Relay(profile.nodes, hello, Random(), monotonic())
         self.stopping = asyncio.Event()  # also set when the cluster has refused this relay for good
-        self._source, self._node_tls = source, profile.tls()
+        self._source, self._profile = source, profile
         self._loop = asyncio.get_running_loop()
         self._listener = _listen(listen)
         workers = self.core.workers
@@ -130,7 +130,9 @@ class RelayServer:
         self.follow()
 
     async def open_link(self, link: Link, protocol: asyncio.Protocol) -> asyncio.Transport:
-        sock, tls = await connect(self._loop, link.dial), self._node_tls
+        if not self._profile.may_dial(f"[{link.dial.host}]:{link.dial.port}"):
+            raise Unavailable(f"{link.dial.host} is another machine, and the profile does not set `tls`")
+        sock, tls = await connect(self._loop, link.dial), self._profile.tls()
         transport, _ = await self._loop.create_connection(
             lambda: protocol, sock=sock, ssl=tls, server_hostname=link.dial.host if tls else None
         )
@@ -183,8 +185,9 @@ class RelayServer:
         if link.node or monotonic() - self._complained_at > COMPLAINT_GAP_S:
             self._complained_at = monotonic()
             log.warning("gave up its link to node %r: %s", link.dial.node, why)
-            with suppress(TallyhouseError):  # when all nodes have moved, only a new profile can find them
-                self.core.links.dialer.profile = load_profile(self._source).nodes
+        with suppress(TallyhouseError):  # nodes that have all moved, or have a new CA, need a new profile
+            self._profile = load_profile(self._source)
+            self.core.links.dialer.profile = self._profile.nodes
         if self.core.links.refusal:
             self.stopping.set()
 
