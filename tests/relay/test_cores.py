@@ -6,6 +6,7 @@ import pytest
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, Unauthorized
 from tallyhouse.model.outcome import Code
+from tallyhouse.wire.spans import Spans
 from tallyhouse.worker import results
 from tallyhouse.worker.dialer import Moved
 from tests.relay.bench import Machine
@@ -306,3 +307,14 @@ def test_a_draining_relay_spreads_its_workers_moves_and_keeps_their_seats_owed()
     assert all(isinstance(worker.hangup, Moved) for worker in workers)
     machine.run(0.02)
     assert node.seats(1, "unsure") == EVERY_SEAT
+
+
+def test_a_task_on_its_way_to_a_worker_that_the_relay_sends_away_is_dealt_again():
+    machine = Machine()
+    machine.frozen.add("relay")
+    machine.ask(1, 4, wait_s=0.02)
+    machine.relay.workers.move(1)
+    machine.relay.step(Spans.of([]), machine.now)
+    machine._serve_links()
+    machine.run(0.02)
+    assert len(machine.active.seats(1, "returned")) == 1

@@ -54,11 +54,10 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         REQUIRE(is_within(span, connections, data.len));
         size_t at = span.start;
         const char *fault = NULL;
-        while (AT(between_frames, uint8_t, span.connection) && !fault && span.stop - at >= sizeof(Header)) {
-            Header header = *(Header *)((char *)data.buf + at);
-            char *payload = (char *)data.buf + at + sizeof header;
-            if (header.size > most_bytes || header.size > span.stop - at - sizeof header) break;
-            at += sizeof header + header.size;
+        Header header;
+        char *payload;
+        while (AT(between_frames, uint8_t, span.connection) && !fault &&
+               (payload = next_frame(data, &at, span.stop, most_bytes, &header))) {
             AT(done, uint16_t, span.connection) = header.count;
             if (header.kind == NUMBERS) fault = take_rows(&sent, span.connection, payload, header.size, -1);
             else if (header.kind == VALUES)
@@ -69,12 +68,8 @@ static PyObject *parse(PyObject *module, PyObject *args) {
             } else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
         }
         if (at > span.start) append(&heard, &(Py_ssize_t){span.connection}, sizeof(Py_ssize_t));
-        if (fault) {
-            OWNED connection = PyLong_FromLong(span.connection);
-            OWNED text = PyUnicode_FromString(fault);
-            if (!connection || !text || PyDict_SetItem(faults, connection, text)) return NULL;
-        } else
-            add_span(&rests, span.connection, at, span.stop);
+        if (!fault) add_span(&rests, span.connection, at, span.stop);
+        else if (note_fault(faults, span.connection, fault)) return NULL;
     }
     return Py_BuildValue("y#y#Oy#O", BYTES(heard), BYTES(sent), blobs, BYTES(rests), faults);
 }

@@ -114,11 +114,10 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         REQUIRE(link < COUNT(links, Link));
         AT(links, Link, link).arrived = now;
         const char *fault = NULL;
-        while (link && AT(between_frames, uint8_t, span.connection) && !fault && span.stop - at >= sizeof(Header)) {
-            Header header = *(Header *)((char *)data.buf + at);
-            char *payload = (char *)data.buf + at + sizeof header;
-            if (header.size > FRAME_BYTES || header.size > span.stop - at - sizeof header) break;
-            at += sizeof header + header.size;
+        Header header;
+        char *payload;
+        while (link && AT(between_frames, uint8_t, span.connection) && !fault &&
+               (payload = next_frame(data, &at, span.stop, FRAME_BYTES, &header))) {
             if (header.kind == STATE)
                 fault = take_state(&intake, &AT(links, Link, link), &AT(members, Members, link), header, payload);
             else if (header.kind == ROWS)
@@ -128,12 +127,8 @@ static PyObject *parse(PyObject *module, PyObject *args) {
                 if (!other || PyList_Append(others, other)) return NULL;
             }
         }
-        if (fault) {
-            OWNED connection = PyLong_FromLong(span.connection);
-            OWNED text = PyUnicode_FromString(fault);
-            if (!connection || !text || PyDict_SetItem(faults, connection, text)) return NULL;
-        } else
-            add_span(&rests, span.connection, at, span.stop);
+        if (!fault) add_span(&rests, span.connection, at, span.stop);
+        else if (note_fault(faults, span.connection, fault)) return NULL;
     }
     return Py_BuildValue("y#OOy#ON", BYTES(sent), blobs, others, BYTES(rests), faults,
                          PyBool_FromLong(intake.has_news));

@@ -62,7 +62,7 @@ class Gateway:
         self.outbox = Outbox(roster, tickets, relays)
         self.connections = Connections(node, roster, self.leases, self.outbox, relays, tickets, authorize)
         self.rebalancer = Rebalancer(node, roster, self.connections, relays, rng)
-        self._joins = Joins(relays, roster, self.connections)
+        self._joins = Joins(relays, roster, self.leases, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
         self._dispatch = Dispatch(roster, self.leases, self.outbox)
         self._intake = Intake(

@@ -8,9 +8,12 @@ import itertools
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway.connections import Connections
+from tallyhouse.gateway.leases import Leases
 from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.wire import relay as wire
@@ -26,8 +29,8 @@ class _Join(NamedTuple):
 
 
 class Joins:
-    def __init__(self, relays: Relays, roster: Roster, connections: Connections) -> None:
-        self._relays, self._roster, self._connections = relays, roster, connections
+    def __init__(self, relays: Relays, roster: Roster, leases: Leases, connections: Connections) -> None:
+        self._relays, self._roster, self._leases, self._connections = relays, roster, leases, connections
         self._queue: dict[tuple[int, int], _Join] = {}  # by the link's connection and the relay's number
         self._queued_bytes = 0
 
@@ -83,6 +86,8 @@ class Joins:
         self._pop(connection, number)
         if member := self._relays.member(connection, number):
             self._roster.moving[member] = may_return
+            if may_return:  # the relay drops the tasks that were on their way
+                self._leases.doubt_delivery(np.array([member]), self._relays.acknowledged(connection))
             self._connections.close(member, may_return)
 
     def _pop(self, connection: int, number: int) -> _Join | None:

@@ -16,3 +16,19 @@ typedef struct PACKED { Row row; uint32_t sender; } Sent; /* a row, and the conn
 static inline void add_header(Buffer *data, size_t size, uint16_t kind, uint16_t count) {
     append(data, &(Header){size, kind, count}, sizeof(Header));
 }
+
+/* The payload of the frame at `*at`, which is moved past it. NULL if the frame is cut short by `stop`, or too long. */
+static inline char *next_frame(Py_buffer data, size_t *at, size_t stop, size_t most_bytes, Header *header) {
+    if (stop - *at < sizeof *header) return NULL;
+    *header = *(Header *)((char *)data.buf + *at);
+    if (header->size > most_bytes || header->size > stop - *at - sizeof *header) return NULL;
+    *at += sizeof *header + header->size;
+    return (char *)data.buf + *at - header->size;
+}
+
+/* Notes in a dict what was wrong with a connection's frame. Returns -1 with an exception. */
+static inline int note_fault(PyObject *faults, size_t connection, const char *fault) {
+    OWNED key = PyLong_FromSize_t(connection);
+    OWNED text = PyUnicode_FromString(fault);
+    return key && text ? PyDict_SetItem(faults, key, text) : -1;
+}
