@@ -134,6 +134,16 @@ def test_a_seat_whose_task_was_lost_with_its_link_is_given_back():
     assert node.live() == 0
 
 
+def test_a_seat_whose_task_is_stuck_at_a_frozen_relay_is_given_back_before_its_grace_is_over():
+    machine = Machine()
+    machine.ask(1, 4, deadline=30, wait_s=0.2)
+    node = machine.active
+    machine.frozen.add("relay")
+    assert not machine.ask(2, 4, deadline=30, wait_s=1.5)
+    assert (node.seats(1, "unsure"), node.seats(1, "returned")) == (EVERY_SEAT, [])
+    assert (node.seats(2, "offered"), node.seats(2, "returned")) == ([], EVERY_SEAT)
+
+
 def test_a_cancelled_task_is_not_held_after_a_switch():
     machine = Machine()
     tasks, old, new = machine.ask(1, 4), machine.active, machine.standby

@@ -18,7 +18,7 @@ from tests.rounds.bench import spec_of
 FANOUT = 12
 ALL = bitmaps.every(FANOUT)
 seats = st.integers(0, ALL)
-evidence = st.builds(Evidence, st.just(ALL), *[seats] * 8, st.integers(0, 14), st.integers(-2, 14))
+evidence = st.builds(Evidence, st.just(ALL), *[seats] * 8, st.integers(0, 14), st.integers(-2, 14), seats)
 quick = settings(max_examples=300, derandomize=True, deadline=None)
 
 

@@ -62,6 +62,47 @@ def test_a_task_that_was_lost_with_a_connection_is_not_owed_for_ever():
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
 
 
+@pytest.mark.parametrize("node", "ab")
+def test_a_task_that_a_thawed_gateway_wrote_to_an_abandoned_connection_is_dealt_again(node):
+    bench = Bench(deadline=30)
+    [left], _ = bench.hire("a", work_s=0), bench.hire("bc", work_s=0)
+    stalled, abandoned = bench.nodes["a"], left.connection
+    stalled.freeze()
+    bench.submit()
+    bench.run(1.2)
+    left.core.disconnect()
+    left.node = None
+    stalled.recover()
+    bench.run(0.005)  # it reads the worker's last beats before it reads the end of its connection
+    stalled.closed.append(abandoned)
+    bench.run(0.2)
+    left.connect(node)
+    bench.run(4)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
+@pytest.mark.parametrize("failovers", [0, 1])
+def test_a_scarce_worker_is_not_spent_on_a_seat_that_another_may_bring_back(failovers):
+    bench = Bench(deadline=30)
+    pair, _ = bench.hire("aa"), bench.hire("b", work_s=0)
+    bench.nodes["a"].lag()
+    bench.submit()
+    bench.nodes["a"].kill()
+    holder, spare = sorted(pair, key=lambda worker: worker.tasks[0].seat)
+    spare.core.tasks.clear()  # its task was lost with the gateway
+    spare.core.running = 0
+    for _ in range(failovers):
+        bench.elect()
+    spare.connect("c")
+    bench.run(0.5)
+    holder.connect("b")
+    bench.run(4)
+    for worker in holder, spare:
+        worker.answer()
+        bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
 def test_a_seat_that_is_brought_to_a_gateway_before_its_first_session_is_owed():
     bench, slow = waiting_for_one()
     bench.nodes["a"].kill()

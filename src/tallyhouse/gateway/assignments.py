@@ -4,7 +4,8 @@ A **hold** is a worker's id, its lease and a seat. No hold says whether its work
 the lease whenever the round is reported, so the report is always the whole truth as this gateway knows it.
 
 - A worker that has had a seat in a round keeps its hold until the round is forgotten, and so is never given
-  another. When it lets the seat go, its hold only loses its lease.
+  another. When it lets the seat go, its hold only loses its lease. A task that may never have arrived is
+  the exception.
 - A hold does not depend on the gateway having heard of its round. A worker may bring one from elsewhere.
 - A worker and a seat make at most one hold, however often the worker names it.
 """
@@ -31,6 +32,7 @@ UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leade
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
 NO_SEAT = -1  # in the hold of a worker that answered through another gateway
+NO_WORKER = 0  # in a hold whose task was taken back
 
 
 def _no_rows() -> Column:
@@ -189,12 +191,15 @@ class SeatAssignments:
             round_.return_unless_held(seat)
 
     def take_back(self, leases: Column, since: float) -> None:
-        """Tasks sent under these leases after that time may be lost, so their seats are dealt again."""
+        """Tasks sent under these leases after that time may be lost, so their seats are dealt again.
+
+        Their workers may be given seats too. One whose task did arrive says so when it connects again.
+        """
         for round_ in self._rounds.values():
             if round_.gives and round_.gives[-1][0] > since:
                 first = next(row for sent, row in round_.gives if sent > since)
                 rows = first + true_at(np.isin(round_.leases[first:], leases))
-                round_.leases[rows] = NO_LEASE
+                round_.leases[rows], round_.workers[rows] = NO_LEASE, NO_WORKER
                 for seat in round_.seats[rows].tolist():
                     round_.return_unless_held(seat)
                 round_.note_change()

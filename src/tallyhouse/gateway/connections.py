@@ -23,6 +23,7 @@ from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
 LINK_SILENT_S = 10.0  # the same for a relay, before its workers are closed one by one
+LINK_STUCK_S = 1.0  # of a relay's silence, after which its workers may leave without their latest tasks
 LINK_MOVE_S = 2.0  # for a relay to leave once it is told to
 PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut short
 
@@ -52,6 +53,7 @@ class Connections:
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._identities: dict[int, bytes] = {}
         self._moved_links: dict[int, float] = {}  # when each was told to move
+        self._stuck_links: set[int] = set()
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
 
     def connect(self, connection: int, now: float) -> None:
@@ -164,6 +166,9 @@ class Connections:
             self.reject(connection, Overloaded("too many of this worker's results await outcomes"))
 
     def _tend_links(self, now: float) -> None:
+        were_stuck, self._stuck_links = self._stuck_links, set(self._relays.silent_links(now - LINK_STUCK_S))
+        for connection in sorted(self._stuck_links - were_stuck):
+            self._doubt_delivery(connection)
         for connection in self._relays.silent_links(now - LINK_SILENT_S):
             self.reject(connection, Unavailable("nothing was heard for too long"))
         for connection, told in list(self._moved_links.items()):
@@ -187,11 +192,14 @@ class Connections:
         self._trust(connection)
         self._welcome_link(connection)
 
+    def _doubt_delivery(self, link: int) -> None:
+        self._leases.doubt_delivery(self._relays.members(link), self._relays.acknowledged(link))
+
     def _close_link(self, connection: int) -> None:
         members = self._relays.members(connection)
         self._leases.lose_relay(members, self._relays.lost_since(connection))
         if self._moved_links.pop(connection, None) is None:  # or else its last task came before its MOVE
-            self._leases.doubt_delivery(members, self._relays.acknowledged(connection))
+            self._doubt_delivery(connection)
         self._roster.moving[members] = self._roster.live[members]  # most likely, the relay has changed link
         for member in members.tolist():
             self.close(member)

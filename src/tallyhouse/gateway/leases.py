@@ -92,6 +92,11 @@ class Leases:
         if len(connections):
             self.undelivered.append((self.of_connection[connections], since))
 
+    def doubt_closed(self, since: float) -> None:
+        """The same for the leases that have closed since the last review."""
+        if self._just_closed:
+            self.undelivered.append((np.array(self._just_closed), since))
+
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
         top = slice(self._roster.top)

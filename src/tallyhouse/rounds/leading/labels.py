@@ -37,6 +37,7 @@ class Evidence(NamedTuple):
     spent: Bitmap = 0  # has had all of its attempts
     candidates: int = 0  # live, matching, unbenched workers with no seat in the round
     absentees: int = 0  # at most so many more such workers may be reconnecting
+    unclaimed: Bitmap = 0  # a lost gateway may have given it to a worker that has yet to come back with it
 
 
 class Labels(NamedTuple):
@@ -67,6 +68,11 @@ def label(evidence: Evidence) -> Labels:
     rest &= ~unknown
 
     needs_worker = rest & (vacant | evidence.queued)
+    # A seat with two workers uses up both, so it is dealt again at once only if one can be spared.
+    unclaimed = needs_worker & evidence.unclaimed
+    if evidence.candidates < needs_worker.bit_count() + unclaimed.bit_count():
+        unknown, needs_worker, rest = unknown | unclaimed, needs_worker & ~unclaimed, rest & ~unclaimed
+
     waiting = lowest(needs_worker & evidence.queued, evidence.candidates)
     waiting |= lowest(needs_worker & vacant, evidence.candidates - waiting.bit_count())
     unknown |= lowest(needs_worker & ~waiting, evidence.absentees)

@@ -192,16 +192,18 @@ class SeatTable:
             doubted |= bitmaps.union(
                 share.running | share.queued for share in self._shares_in(outlook, lagging=True)
             )
+        in_doubt = self.seats if outlook.outage else 0
         if self._doubts:
             self._doubts = [(until, seats) for until, seats in self._doubts if outlook.horizon < until]
-            doubted |= offered & ~union.queued & bitmaps.union(seats for _, seats in self._doubts)
-        if outlook.outage:
-            doubted |= offered & ~union.queued
+            in_doubt |= bitmaps.union(seats for _, seats in self._doubts)
+        in_doubt &= ~union.queued
+        doubted |= in_doubt & offered
+        unclaimed = in_doubt & ~(offered | self._unsent)
         if outlook.taking_over:
             doubted |= self.seats & ~(self._unsent | union.queued)
         return Evidence(
             self.seats, self.fresh, self.failed, self.retried, running, doubted, union.queued, offered,
-            self.spent, candidates, absentees,
+            self.spent, candidates, absentees, unclaimed,
         )  # fmt: skip
 
     def zones(self) -> dict[str, Bitmap]:
