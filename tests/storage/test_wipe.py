@@ -2,13 +2,18 @@
 
 import contextlib
 import math
+import os
+import shutil
 import sqlite3
+import subprocess
+import sys
 from random import Random
 
 import pytest
 
 from tallyhouse.storage import history_file, history_wipe
 from tallyhouse.storage.history import History, Record
+from tallyhouse.storage.history_wipe import PAGE_BYTES
 from tallyhouse.wire.history import DROP, Lookup
 
 SECRET = b"SECRET"
@@ -93,4 +98,88 @@ def test_an_order_for_part_of_a_job_starts_no_wipe(writer):
     assert not writer.history.write(writer.now)
     writer.drop()
     assert writer.history.write(writer.now)
+    writer.history.close()
+
+
+def assert_no_row_is_wrong(writer):
+    """A row may be missing only if the history knows that it has a gap."""
+    for key, body in writer.kept.items():
+        [row] = writer.history.answer(Lookup([key], 1)).rows or [None]
+        assert row.body == body if row else writer.history.gaps()
+
+
+@pytest.mark.parametrize("writer", [5], indirect=True)
+def test_a_crash_between_any_two_writes_of_a_wipe_damages_nothing(writer, tmp_path, monkeypatch):
+    images, pwrite = [], os.pwrite
+
+    def write_half_then_all(descriptor, data, offset):
+        pwrite(descriptor, data[: len(data) // 2], offset)
+        images.append(None)
+        if len(images) % 25 == 0:
+            images[-1] = (
+                shutil.copytree(tmp_path / "shard", tmp_path / f"image-{len(images)}"),
+                {**writer.kept},
+            )
+        return pwrite(descriptor, data, offset)
+
+    for _ in range(15):
+        writer.step([1, 2, 3])
+    writer.drop()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwrite", write_half_then_all)
+        while writer.step([2, 3]):
+            pass
+    writer.history.close()
+    assert len(images) > 50
+    for folder, kept in filter(None, images):
+        restarted = Writer(folder, 0)
+        restarted.kept = kept
+        while restarted.history.write(writer.now):
+            pass
+        assert not restarted.history.damage
+        restarted.check()
+
+
+@pytest.mark.parametrize("writer", [6], indirect=True)
+@pytest.mark.parametrize("layout", ["page_size = 4096", "page_size = 1024", "auto_vacuum = NONE"])
+def test_a_file_that_was_rebuilt_with_another_layout_is_copied_and_never_wiped(writer, tmp_path, layout):
+    for _ in range(15):
+        writer.step([1, 2, 3])
+    writer.history.close()
+    with contextlib.closing(sqlite3.connect(tmp_path / "shard" / "history.sqlite")) as db:
+        db.executescript(f"PRAGMA journal_mode = DELETE; PRAGMA {layout}; VACUUM")
+    writer.drop()
+    while writer.history.write(writer.now) or writer.history.salvage():
+        pass
+    assert not writer.history.gaps()
+    writer.check()
+
+
+@pytest.mark.parametrize("writer", [7], indirect=True)
+def test_no_other_process_can_read_the_file_during_a_wipe(writer, tmp_path):
+    writer.step([1, 2, 3])
+    writer.drop()
+    for _ in range(2):
+        writer.step([2, 3])
+    read = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=0).execute('SELECT * FROM state')"
+    command = [sys.executable, "-c", read, tmp_path / "shard" / "history.sqlite"]
+    assert "database is locked" in subprocess.run(command, capture_output=True, text=True).stderr
+    writer.history.close()
+
+
+@pytest.mark.parametrize("writer", range(8, 14), indirect=True)
+def test_wiping_pages_whose_headers_have_rotted_changes_no_answer(writer, tmp_path):
+    for _ in range(6):
+        writer.step([1, 2, 3])
+    writer.history.close()
+    path, random = tmp_path / "shard" / "history.sqlite", Random(writer.history.head + len(writer.kept))
+    data = bytearray(path.read_bytes())
+    trees = [at for at in range(2 * PAGE_BYTES, len(data), PAGE_BYTES) if data[at] in (2, 5, 10, 13)]
+    for page in random.sample(trees, 3):
+        data[page + random.randrange(1, 7)] ^= 1 << random.randrange(8)
+    path.write_bytes(data)
+    writer.drop()
+    while writer.history.write(writer.now):
+        pass
+    assert_no_row_is_wrong(writer)
     writer.history.close()

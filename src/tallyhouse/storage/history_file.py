@@ -25,6 +25,7 @@ PAGE_ROWS = 256
 BATCH_ROWS = 32  # in one statement, since each hands the interpreter to another thread and back
 
 _CHECKPOINTS = "wal_autocheckpoint = 4096"
+_FULL_VACUUM = 1  # as SQLite reports the setting below, which gives the file its pointer maps
 _SETTINGS = (
     "locking_mode = EXCLUSIVE",  # no shared-memory file, whose mapping would fault on a full disk
     f"page_size = {PAGE_BYTES}",
@@ -137,10 +138,14 @@ class HistoryFile:
 
     def wipe_some(self) -> None:
         """Empty the WAL, and take the next step of the wipe. Everything must have been committed."""
+        if self._run("SELECT * FROM pragma_page_size, pragma_auto_vacuum") != [(PAGE_BYTES, _FULL_VACUUM)]:
+            raise Damaged("it was rebuilt with another layout of pages")  # which a wipe would misread
         suspects = self._wiper.suspects_in_wal()
         self._run("COMMIT")
         self._run("PRAGMA wal_autocheckpoint = 0")  # so that the next step sees every page written until then
-        self._run("PRAGMA wal_checkpoint(TRUNCATE)")
+        ((is_busy, _, _),) = self._run("PRAGMA wal_checkpoint(TRUNCATE)")
+        if is_busy:
+            raise OSError("the WAL could not be emptied")
         self.state.unwiped = not self._wiper.step(suspects)
         self.forget_cache()
         self._run("BEGIN")
