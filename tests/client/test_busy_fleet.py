@@ -5,10 +5,12 @@ import contextlib
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 import tallyhouse as th
+from tests.client.conftest import Crew
 from tests.worker.hosts import eventually
 
 MORTAL = """
@@ -50,6 +52,34 @@ def test_submits_wait_for_busy_slots_with_their_deadlines_not_running_and_outlas
     with pytest.raises(th.JobClosed):
         job.submit(200)
     assert [(seal.status, seal.fresh) for seal in job.seals()] == [("complete", 3)] * 200
+
+
+def test_a_slow_judge_with_few_slots_is_on_every_panel(crew):
+    crew.hire(lambda task, number: asyncio.sleep(0.01, 8), 2)
+    crew.hire(lambda task, number: asyncio.sleep(0.2, 2), 1, slots=4)
+    job = crew.job(th.Stats(), fanout=3, quorum=0.9, deadline=30)
+    assert [seal.value.mean for seal in job.map({str(n): n for n in range(60)}, window=22)] == [6] * 60
+
+
+def test_many_drivers_backlogs_get_full_quorums_and_spoil_neither_the_count_nor_another_job(
+    shared, client, crew, request
+):
+    bystanders = Crew(shared, client)
+    request.addfinalizer(bystanders.dismiss)
+    bystanders.hire(lambda task, number: 1, 3)
+    crew.hire(lambda task, number: asyncio.sleep(0.2, 1), 20, slots=4)
+    other = bystanders.job(th.Sum(), fanout=3, quorum=1, deadline=5)
+    jobs = [crew.job(th.Sum(), fanout=5, quorum=1, deadline=120) for _ in range(40)]
+
+    def drive(job):
+        return [seal.fresh for seal in job.map({str(n): n for n in range(8)})]
+
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        drivers = [pool.submit(drive, job) for job in jobs]
+        while wait(drivers, timeout=0.2).not_done:
+            assert other.submit(0).result(30).value == 3
+            assert client.live(handler=crew.handler).count in (20, None)
+    assert [driver.result() for driver in drivers] == [[5] * 8] * len(jobs)
 
 
 def test_a_failed_seat_goes_to_another_worker(crew):
