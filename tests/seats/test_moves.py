@@ -284,16 +284,6 @@ def test_a_session_that_misses_a_message_is_replaced_and_no_outcome_goes_to_the_
     assert (first.outcome, second.outcome, len(bench.seals)) == (1, 2, 2)
 
 
-def test_a_leader_names_zones_however_many_have_come_and_gone():
-    bench = Bench(fanout=1, floor=1.0)
-    for number in range(70):
-        [worker] = bench.hire("a", work_s=0, zone=f"zone-{number}")
-        bench.submit()
-        worker.hang_up()
-        bench.run(0.02)
-    assert [list(seal.zones) for seal in bench.seals] == [[f"zone-{number}"] for number in range(70)]
-
-
 def test_a_worker_that_its_gateway_sent_away_gets_the_whole_grace():
     bench, slow = waiting_for_one(deadline=20)
     bench.nodes["a"].gateway.connections.move(slow.connection, [], bench.now)

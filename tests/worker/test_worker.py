@@ -97,17 +97,20 @@ def test_cancelled_and_expired_tasks_are_stopped(gateway):
 
 @pytest.mark.parametrize("kind", ["thread", "coroutine"])
 def test_a_slot_is_free_only_once_its_code_has_stopped(gateway, kind):
-    free, entered = threading.Event(), []
+    free, entered, was_cancelled = threading.Event(), [], []
 
     def thread(task):
         entered.append(task.round)
-        return int(free.wait())
+        free.wait()
+        was_cancelled.append(task.cancelled)
+        return 1
 
     async def coroutine(task):
         entered.append(task.round)
         while not free.is_set():
             with suppress(asyncio.CancelledError):
                 await asyncio.sleep(0.01)
+        was_cancelled.append(task.cancelled)
         return 1
 
     worker = worker_of(gateway, thread if kind == "thread" else coroutine, slots=1)
@@ -122,7 +125,7 @@ def test_a_slot_is_free_only_once_its_code_has_stopped(gateway, kind):
         assert (gateway.row()[:2], entered) == ((2, wire.HELD), [1])
         free.set()
         assert gateway.row() == (2, values.INT, 2)
-        assert gateway.frame()[1] == 2
+        assert (gateway.frame()[1], was_cancelled) == (2, [True])
 
 
 def test_an_isolated_handler_inherits_start_up_state_and_survives_crashes(gateway):
