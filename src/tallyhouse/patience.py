@@ -16,6 +16,7 @@ FADE = 0.3  # seconds lost each second
 class Patience:
     def __init__(self) -> None:
         self.extra_s = 0.0  # as of the last look
+        self.slack_s = 0.0  # how much longer the loop means to sleep, while it has nothing to watch
         self._looked = math.inf
 
     @property
@@ -23,9 +24,9 @@ class Patience:
         return self.extra_s > 2 * MOST_EACH_S
 
     def look(self, now: float) -> None:
-        """Call it more often than STALL_S, for as long as the process runs."""
+        """Call it more often than STALL_S and the slack, for as long as the process runs."""
         gap_s, self._looked = max(0.0, now - self._looked), now
-        if gap_s > STALL_S:
-            self.extra_s = min(MOST_S, self.extra_s + min(gap_s, MOST_EACH_S))
+        if gap_s > STALL_S + self.slack_s:
+            self.extra_s = min(MOST_S, self.extra_s + min(gap_s - self.slack_s, MOST_EACH_S))
         else:
             self.extra_s = max(0.0, self.extra_s - FADE * gap_s)

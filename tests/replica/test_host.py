@@ -47,6 +47,9 @@ class Notes:
     def wake_at(self):
         return math.inf
 
+    def slack_s(self, now):
+        return 0.0
+
 
 class Group:
     def __init__(self, root, nodes=NODES):

@@ -70,6 +70,9 @@ class Chain:
     def wake_at(self):
         return self._due_at if self._group.period_s else math.inf
 
+    def slack_s(self, now):
+        return 0.0 if self._group.period_s else self._group.slack_s
+
     def _check(self):
         history = self._group.history
         if self.count == len(history):
@@ -87,6 +90,7 @@ class Group:
         self.history = [0]  # the checksum after each entry that any replica has applied
         self.terms = []
         self.period_s = 0.02  # between entries; 0 for none
+        self.slack_s = 0.16  # while there are none
         self.forced = False  # the operator has accepted a loss, so the history may change
         self.replicas = {}
         for name in nodes + spares:

@@ -16,6 +16,7 @@ from tallyhouse.errors import Invalid, NotLeader, TallyhouseError, Unavailable
 
 ENTRY_BYTES = limits.MIB  # an entry stops growing here
 QUEUED_BYTES = 32 * limits.MIB
+SLACK_S = 0.06  # a failover costs twice this much more, and must fit in the live count's CONTACT_S
 
 Done = Callable[[Any], None]  # takes the reply, or a TallyhouseError
 T = TypeVar("T")
@@ -78,6 +79,9 @@ class CatalogService:
 
     def wake_at(self) -> float:
         return -math.inf if self._queue else math.inf
+
+    def slack_s(self, now: float) -> float:
+        return SLACK_S
 
     def _reply(self, command: Command) -> Any:
         self.needs_purge |= isinstance(command, Mark) and command.event in ("gone", "refused")

@@ -10,14 +10,18 @@ from typing import Any
 
 from msgspec import Raw
 
+from tallyhouse.cluster.tasks import Beats
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.patience import Patience
+from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
 from tallyhouse.wire.mesh import (
     ECHO_S,
+    IDLE_BEAT_S,
     IDLE_SILENT_S,
+    LEAD_BEAT_S,
     LEAD_SILENT_S,
     Deaf,
     Hail,
@@ -29,10 +33,11 @@ from tallyhouse.wire.mesh import (
 )
 
 REDIAL_S = 0.1
-PROBE_S = 1.0  # each end of a link between nodes beats this often
+PROBE_S = 1.0  # each end of a link between nodes that has nothing to say beats this often
 DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
-_LOOK_S = {"front": LEAD_SILENT_S / 4, "gateway": DEAF_S / 4}
+_LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4}
+_STALL_S = {"front": LEAD_SILENT_S / 2, "gateway": PROBE_S}
 
 log = logging.getLogger(__name__)
 
@@ -56,35 +61,28 @@ class Mesh(Handler):
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
+        self._resting: set[int] = set()  # the groups whose leaders last said so
+        self._looks = Beats()
         self._elected = asyncio.Event()
         self._relayed_at = -math.inf
 
     async def run(self) -> None:
         self._redial()
-        probed = ticked = awake = monotonic()
+        probed = awake = monotonic()
         try:
             while True:
-                await asyncio.sleep(_LOOK_S.get(self._role, PROBE_S / 2))
+                before, slack_s = monotonic(), self._slack_s()
+                await self._looks.next(_LOOK_S.get(self._role, PROBE_S) + slack_s)
                 now = monotonic()
-                if now - ticked > (LEAD_SILENT_S / 2 if self._role == "front" else PROBE_S):
+                if now - before > _STALL_S.get(self._role, 1.5 * PROBE_S) + slack_s:
                     awake = now  # after a stall of our own, silence proves nothing
-                ticked = now
                 if self._role == "front":
+                    self.patience.slack_s = slack_s
                     self.patience.look(now)
-                for link in [
-                    link for link in self._calls if now - max(link.heard, awake) > self._silent_s(link)
-                ]:
-                    self._abandon(link)
-                for _, link in self._leaders.values() if self._role == "gateway" else ():
-                    silent_s = now - max(link.heard, awake)
-                    if link.greeting.group != CATALOG and silent_s > DEAF_S + self.patience.extra_s:
-                        link.send(Deaf())
-                if now - probed >= PROBE_S:
+                self._mind_leaders(awake, now)
+                if now >= next_multiple(PROBE_S, probed) - EARLY_S:
                     probed = now
-                    for link in list(self.links.values()):
-                        link.beat()
-                        if now - max(link.heard, awake) > DEAD_S:
-                            link.close()
+                    self._probe(awake, now)
         finally:
             for task in self._dialers.values():
                 task.cancel()
@@ -155,10 +153,41 @@ class Mesh(Handler):
                 if old is not link:
                     self._abandon(old)
                 self._leaders[group] = message.term, link
+                self._note_rest(group, message.resting)
                 self._elected.set()
 
+    def _slack_s(self) -> float:
+        """How much longer it can go between looks, as it can while every shard rests."""
+        shards = range(CATALOG + 1, len(self.view.groups))
+        if self._role not in _LOOK_S or not self._resting.issuperset(shards):
+            return 0.0
+        return IDLE_BEAT_S - _LOOK_S[self._role]
+
+    def _mind_leaders(self, awake: float, now: float) -> None:
+        for link in [link for link in self._calls if now - max(link.heard, awake) > self._silent_s(link)]:
+            self._abandon(link)
+        for _, link in self._leaders.values() if self._role == "gateway" else ():
+            silent_s = now - max(link.heard, awake)
+            if link.greeting.group != CATALOG and silent_s > DEAF_S + self.patience.extra_s:
+                link.send(Deaf())
+
+    def _probe(self, awake: float, now: float) -> None:
+        for link in list(self.links.values()):
+            if now - link.sent > PROBE_S / 2:
+                link.beat()
+            if now - max(link.heard, awake) > DEAD_S:
+                link.close()
+
+    def _note_rest(self, group: int, is_resting: bool) -> None:
+        if is_resting:
+            self._resting.add(group)
+        elif group in self._resting:
+            self._resting.remove(group)
+            self._looks.wake()
+
     def _silent_s(self, link: Link) -> float:
-        idle = self._role == "gateway" or link.greeting.group == CATALOG
+        group = link.greeting.group
+        idle = self._role == "gateway" or group == CATALOG or group in self._resting
         return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.patience.extra_s
 
     def _depose(self, group: int, link: Link) -> None:

@@ -36,7 +36,7 @@ class Election:
         self._log = log
         self._writer = writer
         self._output = output
-        self._heard_at: dict[str, float] = {}
+        self._heard_at: dict[str, float] = {}  # each leader, plus the slack that it asked for
         self._leeway = 0.0, now
         self._tuning = tuning
         self._random = random
@@ -53,7 +53,7 @@ class Election:
     def wake_at(self) -> float:
         return self.stand_at + (0.0 if self._is_hurried else self.extra_s)
 
-    def postpone(self, leader: str | None, now: float) -> None:
+    def postpone(self, leader: str | None, now: float, slack_s: float = 0.0) -> None:
         """There is a leader, or there may be one in a moment."""
         self.trial = self.ballot = None
         self._quiet_since = now
@@ -61,15 +61,15 @@ class Election:
         if leader != self._leader or not leader:  # a steady leader's every message comes through here
             self._leader = leader
             self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
-        self.stand_at = now + self._timeout_s + self._leeway_s(now)
+        self.stand_at = now + self._timeout_s + self._leeway_s(now) + slack_s
         if leader:
             self.obstacle = ""
             self.consent.end()
             self._placement.backoff.note_leader(leader == self._placement.preferred, now)
 
-    def hear(self, leader: str, now: float) -> None:
+    def hear(self, leader: str, slack_s: float, now: float) -> None:
         """A leader, even one deposed meanwhile, has spoken. If it was only slow, the next may be too."""
-        gap_s, self._heard_at[leader] = now - self._heard_at.get(leader, -math.inf), now
+        gap_s, self._heard_at[leader] = now - self._heard_at.get(leader, -math.inf), now + slack_s
         if self._tuning.election_s < gap_s < self._tuning.slow_leader_s:
             self._leeway = max(self._leeway_s(now), gap_s), now
 

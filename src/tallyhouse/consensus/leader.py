@@ -38,7 +38,7 @@ class Leader:
         self._output = output
         self._tuning = tuning
         self._depose_at = now + tuning.quorum_s
-        self._review_at = now
+        self._review_at = self._stirred_at = now
         self._proposed = 0
         self._disk_kept_up_at = now
         self._disk_goal = 0  # what some follower had synced by then
@@ -59,7 +59,7 @@ class Leader:
         """It counts itself only while its disk keeps up, or it could lead for ever and commit nothing."""
         if now >= self._depose_at:
             heard_at = self._quorum_value(lambda peer: peer.heard_at, self._disk_kept_up_at)
-            self._depose_at = heard_at + self._tuning.quorum_s
+            self._depose_at = heard_at + self._tuning.quorum_s + self.replication.slack_s
         return now < self._depose_at
 
     def step(self, now: float) -> None:
@@ -76,11 +76,23 @@ class Leader:
             self._log.append(Entry(self._term, data))
             self._proposed = self._log.last
         self.contact_at = max(self.contact_at, self._quorum_value(lambda peer: peer.contact_at, now))
+        self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)
 
     def wake_at(self) -> float:
         beat_at = min((peer.beat_at for peer in self.replication.peers.values()), default=math.inf)
-        return min(beat_at, self._machine.service.wake_at()) if self._may_propose() else beat_at
+        if self.replication.slack_s or not self._may_propose():
+            return beat_at
+        return min(beat_at, self._machine.service.wake_at())
+
+    def _rest_or_wake(self, now: float) -> None:
+        if self._machine.applied < self._log.last or self._successor or self._placement.retiring:
+            self._stirred_at = now
+        is_still = now - self._stirred_at >= self._tuning.rest_after_s
+        slack_s = self._machine.service.slack_s(now) if is_still else 0.0
+        if slack_s != self.replication.slack_s:
+            self.replication.set_slack(slack_s, now)
+            self._depose_at = max(self._depose_at, now + self._tuning.quorum_s)
 
     def _may_propose(self) -> bool:
         return self.serving and self._machine.applied >= self._proposed and not self._successor

@@ -91,7 +91,7 @@ class Member:
     def receive(self, node: str, message: Message, now: float) -> None:
         trial = isinstance(message, VoteRequest) and message.trial
         if isinstance(message, Append):
-            self._election.hear(node, now)
+            self._election.hear(node, message.slack_s, now)
         if message.term > self._term and not trial and not isinstance(message, Force):
             self._writer.change(term=message.term, vote=0)
             self._abandon_term(now)
@@ -150,7 +150,7 @@ class Member:
 
     def step(self, now: float) -> Output:
         self._patience.look(now)
-        if now - self._stepped_at > self._tuning.stall_s:
+        if now - self._stepped_at > self._tuning.stall_s + self._patience.slack_s:
             (self._leader or self._election).excuse_stall(now)
         self._election.extra_s = self._patience.extra_s
         self._stepped_at = now
@@ -166,7 +166,8 @@ class Member:
         self._start_jobs(now)
         due_at = self._leader.wake_at() if self._leader else self._election.wake_at
         behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
-        self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6)
+        slack_s = self._patience.slack_s = self.slack_s
+        self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6 + slack_s)
         return self._take_output()
 
     def status(self, now: float) -> MemberStatus:
@@ -189,6 +190,13 @@ class Member:
         )
 
     @property
+    def slack_s(self) -> float:
+        """More than 0 while the group rests."""
+        if self._leader:
+            return self._leader.replication.slack_s
+        return self._follower.slack_s if self._follower else 0.0
+
+    @property
     def _term(self) -> int:
         return self._writer.state.term
 
@@ -206,7 +214,7 @@ class Member:
 
     def _has_leader(self, now: float) -> bool:
         heard_at = self._follower.heard_at if self._follower else -math.inf
-        return self._leader is not None or now - heard_at < self._tuning.loyalty_s
+        return self._leader is not None or now - heard_at < self._tuning.loyalty_s + self.slack_s
 
     def _may_lead(self, now: float) -> bool:
         return not (self._placement.retiring or self._installing or self._writer.alarm(now))
@@ -231,7 +239,7 @@ class Member:
     def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
         follower = self._follower = self._follower or Follower(node, message.term, self._log)
         follower.heard_at = now
-        self._election.postpone(node, now)
+        self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
         if isinstance(message, Append):
             self._contact_at = max(self._contact_at, now - message.contact_age)
             follower.append(message, now - self._started_at)

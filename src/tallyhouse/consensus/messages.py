@@ -34,6 +34,7 @@ class Append(_Message, frozen=True, tag="raft.append"):
     commit: int
     sent_at: float  # on the leader's clock, which is the only one to read it
     contact_age: float
+    slack_s: float = 0.0  # how much later than usual the next beat may come
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):

@@ -10,6 +10,7 @@ from tallyhouse.consensus.membership import VACANT
 from tallyhouse.consensus.messages import Append, Appended, ChunkReceived, Entry
 from tallyhouse.consensus.transfer import Outgoing
 from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.periods import next_multiple
 
 
 @dataclass
@@ -32,6 +33,7 @@ class Peer:
 class Replication:
     def __init__(self, term: int, log: Log, machine: Machine, output: Output, tuning: Tuning) -> None:
         self.peers: dict[str, Peer] = {}
+        self.slack_s = 0.0
         self._term = term
         self._log = log
         self._machine = machine
@@ -46,8 +48,14 @@ class Replication:
         last = self._log.last
         self.peers = {node: self.peers.get(node) or Peer(last, last) for node in nodes}
 
+    def set_slack(self, slack_s: float, now: float) -> None:
+        """Followers are told at once, so that they hold the leader to its word."""
+        self.slack_s = slack_s
+        for peer in self.peers.values():
+            peer.beat_at = now
+
     def is_live(self, peer: Peer, now: float) -> bool:
-        return now - peer.heard_at < self._tuning.quorum_s
+        return now - peer.heard_at < self._tuning.quorum_s + self.slack_s
 
     def appended(self, peer: Peer, reply: Appended, now: float) -> None:
         if reply.identity != peer.identity or reply.diverged:
@@ -103,10 +111,13 @@ class Replication:
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
         prev = max(peer.sent, log.base)
-        message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age)
+        message = Append(
+            self._term, prev, log.term(prev), entries, log.commit, now, contact_age, self.slack_s
+        )
         self._output.sends.append((node, message))
         peer.sent += len(entries)
-        peer.beat_at = now + self._tuning.beat_s
+        beat_s = self._tuning.beat_s
+        peer.beat_at = next_multiple(beat_s + self.slack_s, now) if self.slack_s else now + beat_s
 
     def _next_batch(self, peer: Peer, now: float) -> list[Entry]:
         log, first = self._log, peer.sent + 1

@@ -45,6 +45,13 @@ class Service(Protocol):
     def wake_at(self) -> float:
         """When `propose` should next be asked, or infinity."""
 
+    def slack_s(self, now: float) -> float:
+        """How much longer than usual a silent leader may go unnoticed, if nothing is waiting on it.
+
+        Asked of a leader whose log has been still for a while. Its group then **rests**: beats and every
+        timeout are that much longer, and `wake_at` is not heeded, until the next entry or an answer of 0.
+        """
+
 
 class MemberStatus(msgspec.Struct, frozen=True):
     """One replica's view of its group."""

@@ -1,12 +1,12 @@
 """The front's listener: clients' links, their heartbeats, and the bounds on what they may hold."""
 
-import asyncio
 import logging
 from collections.abc import Awaitable
 from time import monotonic
 from typing import Any
 
 from tallyhouse import limits
+from tallyhouse.cluster.tasks import Beats, next_beat
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.model.view import View
@@ -28,6 +28,7 @@ class Clients(Handler):
         self._front = front
         self._links: set[Link] = set()
         self._busy: set[Link] = set()
+        self._idle = Beats()
         self._unread: dict[Link, tuple[int, float]] = {}  # bytes, and when they last shrank
 
     def admit(self, link: Link) -> None:
@@ -46,6 +47,7 @@ class Clients(Handler):
 
     def answer(self, link: Link, call: ApiCall) -> Awaitable[Any]:
         self._busy.add(link)
+        self._idle.wake()
         return self._front.answer(link.greeting.token, call)
 
     def cut_revoked(self, view: View) -> None:
@@ -59,10 +61,12 @@ class Clients(Handler):
         swept = monotonic()
         try:
             while True:
-                await asyncio.sleep(BUSY_BEAT_S)
+                if not self._busy and not self._unread:
+                    await self._idle.next(IDLE_BEAT_S)
+                await next_beat(BUSY_BEAT_S)
                 now, links = monotonic(), self._busy
                 self._busy = {link for link in links if link.open and link.answering}
-                if now - swept >= IDLE_BEAT_S:
+                if now - swept >= IDLE_BEAT_S - BUSY_BEAT_S:
                     swept, links = now, self._links
                 self._cut_stuck(links, now)
                 for link in links:  # even one that just took its calls away, or it would doubt us for long

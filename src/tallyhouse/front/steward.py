@@ -1,11 +1,11 @@
 """Moves the cluster toward its wanted layout. It runs in a front, because a front reaches every replica."""
 
-import asyncio
 import contextlib
 import logging
 
 from tallyhouse.catalog import layout
 from tallyhouse.catalog.commands import Reshape
+from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import Unavailable
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
@@ -13,7 +13,7 @@ from tallyhouse.front.status import Survey, leaders, survey
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import CountLive
 
-STEP_S = 0.5
+STEP_S = 0.4
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +22,7 @@ async def tend(router: Router) -> None:
     """Only the front beside the catalog's leader acts. A step made from an old view is dropped."""
     mesh, rested = router.mesh, None
     while True:
-        await asyncio.sleep(STEP_S)
+        await next_beat(STEP_S)
         view, leader = mesh.view, mesh.leader(CATALOG)
         if view is rested or leader is None or leader.greeting.to != mesh.config.name:
             continue

@@ -24,7 +24,7 @@ from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
-from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, LiveWorkers, Report, Update
+from tallyhouse.wire.mesh import IDLE_BEAT_S, TICK_S, TICK_SLACK_S, LiveWorkers, Report, Update
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import GATEWAY_BEAT_S, GATEWAY_SILENT_S, HELLO
@@ -96,9 +96,14 @@ class Gateway:
             self._dispatch.wake_at,
             self._joins.oldest,
             self.relays.due_at,
-            self._judged + STALL_S * 0.7,
+            self._judged + STALL_S * 0.7 + self.slack_s,
             *reports,
         )
+
+    @property
+    def slack_s(self) -> float:
+        """How much longer than usual it may sleep, as it may with nobody to listen for."""
+        return 0.0 if self.connections.streams or self.relays.hellos else IDLE_BEAT_S
 
     def session(self, shard: int) -> ShardSession:
         if shard not in self.sessions:

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from tallyhouse.cluster.mesh import Mesh
-from tallyhouse.cluster.tasks import linger, running
+from tallyhouse.cluster.tasks import linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.core import Gateway
@@ -60,7 +60,7 @@ class Server:
     async def take_census(self) -> None:
         while True:
             before = monotonic()
-            await asyncio.sleep(CENSUS_S)
+            await next_beat(CENSUS_S)
             now = monotonic()
             census = self.core.census(now)
             census.siblings, census.is_starved = self._config.gateways, self.mesh.patience.is_starved
@@ -79,7 +79,7 @@ class Server:
                 if each.results.has_retired
             ]
             await asyncio.gather(*(self._recall(shard, results) for shard, results in queues))
-            await asyncio.sleep(0.01 if queues else IDLE_BEAT_S)
+            await (asyncio.sleep(0.01) if queues else next_beat(IDLE_BEAT_S))
 
     def open_or_close(self) -> None:
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
@@ -105,6 +105,7 @@ class Server:
             self._links[shard].send(report)
         core.send(monotonic(), sockets.backlogged)
         self._write()
+        self.mesh.patience.slack_s = core.slack_s
         return now, len(reads)
 
     def _write(self) -> None:

@@ -21,6 +21,7 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.supply import Supplies
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import Need
+from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.batches import Batch
 from tallyhouse.wire.mesh import (
@@ -73,7 +74,9 @@ class ShardSession:
             return math.inf
         if self.tick is not None:
             return min(self.tick - TICK_SLACK_S, self._reported + 2 * LEAD_BEAT_S)
-        return self._reported + (LEAD_BEAT_S if self.assignments.open else IDLE_BEAT_S)
+        if self.assignments.open or self._reported == -math.inf:
+            return self._reported + LEAD_BEAT_S
+        return next_multiple(IDLE_BEAT_S, self._reported)
 
     def may_report(self, now: float) -> bool:
         return self.id is not None and (self.tick is None or now >= self.report_by)
@@ -128,7 +131,7 @@ class ShardSession:
     ) -> Report | None:
         """Call it only if it `may_report`. `judged_at` is how current the workers' standings are."""
         assert self.id is not None
-        is_due = now >= self.report_by
+        is_due = now >= self.report_by - EARLY_S
         batch = self.results.take_batch()
         if self.tick is not None and now >= self.tick - TICK_SLACK_S:
             # The outcomes will name the next, but may come after our next step.

@@ -22,6 +22,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.config.files import write_file
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.wire.clock import ClockEstimate
@@ -83,7 +84,7 @@ class Anchor:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(LOOK_S if self._saved.boot == self._boot else FIRST_LOOK_S)
+            await next_beat(LOOK_S if self._saved.boot == self._boot else FIRST_LOOK_S)
             if self._is_current:
                 await self._save_if_due()
 

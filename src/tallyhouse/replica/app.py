@@ -43,6 +43,11 @@ class App:
         """The term, while its service leads."""
         raise NotImplementedError
 
+    @property
+    def is_calm(self) -> bool:
+        """Whether `beat` can do with being called seldom, while its group rests."""
+        return True
+
     async def run(self) -> None:
         raise NotImplementedError
 

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import Unavailable
 from tallyhouse.storage import spans
 from tallyhouse.storage.history import History
@@ -34,7 +35,7 @@ from tallyhouse.wire.history import (
 WRITE_EVERY_S = 1.0
 WRITE_EARLY_BYTES = 4 << 20
 STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves the disk to the log
-RETRY_S = 0.25
+RETRY_S = 0.2
 STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
 READ_PATIENCE_S = 0.5
 MAX_GAPS_ASKED = 256
@@ -225,7 +226,7 @@ class Archive:
                 moved = bool(ailing) and not self._write_error and await self._heal()
             except OSError as error:
                 self._write_error, moved = str(error), False
-            await asyncio.sleep(STEP_PAUSE_S if moved else RETRY_S)
+            await (asyncio.sleep(STEP_PAUSE_S) if moved else next_beat(RETRY_S))
 
     async def _heal(self) -> bool:
         """Fill some of the gaps, from a damaged file and from a peer. Returns whether there was progress."""

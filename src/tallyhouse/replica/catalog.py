@@ -1,11 +1,11 @@
 """Group 0's application: the catalog's state, and the live count that every one of its replicas keeps."""
 
-import asyncio
 from time import monotonic
 from typing import Any
 
 from tallyhouse.catalog.commands import Adopt, Command
 from tallyhouse.catalog.service import CatalogService
+from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.config.init import PROFILES
 from tallyhouse.errors import ProtocolError
 from tallyhouse.liveness.count import DESERTED_S, LiveCount
@@ -40,7 +40,7 @@ class CatalogApp(App):
     async def run(self) -> None:
         crowded = monotonic()
         while True:
-            await asyncio.sleep(TICK_S)
+            await next_beat(TICK_S)
             now = self._tick()
             if self.leading is not None and now - crowded >= CROWD_S:
                 crowded = now

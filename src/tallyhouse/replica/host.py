@@ -20,6 +20,7 @@ from tallyhouse.storage.folder import DiskFolder, MemoryFolder
 from tallyhouse.storage.store import Store
 
 TIMER_RESOLUTION_S = 0.001  # a loop may round a shorter wait down to none, and spin
+EARLY_TIMER_S = 0.004  # a timer that is earlier than need be by more is moved, to save a wake-up
 STOP_WAIT_S = 2.0  # for a disk thread; a stalled disk must not keep the process alive
 
 log = logging.getLogger(__name__)
@@ -121,6 +122,11 @@ class Host:
     def status(self) -> MemberStatus:
         return self._member.status(time.monotonic())
 
+    @property
+    def slack_s(self) -> float:
+        """More than 0 while the group rests."""
+        return self._member.slack_s
+
     def poke(self) -> None:
         """Step soon, once for any number of calls."""
         if self._ended and not self._step_is_due:
@@ -149,7 +155,7 @@ class Host:
         delay_s = wake_at - time.monotonic()
         if delay_s <= 0:
             self.poke()
-        elif wake_at < self._timer_at:  # an early timer costs less than moving it for every message
+        elif not self._timer_at <= wake_at < self._timer_at + EARLY_TIMER_S:
             if self._timer:
                 self._timer.cancel()
             self._timer_at = wake_at

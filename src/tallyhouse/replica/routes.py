@@ -121,6 +121,11 @@ class Routes:
             if forwarded or now - heard > quiet_s:
                 self._hail(name, leader.term, strict=forwarded)
 
+    @property
+    def is_hailing(self) -> bool:
+        lately = monotonic() - REHAIL_S
+        return any(route.hailing and route.hailing.at > lately for route in self._routes.values())
+
     def is_gone(self, name: Name) -> bool:
         """Whether its whole node is silent here, and a majority of the replicas cannot raise it either."""
         now, node, hailing = monotonic(), name[1], self._routes[name].hailing

@@ -7,7 +7,7 @@ from time import monotonic
 from typing import Any, get_args
 
 from tallyhouse.cluster.mesh import DEAD_S, PROBE_S, Mesh
-from tallyhouse.cluster.tasks import linger, running
+from tallyhouse.cluster.tasks import Beats, linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.consensus.messages import Message
 from tallyhouse.errors import Unauthorized
@@ -18,10 +18,11 @@ from tallyhouse.replica.host import Host
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
 from tallyhouse.wire.link import Handler, Link, listen
-from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, LEAD_SILENT_S, Lead
+from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
 
 HAND_OVER_S = 3.0
 UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader
+STALL_S = 0.06  # a leader that wakes later than this has not been listening
 _RAFT = frozenset(get_args(Message))
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,8 @@ class Server(Handler):
         self.app: App = CatalogApp(self) if group == CATALOG else ShardApp(self)
         self.notices, self.calls = Message | self.app.notices, ReplicaCall | self.app.calls
         self._told: int | None = None
+        self._told_resting = False
+        self._beats = Beats()
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
         nodes, service = self.mesh.view.groups[group], self.app.service
@@ -86,27 +89,37 @@ class Server(Handler):
         return self._manage(call) if isinstance(call, ReplicaCall) else self.app.answer(link, call)
 
     async def beat(self) -> None:
-        probed = now = monotonic()
+        """A leader's heartbeats to gateways and fronts."""
         while True:
-            await asyncio.sleep(LEAD_BEAT_S if self._told is not None else 2 * LEAD_BEAT_S)
-            before, now = now, monotonic()
-            if now - before > LEAD_SILENT_S / 2:
+            if self._told is None:
+                period_s = PROBE_S
+            else:
+                period_s = IDLE_BEAT_S if self._told_resting and self.app.is_calm else LEAD_BEAT_S
+            before = monotonic()
+            await self._beats.next(period_s)
+            now = monotonic()
+            if now - before > period_s + STALL_S:
                 self._listening_since = now
-            if self.app.service.needs_purge:
-                self.app.service.needs_purge = False
-                self.host.purge(now)
             if self.app.leading is not None:
                 self.app.beat()
                 for link in self.links:
-                    if self._is_due(link, now):
+                    if self._is_due(link, period_s, now):
                         self._tell(link)
-            if now - probed >= PROBE_S:
-                stalled, probed = now - probed > 2 * PROBE_S, now
-                for link in list(self.links):
+
+    async def probe(self) -> None:
+        while True:
+            before = monotonic()
+            await next_beat(PROBE_S)
+            now = monotonic()
+            if self.app.service.needs_purge:
+                self.app.service.needs_purge = False
+                self.host.purge(now)
+            for link in list(self.links):
+                if now - link.sent > PROBE_S / 2:
                     link.beat()
                     self._tell(link)
-                    if now - link.heard > DEAD_S and not stalled:
-                        link.close()
+                if now - link.heard > DEAD_S and now - before <= 2 * PROBE_S:
+                    link.close()
 
     async def hand_over(self) -> None:
         self.host.hand_over()
@@ -131,40 +144,45 @@ class Server(Handler):
 
     def _flush(self) -> None:
         self.mesh.patience.look(monotonic())
+        self.mesh.patience.slack_s = self.host.slack_s
         term = self.app.leading
+        is_resting = term is not None and self.host.slack_s > 0
         if term != self._told:
             log.info("following" if term is None else f"leading in term {term}")
-            self._told, self._listening_since = term, monotonic()
+            self._listening_since = monotonic()
+        if (term, is_resting) != (self._told, self._told_resting):
+            self._told, self._told_resting = term, is_resting
             for link in self.links:
                 self._tell(link)
             if term is not None:
                 self.app.beat()
+            self._beats.wake()
         self.app.flush()
 
     @property
     def _unheard_s(self) -> float:
         return UNHEARD_S + self.mesh.patience.extra_s
 
-    def _is_due(self, link: Link, now: float) -> bool:
+    def _is_due(self, link: Link, period_s: float, now: float) -> bool:
         """Readers wait behind a front, so it must miss a shard's leader quickly. Others need not."""
         role = link.greeting.role
-        if role == "front" and self.group != CATALOG:
+        if role == "front" and self.group != CATALOG and not self._told_resting:
             return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
         changed = (now - link.heard > self._unheard_s) != (link in self._unheard)
-        return role in ("gateway", "front") and (changed or now - link.sent > IDLE_BEAT_S)
+        return role in ("gateway", "front") and (changed or now - link.sent > IDLE_BEAT_S - period_s / 2)
 
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
             hears = monotonic() - max(link.heard, self._listening_since) < self._unheard_s
             (self._unheard.discard if hears else self._unheard.add)(link)
-            link.send(Lead(self._told or 0, self._told is not None and hears))
+            link.send(Lead(self._told or 0, self._told is not None and hears, self._told_resting))
 
 
 async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:
     server = Server(config, group)
     listener = await listen(config.listen(REPLICA_PORT + group), config.server_tls(), server)
-    async with running(server.host.run(), server.mesh.run(), server.app.run(), server.beat()):
+    async with running(server.host.run(), server.mesh.run(), server.app.run(), server.beat(), server.probe()):
         await stop.wait()
         await server.hand_over()
         listener.close()

@@ -9,6 +9,7 @@ from time import monotonic, thread_time
 from typing import Any
 
 from tallyhouse import limits
+from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
@@ -49,9 +50,10 @@ from tallyhouse.wire.calls import (
 from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.history import HistoryCall, HistoryReply
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import Clock
+from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 
 CLOCK_S = 0.1
+STRAIN_S = 0.4
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
@@ -86,13 +88,17 @@ class ShardApp(App):
     def leading(self) -> int | None:
         return self.service.leader.term if self.service.leader else None
 
+    @property
+    def is_calm(self) -> bool:
+        return not self._routes.is_hailing
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.archive.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
             while True:
-                await asyncio.sleep(CLOCK_S)
+                await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
                 self._survey()
                 if leader := self.service.leader:
                     self._send_clock(leader)
@@ -250,8 +256,8 @@ class ShardApp(App):
     async def _mind_strain(self) -> None:
         strain = Strain()
         while True:
-            await asyncio.sleep(0.5)
-            if self.service.leader:
+            await next_beat(STRAIN_S)
+            if self.service.leader and not self.replica.host.slack_s:
                 strain.measure()
                 seats = sum(round_.spec.fanout for round_ in self.service.machine.open.values())
                 self._surroundings.stretch = strain.stretch if seats < SMALL_SEATS else 1.0

@@ -15,7 +15,7 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.wire.mesh import Report
+from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
 
 _entry = Decoder(Entry)
 
@@ -104,3 +104,7 @@ class Shard:
     def wake_at(self) -> float:
         # A hair late, so that rounding between the two clocks cannot wake it before its time.
         return self.leader.wake_at - self.clock.offset + 1e-6 if self.leader else math.inf
+
+    def slack_s(self, now: float) -> float:
+        is_idle = self.leader is not None and self.leader.is_idle(self.clock.read(now))
+        return IDLE_BEAT_S - LEAD_BEAT_S if is_idle else 0.0

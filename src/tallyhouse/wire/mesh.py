@@ -53,6 +53,7 @@ class Lead(Notice):
 
     term: int  # 0 from a follower
     leading: bool
+    resting: bool = False  # no round waits on it, so it beats only every IDLE_BEAT_S
 
 
 class NewView(Notice):

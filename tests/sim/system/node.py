@@ -153,6 +153,8 @@ class Node(Machine):
 
     def lose_power(self):
         self.kill(self.parts, resets=False)
+        for end in list(self.front.ends):  # or its old links would show that the machine still runs
+            end.break_off()
         self.powered = False
         self.world.seen.reboots.append((self.world.clock.now, self.name))
         self.origin = self.world.random.uniform(10, 1e5)

@@ -41,6 +41,7 @@ class World:
             chunk_bytes=random.choice([300, 1 << 18]),
             memory_bytes=random.choice([500, 1 << 23]),
             steady_s=random.choice([0.5, 5.0]),
+            rest_after_s=0.05 if seed % 2 else Tuning.rest_after_s,  # few seeds are ever idle for that long
         )
         self.network = Network(self.clock, random, self.delay_s)
         names = list(random.choice(["abc"] * 4 + ["abcde"]))

@@ -37,6 +37,7 @@ from tallyhouse.wire.worker import RECONNECT_S
 
 RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 IDLE_UPDATE_S = 2.0
+ALERT_S = 1.0  # before a periodic start, in which a shard does not rest
 ENTRY_COMMANDS = 2000
 WAITING_COMMANDS = 20_000
 
@@ -145,6 +146,12 @@ class Leader:
     @property
     def wake_at(self) -> float:
         return max(self._pacer.next_entry, self._next_look)
+
+    def is_idle(self, clock: float) -> bool:
+        """Whether nothing would be late if this leader fell silent and were replaced a little slowly."""
+        has_work = self.rounds.by_key or self._reports or self._commands or self._barriers
+        is_waiting = self._admission.has_jobs or self.sessions.takeover_ends or self.overload.is_on
+        return not (has_work or is_waiting) and self._schedule.next_at > clock + ALERT_S
 
     @property
     def refusal(self) -> str:

@@ -112,7 +112,9 @@ class Sessions:
 
     def judge(self, has_unread_results: bool, clock: float) -> None:
         """Give up the gateways that are lost, and bring `outlook` up to date."""
-        stalled = max(0.0, clock - self._looked - 2 * LEAD_BEAT_S)  # time spent not listening proves nothing
+        may_have_rested = self._busy_since == self._looked and self.takeover_ends is None
+        usual_s = LEAD_BEAT_S + (IDLE_BEAT_S if may_have_rested else LEAD_BEAT_S)
+        stalled = max(0.0, clock - self._looked - usual_s)  # time spent not listening proves nothing
         self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
         if not self._rounds.by_key:  # gateways speak less often then
             self._busy_since = clock
