@@ -1,5 +1,8 @@
 """Seats keep true labels while their workers move and the coordinator is in trouble."""
 
+import math
+
+import numpy as np
 import pytest
 
 from tallyhouse.wire.frames import frame
@@ -415,3 +418,53 @@ def test_a_short_freeze_of_the_other_nodes_does_not_use_up_the_grace_of_a_lost_o
     slow.connect("b")
     bench.run(0.1)
     assert_it_counts_the_slow_worker(bench, slow)
+
+
+def test_a_long_round_waits_out_a_short_pause_of_many_workers():
+    bench = Bench(fanout=20, deadline=60)
+    paused, _ = bench.hire("a" * 10), bench.hire("a" * 10, work_s=0)
+    bench.submit()
+    for worker in paused:
+        worker.freeze()
+    while "running" in bench.labels():
+        bench.run(0.01)
+    bench.run(0.3)
+    assert bench.labels() == {"fresh": 10, "unknown": 10}
+    for worker in paused:
+        worker.frozen = False
+        worker.answer()
+    bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 20}]
+
+
+def test_a_seat_waits_for_a_moving_worker_while_others_have_come_back_within_their_grace():
+    bench = Bench(deadline=30)
+    [back], _ = bench.hire("a"), bench.hire("b", work_s=0)
+    [mover] = bench.hire("c", slots=1)
+    mover.core.return_to_relay(bench.now + 60)
+    mover.core.wake_at = 0
+    bench.run(0.05)
+    bench.submit()
+    back.node.gateway.connections.move(back.connection, [], bench.now)
+    bench.run(0.01)
+    back.hang_up()
+    back.connect("b")
+    back.answer()
+    bench.run(2.5)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+
+
+def test_a_scarce_worker_is_not_spent_on_a_task_that_was_taken_back_but_had_arrived():
+    bench = Bench(fanout=2, deadline=30)
+    [holder] = bench.hire("a")
+    bench.submit()
+    gateway = bench.nodes["a"].gateway
+    gateway.leases.doubt_delivery(np.array([holder.connection]), -math.inf)
+    holder.hang_up()
+    bench.run(0.3)
+    bench.hire("b", work_s=0)
+    bench.run(0.5)
+    holder.connect("c")
+    holder.answer()
+    bench.run(4)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2}]

@@ -160,7 +160,7 @@ class Offers:
         if self._sessions.outlook.expects_workers(spec.deadline):
             return Workers(candidates, spec.fanout)
         unsure = self._fleet.total(need.at(ANY_VERSION) if need.version == UNDECIDED else need).unsure
-        seated = sum(share.unsure.bit_count() for share in open_round.seats.shares.values()) if unsure else 0
+        seated = open_round.seats.awaited.bit_count() if unsure else 0
         return Workers(candidates, unsure - seated)
 
     def _candidates(self, open_round: OpenRound, session: Session) -> int:

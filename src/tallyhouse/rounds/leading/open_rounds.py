@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.rounds.leading.gateways import Session
-from tallyhouse.rounds.leading.outlook import HORIZON_SLACK_S, loss_grace_s
+from tallyhouse.rounds.leading.outlook import HORIZON_SLACK_S, loss_grace_s, pause_grace_s
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
@@ -100,10 +100,12 @@ class OpenRounds:
         """A gateway that is not steady has just stalled or closed, and its workers left for that reason."""
         for report in reports:
             if open_round := self.by_key.get(report.key):
-                doubt_until = clock - HORIZON_SLACK_S
+                deadline, doubt_until = open_round.round.spec.deadline, clock - HORIZON_SLACK_S
                 if not is_steady:  # their leases have given them part of the grace
-                    doubt_until = clock + max(0.0, loss_grace_s(open_round.round.spec.deadline) - RECONNECT_S)
+                    doubt_until = clock + max(0.0, loss_grace_s(deadline) - RECONNECT_S)
                 news = open_round.seats.hear(session, report, doubt_until)
+                open_round.seats.doubt(news.suspected, doubt_until + pause_grace_s(deadline))
+                open_round.seats.doubt(news.returned, clock + loss_grace_s(deadline))  # it may have arrived
                 if news.has_offers:
                     self._unlogged[report.key] = None
                 if news.may_change_base or open_round.lacks or open_round.seats.retried:

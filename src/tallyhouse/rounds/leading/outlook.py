@@ -14,6 +14,9 @@ from tallyhouse.wire.worker import BEAT_S
 
 OUTAGE_GRACE_S = 3.0  # after a restart or a time without a majority, from when workers can be heard again
 LOSS_GRACE_SHARE = 0.1  # of a round's deadline, after the loss of a gateway or a leader; at most the above
+PAUSE_GRACE_SHARE = 0.02  # of a round's deadline, for a worker that has just been judged silent,
+MOST_PAUSE_GRACE_S = 0.5  # and at most
+HURRIED_DEADLINE_S = 5.0  # a round with a shorter one has no time for that
 LAG_S = 0.35  # a gateway whose knowledge is older than this cannot vouch for its workers
 HORIZON_SLACK_S = 0.07  # by which the horizon trails a verdict when all is well
 
@@ -36,3 +39,8 @@ class Outlook(NamedTuple):
 
 def loss_grace_s(deadline: float) -> float:
     return min(OUTAGE_GRACE_S, LOSS_GRACE_SHARE * deadline)
+
+
+def pause_grace_s(deadline: float) -> float:
+    """Workers that stop together are judged silent in 0.3 s, which a garbage collection can take."""
+    return 0.0 if deadline < HURRIED_DEADLINE_S else min(MOST_PAUSE_GRACE_S, PAUSE_GRACE_SHARE * deadline)

@@ -55,6 +55,8 @@ class News(NamedTuple):
 
     has_offers: bool  # that the log should have
     may_change_base: bool  # other than by making it larger
+    suspected: Bitmap  # seats whose workers were live, and have just been judged gone
+    returned: Bitmap  # seats that have just been given or taken back
 
 
 class SeatTable:
@@ -135,7 +137,7 @@ class SeatTable:
     def hear(self, session: int, report: RoundSeats, doubt_until: float) -> News:
         share = self._share(session)
         was_settled = not (share.queued or share.strangers or share.returned)
-        owed_before = share.running | share.unsure
+        ran_before, owed_before = share.running, share.running | share.unsure
         share.running, share.unsure = unpack(report.running), unpack(report.unsure)
         share.waiting, share.withdrawn = unpack(report.waiting), unpack(report.withdrawn)
         newly_returned = unpack(report.returned) & ~share.returned
@@ -152,8 +154,15 @@ class SeatTable:
             self._offered &= ~newly_returned | self._all_shares().offered | self.fresh | self.failed
         is_settled = was_settled and not (share.waiting or share.returned)
         return News(
-            bool(newly_offered or newly_returned), bool(no_longer_owed & ~self.fresh) or not is_settled
+            has_offers=bool(newly_offered or newly_returned),
+            may_change_base=bool(no_longer_owed & ~self.fresh) or not is_settled,
+            suspected=no_longer_owed & ran_before & ~(self.fresh | self.failed | newly_returned),
+            returned=newly_returned,
         )
+
+    def doubt(self, seats: Bitmap, until: float) -> None:
+        if seats:
+            self._doubts.append((until, seats))
 
     def lose(self, session: int, doubt_until: float) -> bool:
         """A session has ended, which is no news of any worker. Returns whether it had a share."""
@@ -167,6 +176,16 @@ class SeatTable:
     @property
     def queued(self) -> Bitmap:
         return self._all_shares().queued
+
+    @property
+    def awaited(self) -> Bitmap:
+        """Seats whose workers are away. A gateway stays unsure of a worker that is back elsewhere."""
+        union = self._all_shares()
+        return union.unsure & ~(union.running | self.fresh | self.failed)
+
+    @property
+    def unsent(self) -> Bitmap:
+        return self._unsent
 
     @property
     def blocked(self) -> Bitmap:

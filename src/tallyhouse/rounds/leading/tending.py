@@ -231,7 +231,7 @@ class Tending:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
         elif labels.waiting:
             look_at = min(look_at, open_round.round.started + RELOOK_S)
-        if labels.unoffered or unmet:
+        if labels.unoffered or unmet or labels.unknown & seats.unsent:
             open_round.lacks = open_round.round.spec.need if need.version == UNDECIDED else need
             self._lacking.setdefault(open_round.lacks, {})[key] = None
             able = self._fleet.total(open_round.lacks).able
