@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, SIZE_REFUSALS, Code
-from tallyhouse.rounds.leading.labels import Evidence
+from tallyhouse.rounds.leading.labels import Evidence, Labels
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
@@ -184,10 +184,6 @@ class SeatTable:
         return union.unsure & ~(union.running | self.fresh | self.failed)
 
     @property
-    def unsent(self) -> Bitmap:
-        return self._unsent
-
-    @property
     def blocked(self) -> Bitmap:
         """Seats that gateways have tried on every free worker."""
         return self._all_shares().waiting
@@ -201,6 +197,10 @@ class SeatTable:
         """Seats that may not be dealt again."""
         counted = [self.seats, *self._retries]
         return counted[self._attempts - 1] & ~self._unsent if len(counted) >= self._attempts else 0
+
+    def lacking_workers(self, labels: Labels) -> Bitmap:
+        """Seats that no worker could take, or only one that is away."""
+        return labels.unoffered | labels.unknown & self._unsent
 
     def evidence(self, outlook: Outlook, candidates: int, absentees: int) -> Evidence:
         union = self._all_shares()

@@ -126,7 +126,7 @@ class Tending:
             offers.decide_version(open_round)
         labels = offers.labels(open_round)
         wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
-        needs_workers = labels.waiting or labels.unoffered or wanted_again
+        needs_workers = labels.waiting or open_round.seats.lacking_workers(labels) or wanted_again
         if needs_workers and self._returners.introduce(open_round, self._machine.sheets[round_.key]):
             labels = offers.labels(open_round)
         tries = offers.with_workers(open_round, labels, wanted_again) if wanted_again else 0
@@ -231,7 +231,7 @@ class Tending:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
         elif labels.waiting:
             look_at = min(look_at, open_round.round.started + RELOOK_S)
-        if labels.unoffered or unmet or labels.unknown & seats.unsent:
+        if seats.lacking_workers(labels) or unmet:
             open_round.lacks = open_round.round.spec.need if need.version == UNDECIDED else need
             self._lacking.setdefault(open_round.lacks, {})[key] = None
             able = self._fleet.total(open_round.lacks).able
