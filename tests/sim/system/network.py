@@ -152,7 +152,8 @@ class Network:
             me = process.machine.name
             if not process.alive or given_up():
                 return
-            if self.cut[me, host] or self.cut[host, me] or not self.machines[host].powered:
+            has_power = process.machine.powered and self.machines[host].powered
+            if self.cut[me, host] or self.cut[host, me] or not has_power:
                 self.clock.after(SYN_RETRY_S, attempt)
             else:
                 process.feed(finish, self._accept(process, host, port))
