@@ -176,11 +176,22 @@ class SealedRound:
             and all(work == one.work for work in self.answers if work.worker == one.work.worker)
         ]
 
+    def _was_cut_off(self, assignment):
+        """Whether the task may have been lost by a fault of its worker, or of that worker's connection."""
+        worker, start, end = assignment.work.worker, assignment.issued_at - LIVE_S, assignment.dropped_at
+        return any(span.start <= end and span.end >= start for span in self.seen.absences[worker]) or any(
+            visit.ended_by == "reset" and start <= visit.end <= end for visit in self.seen.visits[worker]
+        )
+
     def _vacant(self):
-        """Seats that have never had a worker that could answer for them."""
+        """Seats whose tasks, if they have had any, were lost on the way or went to workers with another."""
         tries = Counter(one.work.seat for one in self.assignments)
         had = {
-            one.work.seat for one in self.assignments if not one.second or self._may_be_gone(one.work.worker)
+            one.work.seat
+            for one in self.assignments
+            if (one.started and not one.second)
+            or self._may_be_gone(one.work.worker)
+            or self._was_cut_off(one)
         }
         vacant = self.open_seats - had - self.failing
         return {seat for seat in vacant if tries[seat] < self.plan.spec.attempts}
@@ -188,7 +199,7 @@ class SealedRound:
     @cached_property
     def _surely_spare(self):
         """Matching, unbenched workers that the cluster knew and might not call gone, with no seat here."""
-        seated = {one.work.worker for one in self.assignments}
+        seated = {one.work.worker for one in self.assignments if one.started}
         return [
             worker
             for worker in self._matching()

@@ -156,8 +156,6 @@ class Node(Machine):
         for end in list(self.front.ends):  # or its old links would show that the machine still runs
             end.break_off()
         self.powered = False
-        for end in list(self.front.ends):  # its callers outlive it, as if they had waited for it to return
-            end.close(tells_peer=False)
         self.world.seen.reboots.append((self.world.clock.now, self.name))
         self.origin = self.world.random.uniform(10, 1e5)
         for host in self.hosts.values():

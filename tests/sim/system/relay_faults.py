@@ -1,5 +1,6 @@
 """What is done to relays. These are part of `Faults`, in the seeds that have any."""
 
+import math
 from functools import partial
 
 from tests.sim.system.network import RESEND_S, SYN_RETRY_S
@@ -40,7 +41,8 @@ class RelayFaults:
 
     def fault_relay_starve(self, _):
         """It gets a core only in short turns, and so lags and is never lost."""
-        for relay in self._a_relay():
+        lagging = {trouble.node for trouble in self.seen.relay_troubles(self.clock.now, math.inf)}
+        for relay in [relay for relay in self._a_relay() if relay.name not in lagging]:
             self._starve(relay.process.pause, 0.1, seconds := self.random.uniform(0.5, 2.5))
             self._upset(relay, "lag", seconds)
 
