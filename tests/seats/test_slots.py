@@ -272,3 +272,19 @@ def test_a_gateway_that_has_just_started_is_not_behind_in_its_count():
     bench.restart("a")
     bench.hire("a")
     assert bench.nodes["a"].gateway.census(bench.now).age < 0.1
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_seat_has_not_failed_for_good_while_another_worker_may_be_reconnecting(returns):
+    bench = Bench(fanout=1)
+    [failing] = bench.hire("a", value=FAIL)
+    bench.submit()
+    [spare] = bench.hire("b", work_s=0)
+    bench.nodes["b"].kill()
+    failing.answer()
+    bench.run(0.5)
+    assert not bench.seals
+    if returns:
+        spare.connect("c")
+    bench.run(0.8)
+    assert [seal.closed_by for seal in bench.seals] == ["quorum" if returns else "exhausted"]

@@ -67,6 +67,10 @@ class Offers:
             evidence = evidence._replace(candidates=candidates - doubtful, absentees=absentees + doubtful)
         return label(evidence)
 
+    def expects_workers(self, open_round: OpenRound) -> bool:
+        """Whether some that could take one of its seats may be reconnecting."""
+        return self._unseated(open_round).absentees > 0
+
     def lagging_candidates(self, open_round: OpenRound) -> int:
         lagging = self._sessions.outlook.lagging
         return sum(self._candidates(open_round, each) for each in self._sessions if each.number in lagging)

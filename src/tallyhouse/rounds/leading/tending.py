@@ -130,7 +130,10 @@ class Tending:
         if needs_workers and self._returners.introduce(open_round, self._machine.sheets[round_.key]):
             labels = offers.labels(open_round)
         tries = offers.with_workers(open_round, labels, wanted_again) if wanted_again else 0
-        if self._begin_sealing(open_round, labels, tries, entry, tended):
+        is_short = labels.fresh.bit_count() < round_.spec.floor_count
+        if is_short and wanted_again & ~tries and offers.expects_workers(open_round):
+            self._rounds.look_again(open_round, clock + RELOOK_S)  # no seat has yet failed for good
+        elif self._begin_sealing(open_round, labels, tries, entry, tended):
             self._forget(open_round)
             return self._go_on_sealing(open_round, entry, tended)
         if is_in_time:
