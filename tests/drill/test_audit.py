@@ -220,6 +220,15 @@ def test_a_late_seal_is_excused_only_without_a_majority(history, truth):
     assert not broken(history, truth)
 
 
+@pytest.mark.parametrize(("lost", "late"), [(-0.6, False), (0.5, True)])
+def test_an_input_submitted_without_a_majority_gets_its_whole_deadline(history, truth, lost, late):
+    history.submitted = [history.job.first + 0.5 * turn for turn in range(len(history.copies["a"]))]
+    history.job = history.job._replace(kind=replace(history.job.kind, every_s=0))
+    truth.troubles.outages.append(records.Outage(lost, 3.0, 3.0))
+    history.readings[0].held[ROUND - 1] = 6.9  # it was submitted at -0.5
+    assert ("a seal was more than a second late" in broken(history, truth)) == late
+
+
 def test_a_round_that_never_arrives(history, truth):
     for seals in *history.copies.values(), history.readings[0].seals, history.readings[0].held:
         del seals[8:]

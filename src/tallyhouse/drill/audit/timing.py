@@ -14,6 +14,7 @@ from tallyhouse.model.seal import SealRecord
 
 GRACE_S = 1.0  # past the deadline
 RECOVERY_S = 5.0  # from the end of an overload to full service
+COMMIT_S = 0.1  # for a submitted input's round to open
 CLOSE_RACE_S = 1.0  # a start this near to the job's closing may or may not happen
 CATCH_UP_S = 1.0  # for a reader to read its backlog after a stall
 
@@ -118,7 +119,9 @@ def _judge(
     deadline = start + history.job.kind.deadline_s
     due = deadline
     for lost, _, regained in truth.troubles.outages:
-        if lost <= due + GRACE_S:
+        if not history.job.kind.every_s and lost - COMMIT_S <= start <= regained:
+            due = max(due, regained + history.job.kind.deadline_s)  # the round could not start until then
+        elif lost <= due + GRACE_S:
             due = max(due, regained)
     for held in times:
         if timed:
