@@ -37,7 +37,7 @@ The old rule is that of `3cd8402`, which already knew of starving and of short m
 | `slow-judges` | not run | 34 | 0 | 5 | `complete` on 9 of 10, at each kind of failover |
 
 `slow-judges.toml` was added because the other scenarios barely reach the new rules. Their slots are unlimited, so no seat waits, and their
-deadlines of 2 s give a grace of 0.2 s. It takes two cores, and has found more than any other.
+deadlines of 2 s give a grace of 0.2 s. It takes two cores.
 
 ## What it found in the new one
 
@@ -45,19 +45,28 @@ At `7e6054f`, and with relays at `66f8333`, `storm-small` and `every-fault` pass
 
 | Seen | Cause |
 | --- | --- |
-| `complete` on 8 or 9 of 10 during a node's freeze, in three runs of five | Rebalancing sent workers to the frozen node. The dial took 1.2 s to fail, and their seats were silent after 0.75 s. |
+| `complete` on 8 or 9 of 10 during a node's freeze, in both runs of `slow-judges` | Rebalancing sent workers to the frozen node. The dial took 1.2 s to fail, and their seats were silent after 0.75 s. |
 | A live count short by one gateway for 5 s | That gateway ran for 15% of each 1.5 s. Its workers were left out, where the count should have been `unknown`. |
 | Up to 441 living workers' seats silent, with nodes at 15% of their CPU | Not traced by the drill. The machine was overloaded as well. |
 | A silent seat that no worker ever had, with no fault in force | A relay changed node while the task was on its old link. |
 | A count short by one relay for 0.2 s | The same change of node. |
 
+The last two were gone at `31f1c8d`, and the first three at `247f353`, in one run of each scenario. In that run of `starved`, at a load average of 41
+on 32 cores, 45 seals were over a second late and two starts were skipped with no node starved. With relays, at a load average of 26, it kept every promise.
+
 I had expected the rule on seats that never had a task to be too loose to fire, since it allows one for every worker that was unsteady.
 It found the fourth row, because a relay's switch makes no worker unsteady.
+
+## Where the audit was wrong
+
+- It took an input that was submitted without a majority for overdue, and wanted its seal within 1 s of the majority's return. That round only starts
+  then, and has its whole deadline. The error is as old as the audit, and showed when such a round first took 1.05 s.
+- `recovery_ms_max` was 8 s in `every-fault`. A round that opened just before one fault, and was spoiled by it, was charged to the fault before.
 
 ## Does it catch a planted fault?
 
 `tests/drill/test_seats.py` plants each kind in a written-out record. Three were also planted in the server at `5023fde`, one line each,
-and `slow-judges` was run once on each. These are violations of promise 4. The first row of the last table was still there.
+and `slow-judges` was run once on each. These are violations of promise 4. The fault in rebalancing was still there.
 
 | Planted | Violations |
 | --- | --- |
