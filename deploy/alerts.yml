@@ -57,7 +57,7 @@ groups:
         expr: sum by (job) (increase(tallyhouse_skipped_starts_total[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Periodic jobs missed starts, for lack of a majority or of room."
+          summary: "Periodic jobs missed starts, for lack of a majority, of room or of CPU. The job's info says which."
 
       - alert: TallyhouseFleetShrank
         expr: max by (job) (tallyhouse_live_workers) < 0.5 * max by (job) (max_over_time(tallyhouse_live_workers[15m]))

@@ -131,6 +131,18 @@ async def test_fronts_that_are_all_too_busy_to_beat_still_answer():
 
 
 @in_loop
+async def test_a_front_that_was_only_slow_makes_the_client_more_patient():
+    async with fronts() as (profile, made), th.aio.connect(profile) as client:
+        first = made[await settled(client)]
+        first.mode, first.delay = "silent", 60
+        assert await answerer(client) != first.name
+        first.links[0].beat()
+        async with asyncio.timeout(5):
+            while not client._connected._lenience_s:
+                await asyncio.sleep(0.01)
+
+
+@in_loop
 async def test_one_good_node_of_six_is_found():
     async with fronts("abcdef") as (profile, made):
         for name in "abcde":

@@ -210,3 +210,19 @@ def test_copies_of_an_earlier_terms_entry_do_not_commit_it():
         leader.replication.appended(leader.replication.peers["b"], Appended(3, 2, match, 0, fit=True), now=0)
         leader.step(now=0)
         assert log.commit == commit
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_elections_die_down_when_leading_is_what_makes_a_replica_slow(seed):
+    group = Group(seed=seed).start().settle()
+
+    def overload(seconds):
+        for _ in range(round(seconds / 0.6)):
+            group.until(lambda: group.leader)
+            group.leader.pause(0.55)
+            group.run(0.6)
+
+    overload(6)
+    terms = len(group.terms)
+    overload(12)
+    assert len(group.terms) <= terms + 5  # of 20 pauses

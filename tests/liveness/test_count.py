@@ -109,6 +109,17 @@ def test_a_node_that_thaws_after_its_workers_have_left_does_not_make_the_count_u
     assert set(counts + replica.run(1, {A: BOTH[A], B: census([])})) == {3}
 
 
+def test_a_count_that_falls_while_most_gateways_are_starved_is_unknown(replica):
+    def starved(*lists):
+        return {gateway: census(ids, is_starved=True) for gateway, ids in zip(BOTH, lists, strict=True)}
+
+    replica.run(11, {A: census([1, 2]), B: census([3, 4])})
+    assert set(replica.run(2, starved([1, 2], [3, 4]))) == {4}
+    assert replica.count.by_node(replica.now) == {}
+    assert set(replica.run(2, starved([1, 2], []))) == {4, None}
+    assert replica.run(1.2, {A: census([1, 2]), B: census([])})[-1] == 2
+
+
 def test_no_worker_is_sent_to_a_node_that_has_a_slow_gateway(replica):
     replica.run(1, {**BOTH, ("b", 1): census([5])})
     replica.run(1, BOTH)

@@ -144,6 +144,21 @@ def test_a_seat_whose_task_is_stuck_at_a_frozen_relay_is_given_back_before_its_g
     assert (node.seats(2, "offered"), node.seats(2, "returned")) == ([], EVERY_SEAT)
 
 
+def test_a_relay_does_not_leave_one_starved_gateway_for_another():
+    machine = Machine()
+    machine.ask(1, 4, deadline=30, wait_s=0.2)
+    active = machine.active
+    for node in active, machine.standby:
+        node.gateway.relays.stalled_s = 0.2
+    machine.run(0.1)
+    for _ in range(5):
+        active.stalled = True
+        machine.run(0.3)
+        active.stalled = False
+        machine.run(0.02)
+    assert machine.active is active
+
+
 def test_a_cancelled_task_is_not_held_after_a_switch():
     machine = Machine()
     tasks, old, new = machine.ask(1, 4), machine.active, machine.standby

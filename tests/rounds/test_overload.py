@@ -57,14 +57,15 @@ def test_nothing_is_shed_within_capacity():
     assert set(started.values()) == {20}
 
 
-@pytest.mark.parametrize("offered", [150, 200, 400, 800])
+@pytest.mark.parametrize(("offered", "most_lag_s"), [(150, 0.5), (200, 0.5), (400, 0.5), (800, 1.2)])
 @pytest.mark.parametrize("periodic", [True, False])
-def test_past_capacity_goodput_holds_and_lag_is_bounded(offered, periodic):
+def test_past_capacity_goodput_holds_and_lag_is_bounded(offered, most_lag_s, periodic):
+    """The more that is asked for, the further a climb can overshoot before its lag shows."""
     cluster = Cluster(100, [0] * offered) if periodic else Cluster(100, submits=offered)
     cluster.run(15)
     started, worst_s = cluster.run(30)
     assert started.total() > 0.9 * 100 * 30
-    assert worst_s < 0.5
+    assert worst_s < most_lag_s
 
 
 def test_jobs_of_one_priority_skip_equal_shares():
@@ -113,6 +114,14 @@ def test_full_service_is_back_within_4_s(capacity):
     cluster.run(20)
     cluster.capacity = 300
     cluster.run(4)
+    assert not cluster.control.is_on
+
+
+def test_service_comes_back_on_a_host_that_is_never_quite_calm():
+    cluster, random = Cluster(1, [0] * 100), Random(0)
+    cluster.run(20)
+    for step in itertools.islice(cluster.steps, round(4.5 / STEP_S)):
+        cluster.control.follow(random.expovariate(1 / 0.05), step * STEP_S)
     assert not cluster.control.is_on
 
 

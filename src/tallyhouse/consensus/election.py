@@ -38,6 +38,7 @@ class Election:
         self._output = output
         self._heard_at: dict[str, float] = {}  # each leader, plus the slack that it asked for
         self._leeway = 0.0, now
+        self._term_ended_at = -math.inf
         self._tuning = tuning
         self._random = random
         self._gave_way = False
@@ -61,7 +62,7 @@ class Election:
         if leader != self._leader or not leader:  # a steady leader's every message comes through here
             self._leader = leader
             self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
-        self.stand_at = now + self._timeout_s + self._leeway_s(now) + slack_s
+        self.stand_at = now + self._timeout_s + self.leeway_s(now) + slack_s
         if leader:
             self.obstacle = ""
             self.consent.end()
@@ -71,9 +72,16 @@ class Election:
         """A leader, even one deposed meanwhile, has spoken. If it was only slow, the next may be too."""
         gap_s, self._heard_at[leader] = now - self._heard_at.get(leader, -math.inf), now + slack_s
         if self._tuning.election_s < gap_s < self._tuning.slow_leader_s:
-            self._leeway = max(self._leeway_s(now), gap_s), now
+            self._leeway = max(self.leeway_s(now), gap_s), now
 
-    def _leeway_s(self, now: float) -> float:
+    def end_term(self, now: float) -> None:
+        """The leader has been lost, and did not hand over. One that is overloaded is soon lost again."""
+        tuning = self._tuning
+        if now - self._term_ended_at < tuning.backoff_within_s:
+            self._leeway = min(self.leeway_s(now) + tuning.backoff_s, tuning.most_leeway_s), now
+        self._term_ended_at = now
+
+    def leeway_s(self, now: float) -> float:
         """Under overload, each election adds to the load that caused it."""
         leeway_s, given_at = self._leeway
         return max(0.0, leeway_s - (now - given_at) * self._tuning.leeway_fade)

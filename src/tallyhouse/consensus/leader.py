@@ -51,6 +51,10 @@ class Leader:
         log.append(Entry(term, membership=won if won != log.membership else None))
         self._first = log.last
 
+    @property
+    def is_handing_over(self) -> bool:
+        return self._successor_told
+
     def excuse_stall(self, now: float) -> None:
         self._depose_at = max(self._depose_at, now + self._tuning.stall_s)
         self._disk_kept_up_at = now

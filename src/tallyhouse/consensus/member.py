@@ -154,7 +154,8 @@ class Member:
             (self._leader or self._election).excuse_stall(now)
         self._election.extra_s = self._patience.extra_s
         self._stepped_at = now
-        if self._leader and not self._leader.has_quorum(now - self._patience.extra_s):
+        extra_s = max(self._patience.extra_s, self._election.leeway_s(now))
+        if self._leader and not self._leader.has_quorum(now - extra_s):
             self._abandon_term(now)
         if not self._leader:
             self._follow(now)
@@ -229,6 +230,9 @@ class Member:
             self._election.consent.give(now, first_hand)
 
     def _abandon_term(self, now: float) -> None:
+        fell_silent = self._follower and self._tuning.loyalty_s < now - self._follower.heard_at < math.inf
+        if fell_silent or (self._leader and not self._leader.is_handing_over):
+            self._election.end_term(now)
         leader, self._leader, self._follower = self._leader, None, None
         if leader:
             self._election.postpone(None, now)

@@ -13,6 +13,9 @@ class Tuning:
     election_rank_s: float = 0.04
     slow_leader_s: float = 0.5  # a silence that ends sooner is added to the next timeouts,
     leeway_fade: float = 0.05  # less this much each second
+    backoff_s: float = 0.25  # added too by each term that ends in silence,
+    backoff_within_s: float = 10.0  # this soon after another did,
+    most_leeway_s: float = 0.75  # up to this
     reset_election_s: float = 0.003  # election_s and its rank, once the leader's connection has reset
     reset_rank_s: float = 0.015
     retry_s: float = 0.06  # between trial ballots

@@ -2,10 +2,12 @@
 
 A gateway that is dead or on a silent node is left out once its census is old, since its workers are on their
 way to others. One that is only **behind** keeps its workers, so while it holds any that no other gateway
-counts, the count is unknown.
+counts, the count is unknown. So is a count that falls while most gateways are starved of CPU, since workers
+that move between those are counted by neither for a while.
 """
 
-from collections import Counter
+import math
+from collections import Counter, deque
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -26,6 +28,7 @@ STALL_S = 0.35  # a longer gap between ticks means that what is read next may ha
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
 DESERTED_S = GATEWAY_SILENT_S + RECONNECT_S  # a gateway that has been silent this long has no workers left
 MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
+PEAK_S = 10.0  # for which a fall in the count is put down to starvation, while most gateways are starved
 DRIFT = 0.05  # how much faster than a gateway's this clock may run
 
 Gateway = tuple[str, int]  # its node and index
@@ -82,6 +85,8 @@ class LiveCount:
         self._sent: dict[Gateway, tuple[float, float]] = {}  # its last census, by its clock and by ours
         self._latest: dict[Gateway, _Latest] = {}  # from each whose link is open
         self._held: dict[Gateway, _Held] = {}
+        self._listed: deque[tuple[float, int]] = deque()  # times, and the workers in all censuses then
+        self._starved_at = -math.inf
         self._merged: _Merged | None = None
         self._ticked = now
         self._trusted_from = now + SETTLE_S
@@ -115,6 +120,7 @@ class LiveCount:
         for gateway in [key for key, heard in self._heard.items() if now - heard.judged > KEPT_S]:
             del self._heard[gateway]
         self._held = {gateway: held for gateway, held in self._held.items() if now < held.until}
+        self._note_starvation(now)
         if now - self._ticked > STALL_S or contact_age > CONTACT_S:
             self._trusted_from = now + SETTLE_S
         self._ticked = now
@@ -125,6 +131,8 @@ class LiveCount:
         censuses, fresh = merged.censuses, merged.fresh
         heard = {gateway for gateway, census in fresh.items() if census.workers}
         if now < self._trusted_from:  # it can still bear out another replica's count, or belie it
+            return Count(Live(count=None, age=0.0), set(censuses), heard)
+        if self._has_fallen(merged.distinct, now):
             return Count(Live(count=None, age=0.0), set(censuses), heard)
         if behind := self._behind(merged, running, now):
             return Count(Live(count=None, age=0.0), set(censuses), heard | behind)
@@ -149,6 +157,20 @@ class LiveCount:
         slow |= {node for (node, _), census in fresh.items() if census.is_starved}
         nodes = {node: counts for node, counts in _by_node(fresh).items() if node not in slow}
         return {} if now < self._trusted_from else nodes
+
+    def _note_starvation(self, now: float) -> None:
+        censuses = [heard.census for heard in self._heard.values()]
+        if 2 * sum(census.is_starved for census in censuses) > len(censuses):
+            self._starved_at = now
+        if not self._listed or now - self._listed[-1][0] >= CENSUS_S:
+            self._listed.append((now, sum(len(census.workers) for census in censuses) // 8))
+        while now - self._listed[0][0] > PEAK_S:
+            self._listed.popleft()
+
+    def _has_fallen(self, count: int, now: float) -> bool:
+        if now - self._starved_at > RECONNECT_S:
+            return False
+        return count < (1 - MISSING_SHARE) * max(listed for _, listed in self._listed)
 
     def _behind(self, merged: _Merged, running: Collection[str], now: float) -> set[Gateway]:
         uncounted = {

@@ -182,11 +182,11 @@ class ShardApp(App):
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
 
     async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
-        job, shards = self.service.machine.jobs.get(call.job), len(self.replica.mesh.view.groups) - 1
+        job = self.service.machine.jobs.get(call.job)
         if isinstance(call, CreateJob) and job is None:
-            self._leader().check_room(call.spec, None, shards)
+            self._leader().check_room(call.spec, None)
         elif isinstance(call, ChangeJob) and job is not None and call.spec:
-            self._leader().check_room(changed_spec(job.spec, call), job.spec, shards)
+            self._leader().check_room(changed_spec(job.spec, call), job.spec)
         [answer] = await self._commit([call])
         if isinstance(answer, TallyhouseError):
             raise answer

@@ -110,10 +110,10 @@ class Leader:
             self._next_look = 0.0
         return any(report.wanted_bytes)
 
-    def check_room(self, new: JobSpec, old: JobSpec | None, shards: int) -> None:
+    def check_room(self, new: JobSpec, old: JobSpec | None) -> None:
         jobs = [job.spec for job in self._machine.jobs.values() if not job.ended]
         jobs += [command.spec for command, _ in self._commands if isinstance(command, CreateJob)]
-        capacity.check_room(jobs, new, old, len(self.sessions), shards)
+        capacity.check_room(jobs, new, old)
 
     def command(self, command: Command | None, reply: Reply) -> None:
         """Replies once it is applied. None only waits for an entry, which proves that we still lead."""

@@ -27,7 +27,8 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.state import load_of
 
 # Lags.
-CALM_S = 0.05  # under this there is room to spare
+CALM_S = 0.045  # under this there is room to spare
+RESTLESS_S = 0.085  # under this a moment counts as partly calm, since a busy host is never wholly so
 TARGET_S = 0.14
 BEHIND_S = 0.18  # with more, the cluster is doing all that it can
 ONSET_S = 0.22  # more builds pressure, and makes submitted inputs wait though the control is off
@@ -41,9 +42,9 @@ LONGEST_STEP_S = 0.3  # that one reading may stand for, so that a single stall p
 SUSTAIN_S = 0.5  # of pressure, that turns the control on
 
 # A round's results come a while after it starts, so a rate that moved faster would swing.
-DRIFT = 0.4  # e-foldings of the rate a second, for each second by which lag is off its target
-CLIMB = 3.5  # and for each second that it has been calm,
-CALM_FOR_S = 1.1  # beyond the first so many
+DRIFT = 1.0  # e-foldings of the rate a second, for each second by which lag is off its target
+CLIMB = 4.0  # and for each second that it has been calm,
+CALM_FOR_S = 1.3  # beyond the first so many
 
 LEAST_SHARE = 0.03  # of the rate that is asked for, which bounds the climb back to 3 s
 SPARE_SHARE = 1.5  # of it, at which the control turns off
@@ -52,17 +53,17 @@ BURST_S = 0.1  # of their allowance, that submitted inputs may save up
 
 class Overload:
     def __init__(self, surroundings: Surroundings, rng: random.Random, clock: float) -> None:
-        self.lag_s = TARGET_S if surroundings.start_rate < math.inf else 0.0
         self._kept, self._rng, self._looked = surroundings, rng, clock
+        self.lag_s = TARGET_S if self.is_on else 0.0
         self._quickest_commit_s, self._commit_lag_s = SLOWEST_COMMIT_S, 0.0
         self._calm_s = 0.0  # for which lag has been calm
-        self._throughput = _Throughput()
+        self._throughput = _Throughput(surroundings.start_rate if self.is_on else 0.0)
         self._loads: dict[int, Counter[float]] = {}  # by priority: how many periodic jobs ask for each rate
         self._periodic: dict[int, float] = {}  # the rate that they ask for together,
         self._submitted: dict[int, float] = defaultdict(float)  # and at which its inputs have been starting
         self._savings: dict[int, float] = {}  # by priority: seats that submitted inputs may start
         self._credits: dict[int, float] = {}  # by periodic job: the part of a start that it has earned
-        self._held_at = -math.inf  # when an input last had to wait
+        self._held_at = clock if self.is_on else -math.inf  # when an input last had to wait
 
     @property
     def is_on(self) -> bool:
@@ -99,7 +100,6 @@ class Overload:
         step_s = min(elapsed_s, LONGEST_STEP_S)
         lag_s, self._commit_lag_s = min(max(gateways_lag_s, self._commit_lag_s), STOP_S), 0.0
         self.lag_s += (lag_s - self.lag_s) * min(1.0, step_s / SMOOTHING_S)
-        self._calm_s = self._calm_s + step_s if self.lag_s < CALM_S else 0.0
         self._throughput.follow(elapsed_s)
         for priority in self._submitted:
             self._submitted[priority] *= math.exp(-elapsed_s / RATE_S)
@@ -138,6 +138,11 @@ class Overload:
         return max(ROUND_SEATS, sum(self._periodic.values()) + sum(self._submitted.values()))
 
     @property
+    def _least_rate(self) -> float:
+        """How much a backlog asks for is unknown, so it is given a round a second."""
+        return max(LEAST_SHARE * self._asked, self._throughput.round_seats if self._holds_inputs else 0.0)
+
+    @property
     def _capacity(self) -> float:
         """While the cluster lags. A flood of late work is no reason to start more than is asked for."""
         return min(self._throughput.seats_per_s, math.inf if self._holds_inputs else self._asked)
@@ -150,19 +155,23 @@ class Overload:
         kept = self._kept
         kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -step_s / 2))
         if kept.pressure >= SUSTAIN_S:
-            kept.start_rate = max(LEAST_SHARE * self._asked, self._capacity)
+            kept.start_rate = max(self._least_rate, self._capacity)
 
     def _steer(self, step_s: float) -> None:
         kept, rate = self._kept, self._kept.start_rate
+        calmness = min(1.0, (RESTLESS_S - self.lag_s) / (RESTLESS_S - CALM_S))
+        self._calm_s = max(0.0, self._calm_s + calmness * step_s)
         if self.lag_s > BEHIND_S:
+            self._calm_s = 0.0
             rate += (self._capacity - rate) * min(1.0, step_s / THROUGHPUT_S)
         else:
-            climb = CLIMB * max(0.0, self._calm_s - CALM_FOR_S)
+            climb = CLIMB * max(0.0, calmness) * max(0.0, self._calm_s - CALM_FOR_S)
             rate *= math.exp((climb + DRIFT * (TARGET_S - self.lag_s)) * step_s)
-        kept.start_rate = max(LEAST_SHARE * self._asked, rate)
+        kept.start_rate = max(self._least_rate, rate)
         self._save_up(step_s)
         if rate > SPARE_SHARE * self._asked and (not self._holds_inputs or self._calm_s > 4 * CALM_FOR_S):
-            kept.start_rate, kept.pressure = math.inf, 0.0
+            kept.start_rate, self._calm_s = math.inf, 0.0
+            kept.pressure = 0.9 * SUSTAIN_S  # so that it is soon on again if the climb went too far
             self._credits, self._savings = {}, {}
 
     def _left_for(self, priority: int) -> float:
@@ -193,8 +202,9 @@ class Overload:
 class _Throughput:
     """The rate of results, in the seats of the rounds that it takes to get so many."""
 
-    def __init__(self) -> None:
-        self._results_per_s = 0.0
+    def __init__(self, seats_per_s: float) -> None:
+        self.round_seats = float(ROUND_SEATS)  # of the latest round
+        self._results_per_s = seats_per_s
         self._uncounted = 0
         self._seats = self._expected = 1.0  # of recent rounds; only their ratio matters
 
@@ -203,6 +213,7 @@ class _Throughput:
         return self._results_per_s * self._seats / self._expected
 
     def expect(self, seats: int, results: int) -> None:
+        self.round_seats = seats
         self._seats = self._seats * 0.99 + seats
         self._expected = self._expected * 0.99 + max(1, results)
 

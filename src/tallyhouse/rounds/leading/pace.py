@@ -33,6 +33,10 @@ class Pacer:
 
     def pace(self, clock: float) -> float:
         """Batches gather for longer when many rounds share them, and when those can afford the wait."""
+        if (
+            self._surroundings.start_rate < math.inf
+        ):  # overloaded; small batches would use up what shedding saves
+            return min(self._slowest, PACE_S)
         count = len(self._machine.open)
         if not count:
             return 0.0

@@ -1,0 +1,82 @@
+# Bending under overload
+
+## The problem
+
+`starved.toml` lets the nodes run for 15 ms in each 100. At 4fa8a49, with a fifth of its load on an 8-core virtual machine,
+it broke 748 promises: 27 elections, seals up to 7 s late, and a live count that left out a slow gateway. At 0.4 of the
+load there were 1,476, and 11% of rounds were short. Nothing slowed the source, and every remedy for a silence added work.
+
+Figures here are single runs. "Small" is an 8-core virtual machine that also runs the fleet; those differ in speed by up to
+two times, and there 20 processes wake together, so each gets much less than its 15%. "Large" is a 32-core machine that
+other work kept at a load average of 15 to 45.
+
+## First, stop making it worse
+
+| What happened under starvation | Now |
+| --- | --- |
+| Followers stood after 0.13 s, and each takeover resent everything | A process that keeps stalling waits up to 0.8 s longer (`patience.py`). With the rest of this table, elections fell from 27 to between 4 and 9, of which 4 are the first ones. |
+| Under plain competition for cores only the leader is slow, so that earns followers nothing, and leaders lasted 0.1 s each | A term that ends in silence within 10 s of another adds 0.25 s to the timeouts. |
+| A gateway answered a hail by one path, froze, and was rerouted, which restarts its session | Each session's patience follows its recent gaps. |
+| A node that missed one 0.1 s period was "gone". Its seats stayed silent until its new session had told them again. | A node is gone after 0.22 s, not 0.15 s, and the grace still counts from its last report. A gateway that was wrongly given up has its seats unknown until it has told them. |
+| Frames were stamped with the time before the read, and the rule for crowds came back on between stalls | They are stamped after it, and each stall keeps that rule off for longer. |
+| Clients moved all their calls every 0.15 s, and relays swapped one starved gateway for another | A front that was only slow makes a client more patient. A stalling gateway does not answer a relay that is looking for a better one. |
+| A slow gateway's node looked empty, so workers were sent to it | It is neither a source nor a target. |
+
+**The live count.** Saying `unknown` whenever a census is missing would spend 0.5 to 1% of the storm's samples on its frozen
+node, against a bound of 0.1%. So a gateway is waited for only if its link is open, something else on its node is heard, and
+it lists workers that nobody else counts. A whole node that stops for over 1.2 s at a time cannot be told from one that has
+frozen, and its workers leave the count then.
+
+## What to measure
+
+`Report.known_at` was the obvious signal, but it also stands still while relayed workers are being greeted and after one long
+stall. A report now carries the last time that its gateway had no work waiting. The leader takes the median age, less each
+session's least, so that distance sheds nothing.
+
+I first left commit time out, since shedding cannot speed up a slow disk. Behind relays that missed the overload: gateways
+lagged by 0.1 s while the log committed about once a second, and 318 seals were late. Commit time above the term's quickest now counts.
+
+| Lag is | Small, 0.4 of the load, direct: late seals, skipped | Relayed |
+| --- | --- | --- |
+| The larger of the two (chosen) | 16, 19% | 8, 11% |
+| Their sum | 32, 20% | 3, 15% |
+
+The sum also doubles a busy host's resting lag, which delays recovery.
+
+## The controller
+
+`tests/rounds/test_overload.py` has a model with one queue, fed 0.4 s after each start. Figures are goodput as a share of
+capacity, at 1.5 and 4 times capacity.
+
+| Controller | Periodic | Submitted | Why |
+| --- | --- | --- | --- |
+| Cut and climb by lag alone, with six sets of gains | 70 to 72%, 61 to 83% | 73 to 75%, 63 to 77% | The rate fell far below capacity while the backlog drained, and the fast climb that recovery needs overshot again. |
+| Set the rate to the measured throughput, capped by what is asked for | 100%, 98% | 87%, 74% | A backlog that is held back seems to ask for nothing. |
+| The same, with no cap while inputs wait (chosen) | 100%, 99% | 100%, 100% | |
+
+A limit on open seats would clock itself, but one job with long tasks would fill it at no cost in CPU. That was not built.
+
+Three things that the model did not show:
+
+- Late work with no open round is sent again every 2 s, and shedding leaves many jobs with none. Counting those results
+  doubled the measured throughput.
+- With few rounds open a shard logs every event at once, so shedding freed no CPU and the rate stayed near zero. An
+  overloaded shard now keeps to full batches.
+- **Recovery and steadiness pull against each other.** Climbing only after a second under 0.05 s of lag left a busy host
+  (load average 46) skipping for 20 s. Counting up to 0.12 s as partly calm made a saturated cluster climb out of control
+  every 10 s, since bigger batches keep its lag near 0.1 s until it collapses. The line is now 0.085 s, and there is little
+  room on either side. In the model at 8 times capacity a climb still overshoots to 1 s of lag now and then.
+
+## The fixed limits
+
+The 120,000 seats a second for each gateway is gone: it was wrong for relays, for TLS and for any other machine. The 700,000
+for a shard stays, as the most that one process can lead. Refusing new jobs while a shard sheds was not built, for the reason
+in [capacity](capacity.md).
+
+## What is left
+
+- The first second is taken on trust. Rounds that open before lag shows are accepted work, and if they are several seconds'
+  worth their seals can be late. Their late work then queues for up to its 32 s.
+- A gateway that holds 512 MiB of results still disconnects senders of large ones, who keep them and get promise 4's grace.
+  To stop reading from them, the detector would have to leave unread workers unjudged.
+- Priority is weighed within a shard. Shards that share gateways cut by the same share, whatever their jobs.

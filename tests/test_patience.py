@@ -1,0 +1,21 @@
+from tallyhouse.patience import MOST_EACH_S, MOST_S, Patience
+
+
+def after(*gaps):
+    patience, now = Patience(), 0.0
+    patience.look(now)
+    for gap in gaps:
+        now += gap
+        patience.look(now)
+    return patience
+
+
+def test_one_stall_earns_little_however_long():
+    assert after(30).extra_s == MOST_EACH_S
+    assert not after(30).is_starved
+
+
+def test_a_cpu_quota_earns_the_most_within_a_second_and_it_is_gone_within_three():
+    quota = [0.085, 0.015] * 10 + [0.085]
+    assert after(*quota).extra_s == MOST_S
+    assert after(*quota, *[0.05] * 60).extra_s == 0
