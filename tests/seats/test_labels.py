@@ -71,7 +71,7 @@ def labels_after(deliveries, states, known_at):
         if sessions[name].id != first[name]:
             report = Report(sessions[name].id, 1, known_at[name], 100.0, rounds=states[name][-1:])
             sessions.hear(sessions[name], report, 10.5)
-    sessions.judge(False, 10.5)
+    sessions.judge(float("inf"), 10.5)
     at_once = label(table.evidence(sessions.outlook, 3, 0))
     return at_once, label(table.evidence(sessions.outlook._replace(horizon=20), 3, 0)), table.zones()
 

@@ -229,9 +229,8 @@ class Gateway:
 
     def _report(self, now: float) -> list[tuple[int, Report]]:
         ready = [(shard, session) for shard, session in self.sessions.items() if session.may_report(now)]
-        if ready or len(self._changes.leases) > len(
-            self.roster.worker
-        ):  # or they would grow without a leader
+        is_overgrown = len(self._changes.leases) > CONNECTIONS  # as they would be with no leader to report to
+        if ready or is_overgrown:
             self._note_changes(now)
         if not ready:
             return []

@@ -79,7 +79,8 @@ class Leader:
         self._pacer = Pacer(machine, surroundings, clock)
         self._grants = Grants()
         self._review_jobs()
-        self._reports: deque[tuple[Session, Report]] = deque()
+        # Those with results to decide, each with its gateway's `known_at` before it came.
+        self._reports: deque[tuple[Session, Report, float]] = deque()
         self._commands: deque[tuple[Command, Reply]] = deque()
         self._barriers: list[Reply] = []
         self._routes: Routes = {}
@@ -96,11 +97,12 @@ class Leader:
     def report(self, name: Name, report: Report, clock: float) -> bool:
         """Returns whether the gateway may now be due an update: for a new session, or with a grant."""
         session = self.sessions[name]
+        known_before = session.known_at
         if not self.sessions.hear(session, report, clock):
             return session.lost
         self._pacer.heard(session.number, clock)
         if report.results:
-            self._reports.append((session, report))
+            self._reports.append((session, report, known_before))
         if report.returners:
             self._tending.hear_of_returners(session, report.returners, clock)
         if report.supply or report.dropped:
@@ -134,7 +136,7 @@ class Leader:
 
         One whose clock had drifted would seem to lag, and lag keeps inputs from starting.
         """
-        self._grants.give(self.sessions, sum(len(report.blobs) for _, report in self._reports), clock)
+        self._grants.give(self.sessions, sum(len(report.blobs) for _, report, _ in self._reports), clock)
         stale_at = clock - (IDLE_BEAT_S if self.rounds.by_key or self._admission.has_jobs else IDLE_UPDATE_S)
         due = [session for session in self.sessions if session.update or session.updated_at < stale_at]
         updates = [(session.name, session.take_update(clock)) for session in due]
@@ -166,7 +168,7 @@ class Leader:
             return None
         entry, pending = Entry(FORMAT, clock), _Pending()
         self._decide_results(entry, pending)
-        self.sessions.judge(bool(self._reports), clock)
+        self.sessions.judge(min((known for *_, known in self._reports), default=math.inf), clock)
         self.overload.follow(self.sessions.lag_s, clock)
         self.fleet.recount()
         tended = pending.tended = self._tending.tend(entry)
@@ -261,7 +263,7 @@ class Leader:
     def _decide_results(self, entry: Entry, pending: _Pending) -> None:
         taken, size = [], 0
         while self._reports and size < ENTRY_BYTES:
-            session, report = self._reports.popleft()
+            session, report, _ = self._reports.popleft()
             if not session.lost:
                 taken.append((session, report))
                 size += len(report.results) * 8 + len(report.blobs)

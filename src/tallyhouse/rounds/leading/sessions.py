@@ -23,6 +23,7 @@ MOST_TAKEOVER_S = 1.0  # and in all
 OVERDUE_S = 0.35  # of the second by which a start or seal may be late; another failover needs the rest
 MOST_PATIENCE_S = GATEWAY_SILENT_S  # with a silent gateway; its workers have given it up by then
 GONE_S = 0.26  # of silence, by which a whole node has usually been found gone
+CLOSING_S = 0.1  # at most, from a gateway's death until its link closes
 MOST_GAP_S = 0.3  # that is remembered of one silence
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
 PROMPT_S = 0.1  # a gateway that has been silent for longer is dealt seats only if others have no room
@@ -79,8 +80,10 @@ class Sessions:
         self._named = dict(sorted(self._named.items()))
 
     def detach(self, name: Name, clock: float) -> None:
+        """A dying process takes a moment to close its links. It was lost by the time it missed a report."""
         if (session := self._named.pop(name, None)) and not session.lost:
-            self._end(session, clock)
+            missed_at = max(session.heard + LEAD_BEAT_S, clock - CLOSING_S)
+            self._end(session, min(clock, missed_at) if self._is_busy(session.heard) else clock)
 
     def hear(self, session: Session, report: Report, clock: float) -> bool:
         """Returns whether this is the session's next report. One that cannot go on is replaced."""
@@ -110,8 +113,11 @@ class Sessions:
         """An overdue round waits a little for a new leader to hear of the results that gateways hold."""
         return due <= clock and self._may_hold_up(due, clock)
 
-    def judge(self, has_unread_results: bool, clock: float) -> None:
-        """Give up the gateways that are lost, and bring `outlook` up to date."""
+    def judge(self, read_until: float, clock: float) -> None:
+        """Give up the gateways that are lost, and bring `outlook` up to date.
+
+        The leader has decided every result that gateways had by `read_until`.
+        """
         may_have_rested = self._busy_since == self._looked and self.takeover_ends is None
         usual_s = LEAD_BEAT_S + (IDLE_BEAT_S if may_have_rested else LEAD_BEAT_S)
         stalled = max(0.0, clock - self._looked - usual_s)  # time spent not listening proves nothing
@@ -133,7 +139,7 @@ class Sessions:
             self._take_over(self.takeover_ends + stalled, clock)
         horizon = min((session.known_at for session in self), default=-math.inf)
         self.outlook = Outlook(
-            horizon=-math.inf if has_unread_results else horizon,
+            horizon=min(horizon, read_until),
             lagging={session.number for session in self if session.known_at < clock - LAG_S},
             lost_at=self._lost_at,
             outage=horizon < self._outage_ends() or any(s.was_lost and not s.has_told_all for s in self),
