@@ -1,5 +1,7 @@
 # Silent, or never offered?
 
+This design was replaced: see [seats-as-state.md](seats-as-state.md).
+
 A seat that nobody owes is outside the quorum's base either way, so the label looks cosmetic. It is not. An unoffered seat
 goes to the next free worker, and a silent one only if the floor needs it. A wrong "silent" let a healthy fleet give a
 `complete` round on 23 of 40 seats. A wrong "unoffered" tells the user to add workers when theirs are dying.
