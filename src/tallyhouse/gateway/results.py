@@ -33,6 +33,7 @@ FLIGHT_ROWS = 16_384
 FLIGHT_REPORTS = 24
 WAKE_S = 0.06  # between looks at the waiting results
 RETRY_S = 2.0  # waiting results are sent again this often, so that they can become too old
+RETRY_ROWS = 4096  # at a time. Under overload many jobs have no open round, and all of theirs wait.
 RECALL_ROWS = 4096
 
 
@@ -128,7 +129,11 @@ class ResultQueue:
 
     def take_retired(self) -> Batch | None:
         """Results to look up in history. Hand them back to `answer`, as RETIRED if that failed."""
-        return _take(self._retired, RECALL_ROWS) if self._retired else None
+        if not self._retired:
+            return None
+        batch = join_results(self._retired)  # each round in a batch is a read of the disk, so sort them
+        self._retired[:] = [take_results(batch, batch[0]["key"].argsort(kind="stable"))]
+        return _take(self._retired, RECALL_ROWS)
 
     def take_batch(self) -> Batch | None:
         """The results for the next report, which are then in flight."""
@@ -172,8 +177,7 @@ class ResultQueue:
     def upkeep(self, in_session: bool, pace: float, now: float) -> None:
         if now - self._retried >= RETRY_S:
             self._retried = now
-            self._late += self._waiting
-            self._waiting.clear()
+            self._late += [_take(self._waiting, RETRY_ROWS)] if self._waiting else []
             self._late += [] if in_session else self._backlog.take_all()
             for queue in () if in_session else (self._fresh, self._late, self._retired):
                 queue[:] = [self._present(join_results(queue))] if queue else []
@@ -182,7 +186,7 @@ class ResultQueue:
                 batch = join_results(self._waiting)
                 is_woken = among(batch[0]["key"] >> 32, np.array(sorted(self._woken), "u8"))
                 woken, rest = split_results(batch, is_woken)
-                self._late.append(woken)
+                self._late.insert(0, woken)  # while their rounds are still open
                 self._waiting[:] = [rest] if len(rest[0]) else []
             self._woke, self._woken = now, set()
 
