@@ -32,6 +32,7 @@ def test_large_inputs_stop_at_their_jobs_bound_are_backed_up_and_then_run(shared
     assert crew.job(th.Sum(), paused=True).submit(data).round == 1
     run("backup", tmp_path / "backup", "--rate", 1000, "--profile", shared.profile("admin"))
     assert max(len(job.queue) for _, job in survey(tmp_path / "backup").jobs) == accepted
+    eventually(lambda: job.info().opened == accepted, timeout=60)  # a new cluster may still await workers
     job.pause()
     crew.hire(lambda task, number: len(task.input), 4)
     job.seal(accepted, timeout=60)
