@@ -56,10 +56,10 @@ The kernel is now 55 to 60% of a gateway.
 
 Half of a gateway's time while workers joined was handshakes, in `BN_sub` and its kin, which X25519 has no need of.
 With OpenSSL 3.0.19 a handshake cost the server 3.3 ms with X25519 and **0.45 ms with P-256** (the client 4.0 and 0.9).
-I had taken 2 to 3 ms as the price of TLS. Workers and clients now offer P-256; a node still accepts either.
+I had taken 2 to 3 ms as the price of TLS. Workers and clients now offer P-256.
 
 Records stay with the `ssl` module, at about 16 µs a read and 30 a write on a busy machine, so a node with TLS runs
-four gateways. Writing the record layer ourselves would be cheaper, and is not worth owning.
+four gateways. Writing the record layer ourselves would be cheaper, and is not worth owning. Both were [taken further](direct-tls.md).
 
 ## Tried or weighed, and left
 
