@@ -14,7 +14,7 @@ other work kept at a load average of 15 to 45.
 
 | What happened under starvation | Now |
 | --- | --- |
-| Followers stood after 0.13 s, and each takeover resent everything | A process that keeps stalling waits up to 0.8 s longer (`patience.py`). With the rest of this table, elections fell from 27 to between 4 and 9, of which 4 are the first ones. |
+| Followers stood after 0.13 s, and each takeover resent everything | A process that keeps stalling waits up to 0.8 s longer (`patience.py`). With the rest of this table, elections fell from 27 to between 4 and 10, of which 4 are the first ones. |
 | Under plain competition for cores only the leader is slow, so that earns followers nothing, and leaders lasted 0.1 s each | A term that ends in silence within 10 s of another adds 0.25 s to the timeouts. |
 | A gateway answered a hail by one path, froze, and was rerouted, which restarts its session | Each session's patience follows its recent gaps. |
 | A node that missed one 0.1 s period was "gone". Its seats stayed silent until its new session had told them again. | A node is gone after 0.22 s, not 0.15 s, and the grace still counts from its last report. A gateway that was wrongly given up has its seats unknown until it has told them. |
@@ -67,6 +67,30 @@ Three things that the model did not show:
   every 10 s, since bigger batches keep its lag near 0.1 s until it collapses. The line is now 0.085 s, and there is little
   room on either side. In the model at 8 times capacity a climb still overshoots to 1 s of lag now and then.
 
+## Goodput
+
+Three nodes on two cores of a small machine; thousands of results a second, in complete rounds that were on time.
+
+| Offered | 80 | 160 | 240 | 400 | 640 |
+| --- | --- | --- | --- | --- | --- |
+| Periodic, on three machines | 72 | 144, 145, 146 | 155, 211, 216 | 88, 132, 156 | 59, 151, 122 |
+
+| Offered | 75 | 151 | 264 | 414 | 640 |
+| --- | --- | --- | --- | --- | --- |
+| Submitted, on two machines | 63, 65 | 109, 113 | 155, 169 | 206, 242 | 212, 250 |
+
+The aim was 85% of the peak up to four times capacity, and periodic rounds miss it. Submitted ones have it easier here, since
+each job waits for its last answer. One of their runs broke a rule of promise 4 that I did not identify; the audit dates a
+submitted round from its submit, which is wrong for one that was held back.
+
+At 640, up to 450,000 late results had no outcome a minute later. Every waiting result was sent again each 2 s, which took most of
+the capacity, and the ones whose job had opened a round queued behind the rest. With 4,096 sent at a time and the woken first,
+three more runs stranded none and gave 108, 143 and 279. After those, a trace showed a new leader overrating its throughput
+a thousandfold, because it had heard of no workers yet. That is mended, but the curve has not been measured since. What remains in
+the traces is an election every few seconds, each followed by a resend, and climbs that overshoot. In two runs at 400 and 500
+with earlier gains, the last rounds, sealed as the drill closed its jobs, had up to 129 of 2,000 seats wrongly silent. A burst
+stalls the fleet by 0.3 s in other runs, which would explain it, but that is not shown.
+
 ## The fixed limits
 
 The 120,000 seats a second for each gateway is gone: it was wrong for relays, for TLS and for any other machine. The 700,000
@@ -79,4 +103,5 @@ in [capacity](capacity.md).
   worth their seals can be late. Their late work then queues for up to its 32 s.
 - A gateway that holds 512 MiB of results still disconnects senders of large ones, who keep them and get promise 4's grace.
   To stop reading from them, the detector would have to leave unread workers unjudged.
+- `starved.toml --relay 400` has not passed at full size. Every such run was on a host so busy that the fleet lagged by over 0.1 s.
 - Priority is weighed within a shard. Shards that share gateways cut by the same share, whatever their jobs.

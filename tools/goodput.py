@@ -112,7 +112,8 @@ def plot(out: Path, runs: list[Path]) -> None:
         offered, goodput = ([int(row[name]) / 1000 for row in rows] for name in ("offered", "goodput"))
         axes.plot(offered, goodput, marker="o", label=path.stem)
     axes.set(xlabel="offered (thousands of seats a second)", ylabel="goodput (thousands of results a second)")
-    axes.set(xlim=0, ylim=0)
+    axes.set_xlim(left=0)
+    axes.set_ylim(bottom=0)
     axes.legend()
     figure.savefig(out, dpi=110)
 

@@ -125,6 +125,17 @@ def test_service_comes_back_on_a_host_that_is_never_quite_calm():
     assert not cluster.control.is_on
 
 
+def test_a_new_leader_that_has_heard_of_no_workers_does_not_overrate_the_cluster():
+    kept = Surroundings(lambda name: False, start_rate=50 * 1000)
+    control, job = Overload(kept, Random(0), 0.0), spec(every=1.0)
+    control.suit([job] * 400)
+    control.started(job, 0)
+    for step in range(1, 50):
+        control.decided(bytes(4 * round(50 * FANOUT * STEP_S)))
+        control.follow(0.3, step * STEP_S)
+    assert kept.start_rate == pytest.approx(50 * 1000, rel=0.05)
+
+
 def test_a_disk_that_is_always_slow_sheds_nothing():
     control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
     for entry in range(1, 100):

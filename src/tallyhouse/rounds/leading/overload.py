@@ -78,9 +78,9 @@ class Overload:
                 self._periodic[spec.priority] += load
 
     def started(self, spec: JobSpec, live: int) -> None:
-        """A round is starting, with so many live workers."""
+        """A round is starting, with so many live workers. A new leader may not have heard of any yet."""
         seats = spec.fanout + ROUND_SEATS
-        self._throughput.expect(seats, min(spec.fanout, live))
+        self._throughput.expect(seats, min(spec.fanout, live) or spec.fanout)
         if spec.every is None:
             self._submitted[spec.priority] += seats / RATE_S
             if self.is_on:
@@ -203,25 +203,21 @@ class _Throughput:
     """The rate of results, in the seats of the rounds that it takes to get so many."""
 
     def __init__(self, seats_per_s: float) -> None:
+        self.seats_per_s = seats_per_s
         self.round_seats = float(ROUND_SEATS)  # of the latest round
-        self._results_per_s = seats_per_s
-        self._uncounted = 0
+        self._uncounted = 0.0  # seats
         self._seats = self._expected = 1.0  # of recent rounds; only their ratio matters
-
-    @property
-    def seats_per_s(self) -> float:
-        return self._results_per_s * self._seats / self._expected
 
     def expect(self, seats: int, results: int) -> None:
         self.round_seats = seats
         self._seats = self._seats * 0.99 + seats
-        self._expected = self._expected * 0.99 + max(1, results)
+        self._expected = self._expected * 0.99 + results
 
     def count(self, results: int) -> None:
-        self._uncounted += results
+        self._uncounted += results * self._seats / self._expected
 
     def follow(self, elapsed_s: float) -> None:
         if elapsed_s > 0:
             weight = 1 - math.exp(-elapsed_s / THROUGHPUT_S)
-            self._results_per_s += (self._uncounted / elapsed_s - self._results_per_s) * weight
-            self._uncounted = 0
+            self.seats_per_s += (self._uncounted / elapsed_s - self.seats_per_s) * weight
+            self._uncounted = 0.0
