@@ -333,6 +333,19 @@ def test_a_worker_that_keeps_connecting_again_has_one_hold():
     assert len(bench.gateway.sessions[SHARD].assignments.get(round_key(1, 1)).workers) == 1
 
 
+@pytest.mark.parametrize(("backlogged", "returned"), [([1], [0]), ([], [])])
+def test_a_task_that_was_still_being_sent_when_its_connection_closed_is_given_back(backlogged, returned):
+    bench = Bench(1)
+    terms = Terms(NEED, "job", None, b"", *[bench.now + later for later in (0, 2, 0, 30)])
+    bench.update(opened=[round_key(1, 1)], fills=[FillSeats(round_key(1, 1), b"\x01", terms)])
+    for turn_s, unsent in (0.001, []), (0.002, backlogged):
+        bench.gateway.send(bench.now + turn_s, unsent)
+    bench.gateway.connections.close(1)
+    bench.frozen.add(1)
+    bench.run(0.05)
+    assert bench.seats(1, "returned") == returned
+
+
 def sent_away(bench):
     """The first worker that a closing gateway drops, which is never heard of again."""
     bench.gateway.rebalancer.close_up("stopping", at_once=True)

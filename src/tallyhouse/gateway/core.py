@@ -12,6 +12,7 @@ import numpy as np
 
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.connections import Connections
+from tallyhouse.gateway.deliveries import Deliveries
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.intake import Intake
 from tallyhouse.gateway.joins import Joins
@@ -33,7 +34,6 @@ CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
 UPKEEP_S = 0.1
 UNSTEADY_S = GATEWAY_SILENT_S - GATEWAY_BEAT_S - UPKEEP_S  # a longer stall may make workers leave
-THAW_S = 0.3  # after such a stall, in which connections are found closed that workers left during it
 TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
 GATHER_S = 0.25  # for changes that leave every seat as owed as it was, at most,
 GATHER_WORKER_S = 0.0001  # and for each worker
@@ -73,7 +73,7 @@ class Gateway:
         self._changes = Changes(set(), set())  # that rounds have yet to take note of
         self._noted = -math.inf
         self._received = -math.inf
-        self._stalled = self._thawed = -math.inf  # when the last long stall began and ended
+        self._deliveries = Deliveries()
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
@@ -132,7 +132,7 @@ class Gateway:
     def step(self, now: float) -> list[tuple[int, Report]]:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
         if now - self._stepped > UNSTEADY_S and self._stepped > -math.inf:
-            self._stalled, self._thawed = self._stepped, now
+            self._deliveries.note_stall(self._stepped, now)
         if self.connections.shut or now - self._stepped > UNSTEADY_S:
             self._opened = now
         self._stepped = now
@@ -144,6 +144,7 @@ class Gateway:
 
     def send(self, now: float, backlogged: Sequence[int] = ()) -> None:
         """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
+        self._deliveries.note_backlogs(backlogged, now)
         self._upkeep(now)
         self._dispatch.run(self.relays.backlogged(backlogged), now)
         self.outbox.flush(self._rhythm(now), now)
@@ -198,8 +199,7 @@ class Gateway:
         if self.relays.hellos:
             self._intake.has_relayed_news = False
             self.leases.note_lag(self.relays.judge(now), now)
-        if now < self._thawed + THAW_S:
-            self.leases.doubt_closed(self._stalled)
+        self.leases.doubt_closed(self._deliveries, now)
         while self.leases.undelivered:
             leases, since = self.leases.undelivered.pop()
             for session in self.sessions.values():

@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from tallyhouse.gateway.deliveries import Deliveries
 from tallyhouse.gateway.graces import LONGEST_S, Graces
 from tallyhouse.gateway.roster import Kind, Roster
 from tallyhouse.wire.columns import Column, true_at
@@ -92,10 +93,14 @@ class Leases:
         if len(connections):
             self.undelivered.append((self.of_connection[connections], since))
 
-    def doubt_closed(self, since: float) -> None:
-        """The same for the leases that have closed since the last review."""
-        if self._just_closed:
-            self.undelivered.append((np.array(self._just_closed), since))
+    def doubt_closed(self, deliveries: Deliveries, now: float) -> None:
+        """The same for leases that have closed since the last review, if their deliveries are in doubt."""
+        if not self._just_closed:
+            return
+        closed = np.array(self._just_closed)
+        since = np.array([deliveries.sure_until(number, now) for number in connections_of(closed).tolist()])
+        if (in_doubt := since < now).any():
+            self.undelivered.append((closed[in_doubt], float(since.min())))
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""

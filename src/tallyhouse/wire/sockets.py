@@ -224,7 +224,7 @@ class Sockets:
             except BlockingIOError:
                 return
             except OSError:
-                sent = len(backlog.ready)  # the next poll finds it closed
+                return  # the next poll finds it closed, and its owner can tell that this was not sent
             del backlog.ready[:sent]
             self._count(backlog, -sent)
             self._write_budget -= sent
