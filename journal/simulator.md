@@ -134,3 +134,71 @@ nothing committed, and a hand-over waits for the last entry to commit. Two well 
 
 Handing over without that wait would be about 0.15 s quicker, but not before a term's first commit. Instead a leader counts itself
 toward its majority only while its disk keeps up with its followers'. With every disk slow it still counts.
+
+## The stricter promises
+
+0.1.0 passed 30,000 seeds and still sealed rounds `complete` without their slow workers. The checker had asked only about
+workers that stayed on one well node, so every move, reconnection and loss of majority excused itself. The new one turns the
+question round. A seat is owed unless there is a ground against its worker, and the grounds are worked out from the faults
+alone. It was written from the promises before the new seat protocol existed.
+
+The checker now needs the moment of a seal to a few milliseconds. It used to infer that from tasks' deadlines, with 0.35 s of
+slack, which is more than most graces. So the simulator reads each entry that a leader proposes. Nothing else comes from inside.
+
+### What 0.1.0's rules do under it
+
+Seeds 0 to 999 at `35a6206`, which has the new fields and the old rules. 817 seeds failed, many of them in several ways.
+
+| Finding | Seeds |
+| --- | --- |
+| A seat that could have waited for a busy worker left the base | 375 |
+| The seal names no version (it could not) | 357 |
+| A fresh seat is in the wrong zone | 348 |
+| A round mixed versions | 166 |
+| A seat was called running though no live worker had it | 126 |
+| A living worker's seat left the base | 111 |
+| **A round was `complete` and should not have been** | **98** |
+| A seat went to more workers than `attempts` | 67 |
+| An outcome was forgotten, a key ran twice, or a deadline or expiry came early | about 30 |
+| An overdue round did not seal when the majority returned | 7 |
+
+The last two rows went to none in 1,000 seeds with the change that stopped the shard's clock from following a wall clock.
+
+### What it found in the new code
+
+In its first 1,600 seeds the rewrite dropped a seat from the base wrongly three times, and had a lesser fault in about 130.
+Each fault has a direct test in `tests/seats/`, but for the last.
+
+| Seeds | Fault | Fix |
+| --- | --- | --- |
+| 4% | A worker that had answered and then changed gateway counted as a candidate. Seats were falsely `waiting`, and it was given second seats. | Gateways report who has reconnected, and the leader looks those up in a round only when it needs workers. |
+| 4% | A retried seat, or one whose gateway was lost before it reported, was in the wrong zone. | Results carry their workers' zones, which are read for those seats only. |
+| 3 of 1,600 | With `late_window=0` a worker dropped its task at the deadline, a moment before the seal. The seat became unoffered and the round **`complete`**. | A task that is given up so late stays owed. |
+| 1 of 3,600 | A seat that a worker had declined became silent when its gateway was lost, and the round was **`complete`**. | The log forgets such an offer. |
+| 1 of 600 | A worker with a half-open connection counted at two gateways. | Seats that wait only for such workers are sealed as unknown. |
+| 1 of 600 | A round sealed `exhausted` while the worker that could have tried again was reconnecting. | It stays open for the grace. |
+| 1 of 3,600 | An input waited while workers kept dying, as each might have come back. | It waits only if they would make up its floor. |
+| 2 of 400 | An idle leader sent its gateways nothing, so their clocks drifted. That read as lag, and **submitted inputs never started again**. Seeds with 30% drift reach in seconds what real clocks would in hours. | An idle leader sends an update every 2 s. |
+| 1 of 400 | A gateway took its own start for a stall, and every node's live count was unknown for half a second. | The time before the first look is no stall. |
+| 2 of 700 | A worker that returned to its relay left the live count. | Its DRAIN says that it is moving. |
+| 1 of 400 | A cluster that was killed in its first second lost the time for which it was down. | The clock is saved as soon as it is known. |
+
+### The checker's own errors
+
+One was too lenient, and real processes found what it missed. It held only seats whose tasks had arrived, so a task that a thawed
+gateway wrote to a dead connection could go silent unnoticed. Such a seat now counts as one that needs a worker.
+
+The others were false alarms. Each was narrowed by the promises' words, and no further.
+
+| False alarm | Why the product was right |
+| --- | --- |
+| Unknown seats with no fault | Leaders also change in good order, and a new leader is a stated cause. |
+| A seat was unknown long after every grace | Its attempts had gone to a lost gateway. Nobody can tell whether a worker had it, and leaving the base needs evidence. With `attempts=1`, one fault can therefore hold a round to its deadline. |
+| A round was late after every machine had rebooted | Only wall clocks know how long they were off, and those may not bring a deadline early. Promises 3 and 7 conflict here, and 7 wins. |
+| A task that had gone out 5 ms before the seal was not owed | It was a benched worker's probe, of which the leader could not yet know. |
+| A seat was silent though its task never arrived, or was a second seat | Its worker had been cut off or had died, which is evidence. |
+| An input waited 1.04 s with free slots | There had just been an election, or workers' connections had just closed. |
+| A bad value was refused as late | It was late as well. |
+| No live count while a gateway was starved | Promise 6 allows a node that is too far behind to say so. |
+| A starved relay's seats were silent | Ten starvations at once had frozen it. They no longer overlap. |
+| No live count after a reboot | The simulator let a front keep talking on a machine with no power. |
