@@ -288,3 +288,15 @@ def test_a_seat_has_not_failed_for_good_while_another_worker_may_be_reconnecting
         spare.connect("c")
     bench.run(0.8)
     assert [seal.closed_by for seal in bench.seals] == ["quorum" if returns else "exhausted"]
+
+
+def test_an_input_does_not_wait_for_a_slot_that_is_busy_with_a_sealed_round():
+    bench = Bench(fanout=2, quorum=0.5, late="carry")
+    bench.job(2, fanout=2)
+    bench.hire("a", work_s=0, slots=1)
+    bench.hire("b", slots=1)
+    bench.submit()
+    assert len(bench.seals) == 1
+    bench.submit(job=2)
+    bench.run(0.2)
+    assert bench.labels(job=2) == {"fresh": 1, "waiting": 1}

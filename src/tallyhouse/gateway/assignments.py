@@ -49,6 +49,7 @@ class Assignment:
     terms: Terms | None = None
     zero: float = 0.0  # when the shard's clock began, on ours
     forget_at: float = 0.0  # unless it is known to be open
+    due: float = math.inf  # on our clock
     expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
     fills: int = 0
     rank: Rank | None = None  # while the dispatcher has it
@@ -82,6 +83,7 @@ class Assignment:
             self.note_change()
 
     def note_deadline(self, start: float, due: float) -> None:
+        self.due = due
         self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
 
     def mark_offered(self, seats: Bitmap, zone: str) -> None:
@@ -251,6 +253,12 @@ class SeatAssignments:
         return np.array(
             [number for number, pardons in here if number and roster.pardons[number] == pardons], int
         )
+
+    def stop_awaiting_slots(self, round_: Assignment, seats: Bitmap, now: float) -> None:
+        """It has sealed, so no input need wait for these seats' workers, unless they have a later task."""
+        connections, _ = self.holders(round_, seats)
+        busy_until = self._roster.busy_until
+        busy_until[connections[busy_until.take(connections) < round_.due + EXPIRY_S]] = now
 
     def get(self, key: int) -> Assignment | None:
         return self._rounds.get(key)

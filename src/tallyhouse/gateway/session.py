@@ -201,6 +201,8 @@ class ShardSession:
 
     def _follow_seal(self, round_: Assignment, sealed: Sealed, now: float) -> None:
         """Cancel the tasks that no round would take, and note who let the round down."""
+        if sealed.running:
+            self.assignments.stop_awaiting_slots(round_, bitmaps.unpack(sealed.running), now)
         if sealed.cancel:
             connections, seats = self.assignments.holders(round_, bitmaps.unpack(sealed.cancel))
             self._outbox.cancel(connections, sealed.key, seats)

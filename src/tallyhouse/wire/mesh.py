@@ -102,6 +102,7 @@ class Sealed(Struct, array_like=True, gc=False):
     cancel: bytes = b""  # seats still owed whose results would be refused
     overdue: bytes = b""  # seats that went unanswered to the deadline, while others were answered
     failure: str = ""  # the commonest reason of its failed seats, if their workers are to blame
+    running: bytes = b""  # seats that run on as late work
 
 
 class Update(Notice):

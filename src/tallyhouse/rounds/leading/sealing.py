@@ -119,6 +119,8 @@ def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_e
     round_, sealed = open_round.round, Sealed(open_round.round.key)
     if job_ended or not round_.carries:
         sealed.cancel = bitmaps.pack(labels.running | labels.unknown | labels.silent)
+    else:
+        sealed.running = bitmaps.pack(labels.running)
     if seal.fresh and seal.status != "complete" and seal.closed_by == "deadline":
         sealed.overdue = bitmaps.pack(labels.running)
     failures = {code: seats for code, seats in open_round.seats.failures.items() if code not in BLAMELESS}
