@@ -265,6 +265,7 @@ class SealedRound:
         """
         seen, since = self.seen, self.seen.started_at(self.seal) - GIVE_UP_S
         upsets = len(seen.troubles(since, self.at)) + sum(since <= at <= self.at for at in seen.elections)
+        upsets += len(seen.relay_troubles(since, self.at))
         tries = Counter(one.work.seat for one in self.assignments)
         seconds = {one.work.seat for one in self.assignments if one.second}
         return {

@@ -9,6 +9,7 @@ from tests.sim.system.evidence import OUTAGE_GRACE_S, RECONNECT_S
 
 SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
 DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
+RECOVERY_S = 5.0  # after most nodes have fallen behind, in which a shard may still shed new work
 PROMPT_S = 1.0  # a round that can open or close does so in this time
 
 
@@ -88,7 +89,7 @@ def _schedule(seen, plan, before, seal):
         yield f"a start was off the schedule: {round_} came {seal.started - before.started} s after the last"
     if not seen.calm(first - ELECTION_S, second + seal.deadline):
         return
-    if seal.skipped:
+    if seal.skipped and seen.calm(first - RECOVERY_S, second):
         yield f"starts were skipped with a majority: {seal.skipped} before round {round_}"
     if abs(second - first - gap_s) > SLACK_S:
         yield f"a schedule shifted: round {round_} started {second - first:.3f} s after the last, not {gap_s}"
@@ -115,8 +116,8 @@ def _reasons_to_wait(seen, plan):
     reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
     reasons += [(trouble.start, trouble.end) for trouble in seen.relay_trouble]
     for trouble in seen.trouble:
-        outage = not seen.calm(trouble.start, trouble.end)
-        reasons.append((trouble.start, trouble.end + OUTAGE_GRACE_S * outage))
+        hurt_most = not seen.calm(trouble.start - OUTAGE_GRACE_S, trouble.end)
+        reasons.append((trouble.start, trouble.end + RECOVERY_S * hurt_most))
     for worker, profile in seen.workers.items():
         tasks = []
         for round_, assignments in seen.assignments.items():
@@ -134,6 +135,10 @@ def live_count(seen):
         since = at - LIVE_S
         if count is None:
             is_behind = any(trouble.harm == "lag" for trouble in seen.troubles(since, at))
+            is_behind |= any(
+                halt.part[0] == "gateway" and not halt.killed and since <= halt.end and halt.start <= at
+                for halt in seen.halts
+            )
             if seen.calm(since, at) and node not in seen.troubled(since, at) and not is_behind:
                 yield f"a node had no count: {node} at {at:.3f}"
             continue

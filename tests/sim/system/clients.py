@@ -6,7 +6,7 @@ from contextlib import suppress
 from msgspec.msgpack import decode
 
 from tallyhouse import values
-from tallyhouse.errors import Expired, JobClosed, NotFound, Unavailable
+from tallyhouse.errors import Expired, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.front.live import count_live
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import CountLive
@@ -18,7 +18,7 @@ RETRY_S = 0.05
 
 async def until_answered(ask, *arguments):
     while True:
-        with suppress(Unavailable):
+        with suppress(Unavailable, Overloaded):
             return await ask(*arguments)
         await asyncio.sleep(RETRY_S)
 
