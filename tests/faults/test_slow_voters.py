@@ -1,23 +1,31 @@
 """No worker dies, so a round has the answer that it would have had with no fault."""
 
 import asyncio
+import contextlib
+import itertools
 import os
+import random
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tallyhouse as th
 from tallyhouse.node.local import LocalCluster
 from tests.client.conftest import Crew
+from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually
 
 VOTERS = 30
 
 
-def freeze(cluster, nodes, role, seconds):
-    pids = [pid for node in nodes for name, pid in cluster.pids(node).items() if role in name]
+def pids_of(cluster, nodes, role):
+    return [pid for node in nodes for name, pid in cluster.pids(node).items() if role in name]
+
+
+def freeze(pids, seconds):
     assert pids
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
@@ -34,11 +42,11 @@ def kill_two_nodes(cluster):
 
 
 def freeze_two_nodes_replicas(cluster):
-    freeze(cluster, "ab", "replica", 2)
+    freeze(pids_of(cluster, "ab", "replica"), 2)
 
 
 def freeze_every_gateway(cluster):
-    freeze(cluster, "abc", "gateway", 2)
+    freeze(pids_of(cluster, "abc", "gateway"), 2)
 
 
 @pytest.mark.parametrize("fault", [kill_two_nodes, freeze_two_nodes_replicas, freeze_every_gateway])
@@ -62,3 +70,36 @@ def test_slow_votes_are_counted_after_the_coordinator_was_in_trouble(tmp_path, r
         time.sleep(4)  # past every grace
         may_answer.set()
         assert [each.result(30).value.counts for each in rounds] == [{"pass": 18, "fail": 12}] * 2
+
+
+def kill_every_gateway(cluster):
+    for pid in pids_of(cluster, "abc", "gateway"):
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_a_complete_panel_has_every_judge_of_a_busy_fleet(tmp_path, has_relay):
+    """Every seat is needed and no worker is spare, so any seat that leaves the base shows."""
+    ended = threading.Event()
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(LocalCluster(tmp_path / "cluster", shards=2, gateways=2))
+        crew = Crew(cluster, stack.enter_context(th.connect(cluster.profile(), timeout=60)))
+        faults = [freeze_every_gateway, kill_every_gateway, kill_two_nodes, freeze_every_gateway]
+        where = str(tmp_path / "socket") if has_relay else ""
+        if has_relay:
+            relay = stack.enter_context(RelayProcess(cluster.profile("worker"), where, tmp_path / "log"))
+            faults += [lambda _: freeze([relay.process.pid], 4)] * 2
+        stack.callback(crew.dismiss)
+        crew.hire(lambda task, number: asyncio.sleep(random.uniform(0.05, 0.4), 1), 12, slots=2, relay=where)
+        job = crew.job(th.Sum(), fanout=12, quorum=1, deadline=30)
+        items = ((str(n), n) for n in itertools.takewhile(lambda _: not ended.is_set(), itertools.count()))
+        grading = stack.enter_context(ThreadPoolExecutor(1)).submit(list, job.map(items))
+        stack.callback(ended.set)
+        for fault in faults:
+            time.sleep(6)
+            fault(cluster)
+        ended.set()
+        assert {seal.value for seal in grading.result()} == {12}
+        assert not [seal for seal in job.seals(follow=False) if seal.record.silent or seal.record.unoffered]
