@@ -24,9 +24,9 @@ from tallyhouse.wire.mesh import (
     LEAD_BEAT_S,
     LEAD_SILENT_S,
     Deaf,
-    Hail,
     Lead,
     NewView,
+    Probe,
     Update,
     ViaFollower,
     WorkerCounts,
@@ -45,7 +45,7 @@ log = logging.getLogger(__name__)
 class Mesh(Handler):
     """The role picks the groups: a watcher attaches to the catalog, a replica to its own group too."""
 
-    notices = Lead | NewView | Update | WorkerCounts | Hail | ViaFollower
+    notices = Lead | NewView | Update | WorkerCounts | Probe | ViaFollower
 
     def __init__(self, config: NodeConfig, role: str, index: int = 0) -> None:
         self.config = config
@@ -132,14 +132,14 @@ class Mesh(Handler):
         self.on_closed(group, link)
 
     def notice(
-        self, link: Link, message: Lead | NewView | Update | WorkerCounts | Hail | ViaFollower
+        self, link: Link, message: Lead | NewView | Update | WorkerCounts | Probe | ViaFollower
     ) -> None:
         group = link.greeting.group
         if isinstance(message, Lead) and message.term and monotonic() - link.sent > ECHO_S:
             link.beat()
         if isinstance(message, NewView):
             self.learn(message.view)
-        elif isinstance(message, Hail):
+        elif isinstance(message, Probe):
             link.send(message)
             if message.heard:
                 self._relayed_at = monotonic()

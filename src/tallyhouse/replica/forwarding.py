@@ -3,7 +3,7 @@
 from tallyhouse.replica.app import Replica
 from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import Hail, Reach, Report, Update, ViaFollower, Witness
+from tallyhouse.wire.mesh import IndirectProbe, Probe, Reach, Report, Update, ViaFollower
 
 
 class Forwarder:
@@ -20,7 +20,7 @@ class Forwarder:
         for link in self._terms:
             link.send(Reach(list(self._gateways)))
 
-    def to_leader(self, name: Name, term: int, message: Report | Hail) -> None:
+    def to_leader(self, name: Name, term: int, message: Report | Probe) -> None:
         for link, its_term in self._terms.items():
             if its_term == term:
                 link.send(ViaFollower(name, message))
@@ -35,9 +35,9 @@ class Forwarder:
 
     def _to_gateway(self, group: int, link: Link, forwarded: ViaFollower) -> None:
         message = forwarded.message
-        if isinstance(message, Hail):
+        if isinstance(message, Probe):
             self._terms[link] = message.term
-            link.send(ViaFollower(forwarded.gateway, Witness(message.serial)))
+            link.send(ViaFollower(forwarded.gateway, IndirectProbe(message.serial)))
         elif isinstance(message, Update):
             self._terms[link] = message.session[0]
         if gateway := self._gateways.get(forwarded.gateway):

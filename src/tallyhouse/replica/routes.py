@@ -1,6 +1,6 @@
 """How a shard's leader reaches each gateway: over their own link, or through a follower when that is cut.
 
-A quiet gateway is hailed by every path. If it answers by another than its route, the route changes. If it
+A quiet gateway is probed by every path. If it answers by another than its route, the route changes. If it
 answers by none, the followers have witnessed that the fault is not in the leader's own links.
 """
 
@@ -20,25 +20,25 @@ from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LEAD_BEAT_S,
     Deaf,
-    Hail,
+    IndirectProbe,
+    Probe,
     Reach,
     Report,
     Update,
     ViaFollower,
-    Witness,
 )
 
-QUIET_S = 2 * LEAD_BEAT_S  # before a gateway is hailed
+QUIET_S = 2 * LEAD_BEAT_S  # before a gateway is probed
 IDLE_QUIET_S = IDLE_BEAT_S + QUIET_S
-ANSWER_S = 0.06  # for its answer, after a follower's word that the hail was passed on
-REHAIL_S = 0.4
+ANSWER_S = 0.06  # for its answer, after a follower's word that the probe was passed on
+REPROBE_S = 0.4
 NODE_HEARD_S = 0.22  # a node under a CPU quota may miss a whole period of 0.1 s
 
 log = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
-class _Hailing:
+class _Probing:
     serial: int
     at: float
     strict: bool  # the route may work one way only, so only an answer clears it
@@ -51,13 +51,13 @@ class _Hailing:
 class _Route:
     via: Link | None = None  # the gateway's own link, or a follower's
     heard: float = 0.0
-    hailing: _Hailing | None = None
+    probing: _Probing | None = None
 
 
 class Routes:
     """The shard is told of each gateway that some replica is linked to, and again when its route changes."""
 
-    notices = Report | Hail | Deaf | Reach | ViaFollower
+    notices = Report | Probe | Deaf | Reach | ViaFollower
 
     def __init__(self, replica: Replica, shard: Shard) -> None:
         self._replica, self._shard = replica, shard
@@ -81,10 +81,10 @@ class Routes:
         elif self._reach.pop(link, None) is not None:
             self._mend()
 
-    def notice(self, link: Link, message: Report | Hail | Deaf | Reach | ViaFollower) -> None:
+    def notice(self, link: Link, message: Report | Probe | Deaf | Reach | ViaFollower) -> None:
         leader = self._shard.leader
-        if isinstance(message, Report | Hail):
-            term = message.term if isinstance(message, Hail) else message.session[0]
+        if isinstance(message, Report | Probe):
+            term = message.term if isinstance(message, Probe) else message.session[0]
             if leader and leader.term == term:
                 self._hear(_name(link), link, message)
             else:
@@ -94,8 +94,8 @@ class Routes:
             self._mend()
         elif isinstance(message, ViaFollower):
             self._hear(message.gateway, link, message.message)
-        elif leader and not self._is_hailed(_name(link), monotonic()):
-            self._hail(_name(link), leader.term, strict=True)
+        elif leader and not self._is_probed(_name(link), monotonic()):
+            self._probe(_name(link), leader.term, strict=True)
 
     def send(self, name: Name, update: Update) -> None:
         if via := self._routes[name].via:
@@ -106,79 +106,83 @@ class Routes:
         awaited = self._shard.machine.open or leader.sessions.takeover_ends
         now, usual_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
         for name, route in self._routes.items():
-            hailing, heard = route.hailing, self._heard(name)
+            probing, heard = route.probing, self._heard(name)
             forwarded = route.via is not self._direct.get(name)
             extra_s = leader.sessions[name].extra_patience_s + self._replica.mesh.patience.extra_s
             quiet_s = usual_s + extra_s
-            if hailing and self._follow_answers(name, hailing, heard, extra_s):
+            if probing and self._follow_answers(name, probing, heard, extra_s):
                 continue
             if (
-                hailing
-                and now - hailing.at < REHAIL_S + extra_s
-                and (heard < hailing.at or now - heard < quiet_s)
+                probing
+                and now - probing.at < REPROBE_S + extra_s
+                and (heard < probing.at or now - heard < quiet_s)
             ):
                 continue
             if forwarded or now - heard > quiet_s:
-                self._hail(name, leader.term, strict=forwarded)
+                self._probe(name, leader.term, strict=forwarded)
 
     @property
-    def is_hailing(self) -> bool:
-        lately = monotonic() - REHAIL_S
-        return any(route.hailing and route.hailing.at > lately for route in self._routes.values())
+    def is_probing(self) -> bool:
+        lately = monotonic() - REPROBE_S
+        return any(route.probing and route.probing.at > lately for route in self._routes.values())
 
     def is_gone(self, name: Name) -> bool:
         """Whether its whole node is silent here, and a majority of the replicas cannot raise it either."""
-        now, node, hailing = monotonic(), name[1], self._routes[name].hailing
-        if not hailing or hailing.answers or hailing.at < self._heard(name):
+        now, node, probing = monotonic(), name[1], self._routes[name].probing
+        if not probing or probing.answers or probing.at < self._heard(name):
             return False
         lately = now - NODE_HEARD_S - self._replica.mesh.patience.extra_s
         heard = (link.heard > lately for link in self._replica.links if link.greeting.node == node)
-        witnesses = sum(now - at >= ANSWER_S for at in hailing.witnesses)
+        witnesses = sum(now - at >= ANSWER_S for at in probing.witnesses)
         return self._make_majority(witnesses) and node != self._replica.config.name and not any(heard)
 
-    def _hear(self, name: Name, via: Link, message: Update | Report | Hail | Witness) -> None:
+    def _hear(self, name: Name, via: Link, message: Update | Report | Probe | IndirectProbe) -> None:
         now, route = monotonic(), self._routes.get(name)
         if route is None:
             return
-        if via is route.via and not isinstance(message, Witness):
+        if via is route.via and not isinstance(message, IndirectProbe):
             route.heard = now
         if isinstance(message, Report):
             if self._shard.report(name, message, now):
                 self._replica.host.poke()
-        elif isinstance(message, Hail | Witness) and route.hailing and route.hailing.serial == message.serial:
-            if isinstance(message, Hail):
-                route.hailing.answers.append(via)
+        elif (
+            isinstance(message, Probe | IndirectProbe)
+            and route.probing
+            and route.probing.serial == message.serial
+        ):
+            if isinstance(message, Probe):
+                route.probing.answers.append(via)
             else:
-                route.hailing.witnesses.append(now)
+                route.probing.witnesses.append(now)
 
     def _heard(self, name: Name) -> float:
         """On its own link any bytes count, or a long report would pass for silence."""
         route = self._routes[name]
         return route.via.heard if route.via and route.via is self._direct.get(name) else route.heard
 
-    def _is_hailed(self, name: Name, now: float) -> bool:
-        hailing = self._routes[name].hailing
-        return bool(hailing and hailing.strict and now - hailing.at < REHAIL_S)
+    def _is_probed(self, name: Name, now: float) -> bool:
+        probing = self._routes[name].probing
+        return bool(probing and probing.strict and now - probing.at < REPROBE_S)
 
-    def _hail(self, name: Name, term: int, strict: bool) -> None:
+    def _probe(self, name: Name, term: int, strict: bool) -> None:
         now, route = monotonic(), self._routes[name]
-        hail = Hail(term, next(self._serials), heard=strict and now - route.heard < REHAIL_S)
-        route.hailing = _Hailing(hail.serial, now, strict)
+        probe = Probe(term, next(self._serials), heard=strict and now - route.heard < REPROBE_S)
+        route.probing = _Probing(probe.serial, now, strict)
         for via in filter(None, (self._direct.get(name), *self._reach)):
-            self._send(name, via, hail)
+            self._send(name, via, probe)
 
-    def _follow_answers(self, name: Name, hailing: _Hailing, heard: float, extra_s: float) -> bool:
+    def _follow_answers(self, name: Name, probing: _Probing, heard: float, extra_s: float) -> bool:
         """Returns whether the route is changing. A starved gateway may stall between two of its answers."""
         via, direct = self._routes[name].via, self._direct.get(name)
-        paths = [path for path in self._paths(name) if path in hailing.answers]
-        cleared = via in paths or (heard > hailing.at and not hailing.strict)
+        paths = [path for path in self._paths(name) if path in probing.answers]
+        cleared = via in paths or (heard > probing.at and not probing.strict)
         if not paths or paths[0] is via or (cleared and paths[0] is not direct):
             return False
-        if monotonic() > hailing.outrun_at + extra_s:
+        if monotonic() > probing.outrun_at + extra_s:
             log.info("gateway %d of node %s is now reached through node %s", *name, paths[0].greeting.node)
             self._switch(name, paths[0])
             self._routes[name].heard = monotonic()
-        hailing.outrun_at = min(hailing.outrun_at, monotonic())
+        probing.outrun_at = min(probing.outrun_at, monotonic())
         return True
 
     def _mend(self) -> None:
@@ -197,7 +201,7 @@ class Routes:
     def _switch(self, name: Name, via: Link) -> None:
         """What was on its way by the old route is lost, so the session starts afresh."""
         route = self._routes.setdefault(name, _Route())
-        route.via, route.hailing = via, None
+        route.via, route.probing = via, None
         self._shard.attach(name, monotonic())
         self._replica.host.poke()
 
@@ -209,7 +213,7 @@ class Routes:
     def _make_majority(self, others: int) -> bool:
         return 2 * (others + 1) > len(self._replica.mesh.view.groups[self._replica.group])
 
-    def _send(self, name: Name, via: Link, message: Update | Hail) -> None:
+    def _send(self, name: Name, via: Link, message: Update | Probe) -> None:
         via.send(message if via.greeting.role == "gateway" else ViaFollower(name, message))
 
 

@@ -90,7 +90,7 @@ class ShardApp(App):
 
     @property
     def is_calm(self) -> bool:
-        return not self._routes.is_hailing
+        return not self._routes.is_probing
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -197,7 +197,7 @@ class WorkerCounts(Notice):
     nodes: dict[str, list[int]]  # the live workers of each gateway that is heard
 
 
-class Hail(Notice):
+class Probe(Notice):
     """From a shard's leader to a gateway, by every path at once. The gateway returns it by the same one."""
 
     term: int
@@ -215,8 +215,8 @@ class Reach(Notice):
     gateways: list[tuple[int, str]]
 
 
-class Witness(Notice):
-    """From a follower: it has passed this hail on, if it could."""
+class IndirectProbe(Notice):
+    """From a follower: it has passed this probe on, if it could."""
 
     serial: int
 
@@ -225,4 +225,4 @@ class ViaFollower(Notice):
     """Between a leader and a follower, for a gateway or about it."""
 
     gateway: tuple[int, str]
-    message: Update | Report | Hail | Witness
+    message: Update | Report | Probe | IndirectProbe

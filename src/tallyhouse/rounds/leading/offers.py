@@ -86,8 +86,10 @@ class Offers:
         """The failed and silent seats that should go to other workers, if there are any."""
         round_, seats = open_round.round, open_round.seats
         spec, failed = round_.spec, labels.failed.bit_count()
-        lost = labels.silent.bit_count() if spec.every is None and not round_.carries else 0
-        past_slack = failed + lost - (spec.fanout - spec.quorum_count(spec.fanout)) if failed or lost else 0
+        is_only_chance = spec.every is None and not round_.carries
+        lost = labels.silent.bit_count() if is_only_chance else 0
+        slack = spec.fanout - spec.quorum_count(spec.fanout)
+        past_slack = failed + lost - slack
         for_floor = 0
         if labels.fresh.bit_count() < spec.floor_count:
             for_floor = failed + labels.silent.bit_count() + labels.unoffered.bit_count() - spare_seats(spec)
@@ -141,9 +143,8 @@ class Offers:
         if clock - self._withdrawn_since > WITHDRAW_S:
             self._withdrawn, self._withdrawn_since = {}, clock
         spare = sum(self._spare(open_round, session) for session in self._sessions)
-        idle = sum(self._idle(open_round, session) for session in self._sessions) - self._withdrawn.get(
-            need, 0
-        )
+        idle = sum(self._idle(open_round, session) for session in self._sessions)
+        idle -= self._withdrawn.get(need, 0)
         for session in self._sessions:
             share = table.shares.get(session.number, _NO_SHARE)
             if not share.waiting or share.withdrawing:

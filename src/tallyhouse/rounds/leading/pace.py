@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S
+from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, job_of
 
 PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
@@ -41,7 +41,7 @@ class Pacer:
         if not count:
             return 0.0
         oldest = next(iter(self._machine.open.values()))
-        _, usual = (self._machine.jobs[oldest.key >> 32].recent or [("", 0.0)])[-1]
+        _, usual = (self._machine.jobs[job_of(oldest.key)].recent or [("", 0.0)])[-1]
         affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
         return min(self._slowest, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
 

@@ -56,9 +56,7 @@ class Tending:
         self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
         self._rounds, self._sessions, self._fleet, self._offers = rounds, sessions, fleet, offers
         self._waiting: dict[int, tuple[Need, int, int]] = {}  # by round: its untried and its blocked seats
-        self._lacking: dict[
-            Need, dict[int, None]
-        ] = {}  # the rounds that could use more workers than there are
+        self._lacking: dict[Need, dict[int, None]] = {}  # the rounds that could use more workers
         self._able: dict[Need, int] = {}  # how many there were for those
         self._returners = Returners()
         self._ballots: dict[int, Ballots] = {}  # by round

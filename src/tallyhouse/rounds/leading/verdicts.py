@@ -38,9 +38,9 @@ def decide(
 
     def route(key: int) -> int:
         if origin := machine.rounds.get(key):
-            goes = known.setdefault(key >> 32, {})[key] = int(destination(machine, origin))
+            goes = known.setdefault(job_of(key), {})[key] = int(destination(machine, origin))
             return goes
-        job = machine.jobs.get(key >> 32)
+        job = machine.jobs.get(job_of(key))
         return Code.RETIRED if job is None or key & 0xFFFFFFFF <= job.retired else Code.UNKNOWN
 
     def judge(key: int, blob: bytes) -> int:
@@ -84,7 +84,7 @@ def fault_in(aggregate: Aggregate, blob: bytes) -> int:
 
 def destination(machine: Machine, origin: Round) -> int:
     """The round that a good result from a sealed origin joins, or why none, if it is not too old."""
-    spec, job = origin.spec, machine.jobs[origin.key >> 32]
+    spec, job = origin.spec, machine.jobs[job_of(origin.key)]
     if not origin.carries:
         return Code.LATE_REFUSED if spec.late == "refuse" else Code.OTHER_QUESTION
     if job.sealed == job.opened:

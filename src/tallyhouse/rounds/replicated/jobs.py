@@ -16,6 +16,7 @@ from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of
 from tallyhouse.rounds.replicated.records import label_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
+from tallyhouse.wire.mesh import job_of
 
 CLIENTS_REMEMBERED = 32
 FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
@@ -109,7 +110,7 @@ class Jobs(dict[int, Job]):
             self.held.add(job.id, cost_of(job.input) + sum(cost_of(q.input, q.label) for q in job.queue))
         for round_ in open_rounds:
             _with_hash(round_.asked)
-            self.held.add(round_.key >> 32, cost_of(round_.asked.input, round_.asked.label))
+            self.held.add(job_of(round_.key), cost_of(round_.asked.input, round_.asked.label))
 
     def change(self, call: ChangeJob, clock: float) -> Job:
         job = self.find(call.job)

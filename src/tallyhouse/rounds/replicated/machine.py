@@ -18,7 +18,7 @@ from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributio
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, UNDECIDED, Job, Queued, Round, SeatLog
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import Record
-from tallyhouse.wire.mesh import round_key
+from tallyhouse.wire.mesh import job_of, round_key
 
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 
@@ -196,7 +196,7 @@ class Machine:
         return job
 
     def _retire(self, key: int) -> None:
-        job = self.jobs[key >> 32]
+        job = self.jobs[job_of(key)]
         if key not in self.rounds:
             self._forget(job)
             return
