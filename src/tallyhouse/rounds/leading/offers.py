@@ -23,7 +23,7 @@ from tallyhouse.rounds.leading.seat_table import Share
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import UNDECIDED
+from tallyhouse.rounds.replicated.state import UNDECIDED, Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import FillSeats, Terms, job_of
@@ -86,10 +86,8 @@ class Offers:
         """The failed and silent seats that should go to other workers, if there are any."""
         round_, seats = open_round.round, open_round.seats
         spec, failed = round_.spec, labels.failed.bit_count()
-        is_only_chance = spec.every is None and not round_.carries
-        lost = labels.silent.bit_count() if is_only_chance else 0
-        slack = spec.fanout - spec.quorum_count(spec.fanout)
-        past_slack = failed + lost - slack
+        lost = labels.silent.bit_count() if _is_only_chance(round_) else 0
+        past_slack = failed + lost - _slack(spec)
         for_floor = 0
         if labels.fresh.bit_count() < spec.floor_count:
             for_floor = failed + labels.silent.bit_count() + labels.unoffered.bit_count() - spare_seats(spec)
@@ -205,6 +203,24 @@ class Offers:
             priority=spec.priority,
             weight=spec.weight,
         )
+
+
+def losses_to_spare(open_round: OpenRound, labels: Labels) -> int:
+    """How many more seats may be lost, besides the unknown ones, before `second_tries` could want any."""
+    round_ = open_round.round
+    lost = labels.failed | labels.silent | labels.unknown
+    spare = _slack(round_.spec) - (lost if _is_only_chance(round_) else labels.failed).bit_count()
+    if labels.fresh.bit_count() < round_.spec.floor_count:
+        return min(spare, spare_seats(round_.spec) - (lost | labels.unoffered).bit_count())
+    return spare
+
+
+def _slack(spec: JobSpec) -> int:
+    return spec.fanout - spec.quorum_count(spec.fanout)
+
+
+def _is_only_chance(round_: Round) -> bool:
+    return round_.spec.every is None and not round_.carries
 
 
 def spare_seats(spec: JobSpec) -> int:

@@ -33,10 +33,22 @@ class OpenRound:
     slow_at: float = math.inf  # when to hurry its workers
     quorum_at: float | None = None  # when it first had its quorum
     look_at: float = math.inf
-    fresh_to_close: int = 0  # as of the last look, fewer results than this are no reason for another
     worked_at: float = 0.0  # when its seal was last worked on
     lacks: Need | None = None  # the workers of which it could last have used more
     returners_seen: int = 0  # see returners.py
+    # Each look sets these two, taking unknown seats as lost. Until one is passed, a look could do nothing.
+    fresh_to_close: int = 0  # the fewest results with which it could close
+    losses_to_spare: int = 0  # seats that may fail or go silent before any could be tried again
+
+    @property
+    def is_near(self) -> bool:
+        """Whether it may be ready to close, or to have a seat tried again."""
+        return self.losses_to_spare < 0 or self.seats.fresh.bit_count() >= self.fresh_to_close
+
+    def note_losses(self, seats: bitmaps.Bitmap) -> None:
+        count = seats.bit_count()
+        self.fresh_to_close -= count
+        self.losses_to_spare -= count
 
 
 class OpenRounds:
@@ -108,7 +120,10 @@ class OpenRounds:
                 open_round.seats.doubt(news.returned, clock + loss_grace_s(deadline))  # it may have arrived
                 if news.has_offers:
                     self._unlogged[report.key] = None
-                if news.may_change_base or open_round.lacks or open_round.seats.retried:
+                open_round.note_losses(news.lost)
+                frees_admission = news.confirms_deal and open_round.round.spec.every is None
+                needs_workers = news.of_queue or open_round.lacks or open_round.seats.retried
+                if frees_admission or needs_workers or (news.lost and open_round.is_near):
                     self._changed[report.key] = None
 
     def lose(self, session: int, lost_at: float) -> None:
@@ -120,9 +135,12 @@ class OpenRounds:
         """`runs` are what is to be logged of these reports, each of which comes with its outcomes."""
         unplaced: dict[int, bitmaps.Bitmap] = {}
         for key, outcome, packed in _sheet.seats_by_outcome(runs, self.by_key):
-            table, seats = self.by_key[key].seats, bitmaps.unpack(packed)
+            open_round, seats = self.by_key[key], bitmaps.unpack(packed)
+            table = open_round.seats
             table.settle(outcome, seats)
-            if outcome >= FIRST_CODE or table.fresh.bit_count() >= self.by_key[key].fresh_to_close:
+            if outcome >= FIRST_CODE:
+                open_round.note_losses(seats)
+            if open_round.is_near:
                 self._changed[key] = None
             if seats := table.unplaced(seats):
                 unplaced[key], self._unlogged[key] = unplaced.get(key, 0) | seats, None

@@ -46,9 +46,10 @@ def quorum_of(open_round: OpenRound, labels: Labels) -> int:
 
 
 def fresh_to_close(open_round: OpenRound, labels: Labels) -> int:
-    """The fewest fresh results with which it could close, while no other label changes."""
-    spec = open_round.round.spec
-    quorum = spec.floor_count if spec.close == "decided" else quorum_of(open_round, labels)
+    """The fewest fresh results with which it could close, if no seat is lost but the unknown ones."""
+    spec, labels = open_round.round.spec, labels._replace(unknown=0, failed=labels.failed | labels.unknown)
+    base = labels.fresh.bit_count() + labels.owed.bit_count()
+    quorum = spec.floor_count if spec.close == "decided" else spec.quorum_count(base)
     return min(quorum, spec.fanout - labels.failed.bit_count())
 
 

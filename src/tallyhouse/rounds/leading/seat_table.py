@@ -54,7 +54,9 @@ class News(NamedTuple):
     """What follows from a gateway's report."""
 
     has_offers: bool  # that the log should have
-    may_change_base: bool  # other than by making it larger
+    confirms_deal: bool  # the gateway has tried seats that it was dealt
+    of_queue: bool  # seats wait there for busy workers, did until now, or have come back
+    lost: Bitmap  # unanswered seats that it no longer owes
     suspected: Bitmap  # seats whose workers were live, and have just been judged gone
     returned: Bitmap  # seats that have just been given or taken back
 
@@ -136,7 +138,8 @@ class SeatTable:
 
     def hear(self, session: int, report: RoundSeats, doubt_until: float) -> News:
         share = self._share(session)
-        was_settled = not (share.queued or share.strangers or share.returned)
+        was_unconfirmed = bool(share.unconfirmed)
+        had_queue = share.waiting or share.withdrawing or share.strangers or share.returned
         ran_before, owed_before = share.running, share.running | share.unsure
         share.running, share.unsure = unpack(report.running), unpack(report.unsure)
         share.waiting, share.withdrawn = unpack(report.waiting), unpack(report.withdrawn)
@@ -152,10 +155,11 @@ class SeatTable:
         self._offered |= newly_offered
         if newly_returned:  # the log must not call these offered, or they would be silent to a later leader
             self._offered &= ~newly_returned | self._all_shares().offered | self.fresh | self.failed
-        is_settled = was_settled and not (share.waiting or share.returned)
         return News(
             has_offers=bool(newly_offered or newly_returned),
-            may_change_base=bool(no_longer_owed & ~self.fresh) or not is_settled,
+            confirms_deal=was_unconfirmed,
+            of_queue=bool(had_queue or share.waiting or share.returned),
+            lost=no_longer_owed & ~self.fresh,
             suspected=no_longer_owed & ran_before & ~(self.fresh | self.failed | newly_returned),
             returned=newly_returned,
         )
@@ -201,6 +205,9 @@ class SeatTable:
     def lacking_workers(self, labels: Labels) -> Bitmap:
         """Seats that no worker could take, or only one that is away."""
         return labels.unoffered | labels.unknown & self._unsent
+
+    def never_offered(self, seats: Bitmap) -> Bitmap:
+        return seats & ~self._offered
 
     def evidence(self, outlook: Outlook, candidates: int, absentees: int) -> Evidence:
         union = self._all_shares()

@@ -15,7 +15,7 @@ from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.hurry import hurry
 from tallyhouse.rounds.leading.labels import Labels
-from tallyhouse.rounds.leading.offers import Offers, Orders
+from tallyhouse.rounds.leading.offers import Offers, Orders, losses_to_spare
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
 from tallyhouse.rounds.leading.returners import Returners
 from tallyhouse.rounds.leading.sessions import TAKEOVER_STEP_S, Sessions
@@ -223,12 +223,14 @@ class Tending:
         self._forget(open_round)
         look_at = min(sealing.closes_by(open_round, clock), open_round.slow_at)
         open_round.fresh_to_close = sealing.fresh_to_close(open_round, labels)
+        open_round.losses_to_spare = losses_to_spare(open_round, labels)
         if labels.waiting:
             blocked = (labels.waiting & open_round.seats.blocked).bit_count()
             self._waiting[key] = need, labels.waiting.bit_count() - blocked, blocked
         seats = open_round.seats
         is_on_its_way = clock < open_round.round.started and not labels.waiting & ~seats.queued
-        if (labels.waiting and not is_on_its_way) or labels.unknown or seats.blocked:
+        doubt_matters = labels.unknown and (open_round.is_near or seats.never_offered(labels.unknown))
+        if (labels.waiting and not is_on_its_way) or doubt_matters or seats.blocked:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
         elif labels.waiting:
             look_at = min(look_at, open_round.round.started + RELOOK_S)
