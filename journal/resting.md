@@ -35,7 +35,7 @@ Each row is three runs of the four builds side by side.
 | Rest and the sleeping loops; no shared moments | 0.107, 0.114, 0.116 | 436, 468, 446 |
 | All of it (`0031ebf`) | 0.057, 0.070, 0.075 | 182, 211, 254 |
 
-With 12 idle workers on the cluster, one pair of runs gave 0.185 before and 0.087 after, since a gateway with workers still
+At a quieter time `tools/time_paths.py` gave 0.053. With 12 idle workers on the cluster, one pair of runs gave 0.185 before and 0.087 after, since a gateway with workers still
 looks at them every 70 ms. With TLS, and so four gateways a node, it gave 0.258 and 0.103.
 
 The shared moments are multiples of a period on the monotonic clock. Processes on one machine therefore also wake together,
@@ -58,6 +58,9 @@ twice the slack out of that, so 160 ms would have left 0.14 s for slow links. It
 Everything that reads a gap as a stall had to learn of the slack: the election's leeway for slow leaders, a starved process's
 patience, and the time that a leader excuses its gateways for. Otherwise a resting cluster would have thought itself starved, and been
 slow in its first failover after waking. Few of the simulator's seeds are idle for 2 s, so half of them rest after 50 ms.
+
+The first round after a rest took a median of 16.9 ms against 16.1 before, in 18 rounds each. With more runnable processes than cores it was
+39 ms against 29, probably because the leader then wakes every gateway and front before it writes its entry.
 
 A comment said that an early timer cost less than moving it for every message. That holds in a warm loop. Cold, the ring costs
 a wake-up, and moving the timer a few microseconds.

@@ -142,7 +142,7 @@ def time_start() -> None:
 
 
 def time_idling(cluster: LocalCluster) -> None:
-    time.sleep(1)
+    time.sleep(3)  # until its groups rest
     processes = [psutil.Process(pid) for name in cluster.names for pid in cluster.pids(name).values()]
     before = cpu_seconds(*processes)
     time.sleep(IDLE_S)
