@@ -468,3 +468,15 @@ def test_a_scarce_worker_is_not_spent_on_a_task_that_was_taken_back_but_had_arri
     holder.answer()
     bench.run(4)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2}]
+
+
+def test_a_new_leader_does_not_take_a_thawed_gateway_s_word_that_a_dead_worker_is_running():
+    bench, slow = waiting_for_one(deadline=30)
+    bench.nodes["a"].freeze()
+    bench.run(0.3)
+    slow.freeze()
+    bench.run(2.2)
+    bench.nodes["a"].recover()
+    bench.elect()
+    bench.run(0.15)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}

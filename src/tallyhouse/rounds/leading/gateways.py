@@ -37,6 +37,7 @@ class Session:
     reports: int = 0  # and heard
     lost: bool = False
     was_lost: bool = False  # its gateway had been given up, wrongly, just before it began
+    is_stale: bool = False  # its last report said that its knowledge was old, as after a freeze
     is_prompt: bool = True
     has_told_all: bool = False  # of the seats that it had when the session began
     opened_at: float | None = None  # since when it has been taking workers

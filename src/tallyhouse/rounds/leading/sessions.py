@@ -99,6 +99,7 @@ class Sessions:
         if self._is_busy(session.heard):
             session.worst_gap_s = max(session.worst_gap_s, min(clock - session.heard, MOST_GAP_S))
         session.hear(report, clock)
+        session.is_stale = -math.inf < report.known_at < clock - LAG_S
         if report.open_for is None and session.has_workers:
             self._lost_at = clock
         is_steady = report.open_for is not None and report.open_for >= STEADY_S
@@ -140,7 +141,9 @@ class Sessions:
         horizon = min((session.known_at for session in self), default=-math.inf)
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
-            lagging={session.number for session in self if session.known_at < clock - LAG_S},
+            lagging={
+                session.number for session in self if session.is_stale or session.known_at < clock - LAG_S
+            },
             lost_at=self._lost_at,
             outage=horizon < self._outage_ends() or any(s.was_lost and not s.has_told_all for s in self),
             taking_over=self.takeover_ends is not None,
