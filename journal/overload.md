@@ -103,5 +103,8 @@ in [capacity](capacity.md).
   worth their seals can be late. Their late work then queues for up to its 32 s.
 - A gateway that holds 512 MiB of results still disconnects senders of large ones, who keep them and get promise 4's grace.
   To stop reading from them, the detector would have to leave unread workers unjudged.
-- `starved.toml --relay 400` has not passed at full size. Every such run was on a host so busy that the fleet lagged by over 0.1 s.
+- `starved.toml --relay 400` has not passed at full size. Every such run was on a host so busy that the fleet lagged past its
+  bound. The best had 11 violations. Its late seals followed a stall of 0.7 s in two leaders, perhaps a snapshot or `malloc_trim`.
+  One run that put off snapshots while starved was no better (89, and 6.2 s to recover, on a busier host), so that was not kept.
+  Four of those runs also had one to four seals with a few live workers' seats silent outside the worst starvation. I did not find why.
 - Priority is weighed within a shard. Shards that share gateways cut by the same share, whatever their jobs.
