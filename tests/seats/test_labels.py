@@ -2,6 +2,7 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -44,6 +45,7 @@ def test_a_seat_leaves_the_base_only_on_evidence(evidence):
 def test_the_lowest_seats_are_the_first_in_order(seats, count):
     numbers = bitmaps.numbers(seats)
     assert bitmaps.of_numbers(numbers) == bitmaps.unpack(bitmaps.pack(seats)) == seats
+    assert (bitmaps.contains(seats, np.arange(-1, 400)).nonzero()[0] - 1).tolist() == numbers.tolist()
     assert bitmaps.numbers(bitmaps.lowest(seats, count)).tolist() == numbers[: max(0, count)].tolist()
 
 

@@ -51,6 +51,7 @@ class Assignment:
     forget_at: float = 0.0  # unless it is known to be open
     due: float = math.inf  # on our clock
     expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
+    may_close_at: float = -math.inf  # going by its job's last rounds
     fills: int = 0
     rank: Rank | None = None  # while the dispatcher has it
     is_queued: bool = False  # some seats found no free worker
@@ -144,6 +145,7 @@ class SeatAssignments:
         round_.waiting = round_.waiting & ~withdrawn | added
         round_.withdrawn = (round_.withdrawn | withdrawn) & ~added
         if terms := order.terms:
+            round_.may_close_at = zero + terms.hold
             round_.note_deadline(zero + terms.start, zero + terms.due)
         if order.answered:
             round_.add_answerers(np.frombuffer(order.answered, "<i8"))
@@ -216,9 +218,11 @@ class SeatAssignments:
                 round_.blamed[worker] = int(self._roster.pardons[connection])
                 self._roster.watched[connection] = 1
 
-    def note_leases(self, leases: set[int]) -> None:
-        """Something about the workers that have or had these leases has changed."""
-        rounds = list(self._rounds.values())
+    def note_leases(self, leases: set[int], closing_by: float = math.inf) -> None:
+        """These leases' workers have changed. Rounds that should not close by then are passed over."""
+        if not leases:
+            return
+        rounds = [round_ for round_ in self._rounds.values() if round_.may_close_at <= closing_by]
         for index in _holds.find_any([round_.leases for round_ in rounds], np.array(sorted(leases), "i8")):
             rounds[index].note_change()
 
@@ -242,8 +246,8 @@ class SeatAssignments:
 
     def holders(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
         """The open connections that hold any of these seats, and the seat of each."""
-        rows = true_at(self._leases.is_open(round_.leases))
-        rows = rows[np.isin(round_.seats[rows], bitmaps.numbers(seats), kind="table")]
+        rows = true_at(bitmaps.contains(seats, round_.seats))
+        rows = rows[self._leases.is_open(round_.leases.take(rows))]
         return connections_of(round_.leases[rows]), round_.seats[rows]
 
     def culprits(self, round_: Assignment) -> Column:

@@ -35,7 +35,7 @@ JUDGE_S = 0.013
 UPKEEP_S = 0.1
 UNSTEADY_S = GATEWAY_SILENT_S - GATEWAY_BEAT_S - UPKEEP_S  # a longer stall may make workers leave
 TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
-GATHER_S = 0.25  # for changes that leave every seat as owed as it was, at most,
+GATHER_S = 0.25  # for changes that no seal is waiting for, at most,
 GATHER_WORKER_S = 0.0001  # and for each worker
 FEW_NEEDS = 8  # whose supply is counted for every report
 RECOUNT_S = 0.0004  # between counts, for each further need
@@ -70,7 +70,7 @@ class Gateway:
             roster, self.connections, self.outbox, relays, self._joins, tickets, self.session
         )
         self._supplies: Supplies = {}
-        self._changes = Changes(set(), set())  # that rounds have yet to take note of
+        self._changes = Changes(set(), set(), set())  # that rounds have yet to take note of
         self._noted = -math.inf
         self._received = -math.inf
         self._deliveries = Deliveries()
@@ -205,24 +205,26 @@ class Gateway:
             for session in self.sessions.values():
                 session.assignments.take_back(leases, since)
         if changes := self.leases.review(now):
-            self._changes.urgent.update(changes.urgent)
-            self._changes.leases.update(changes.leases)
+            for gathered, more in zip(self._changes, changes, strict=True):
+                gathered.update(more)
 
     def _note_changes(self, now: float) -> None:
-        """A change in whether a seat is owed goes in the next report.
+        """A seat that is owed again is reported next, and so is a lost one if its round may soon close.
 
-        Others, such as from running to unknown, are many while workers move. On a large gateway they gather.
+        Other changes are many while workers move or die. On a large gateway they gather.
         """
-        urgent, leases = self._changes
+        regained, lost, leases = self._changes
         is_due = now - self._noted >= min(GATHER_S, GATHER_WORKER_S * len(self.roster.hellos))
         for session in self.sessions.values():
             session.assignments.note_time(now)
             if is_due and leases:
                 session.assignments.note_leases(leases)
                 session.assignments.note_unseated(leases)
-            elif urgent:
-                session.assignments.note_leases(urgent)
-        urgent.clear()
+            else:
+                session.assignments.note_leases(regained)
+                session.assignments.note_leases(lost, closing_by=now + GATHER_S)
+        regained.clear()
+        lost.clear()
         if is_due and leases:
             self._noted = now
             leases.clear()

@@ -40,7 +40,8 @@ class _Closed(NamedTuple):
 
 
 class Changes(NamedTuple):
-    urgent: set[int]  # the leases whose seats may have begun or ceased to be owed
+    regained: set[int]  # the leases whose seats may have begun to be owed
+    lost: set[int]  # or ceased to be
     leases: set[int]  # those with any change, such as from LIVE to UNSURE, or in `Roster.able`
 
 
@@ -126,8 +127,9 @@ class Leases:
         were_live, are_live = set(self.live[changed].tolist()), set(live[changed].tolist())
         self.live[top], self._able[top] = live, able
         leases = (were_live | are_live).union(ended) - {-1}
-        flipped = (were_live ^ are_live).union(ended) - {-1}
-        return Changes({lease for lease in flipped if lease not in self._closed}, leases)
+        no_longer_live = (were_live - are_live).union(ended) - {-1}
+        lost = {lease for lease in no_longer_live if lease not in self._closed}
+        return Changes(are_live - were_live - {-1}, lost, leases)
 
     def is_open(self, leases: Column) -> Column:
         """Which of them belong to a connection that is still open."""

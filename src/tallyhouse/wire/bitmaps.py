@@ -45,6 +45,13 @@ def numbers(seats: Bitmap) -> Column:
     return true_at(np.unpackbits(np.frombuffer(pack(seats), "u1"), bitorder="little").view(bool))
 
 
+def contains(seats: Bitmap, wanted: Column) -> Column:
+    """Which of these numbers are among the seats. A negative one never is."""
+    bits = np.unpackbits(np.frombuffer(b"\0" + pack(seats) + b"\0", "u1"), bitorder="little")
+    found: Column = bits.view(bool).take(wanted + 8, mode="clip")
+    return found
+
+
 def lowest(seats: Bitmap, count: int) -> Bitmap:
     """The first `count` of these seats, or all of them if they are fewer."""
     if count <= 0 or not seats:
