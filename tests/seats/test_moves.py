@@ -480,3 +480,19 @@ def test_a_new_leader_does_not_take_a_thawed_gateway_s_word_that_a_dead_worker_i
     bench.elect()
     bench.run(0.15)
     assert bench.labels() == {"fresh": 2, "unknown": 1}
+
+
+def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_silent():
+    bench = Bench(fanout=2, floor=1.0)
+    [mover] = bench.hire("a", work_s=0)
+    bench.submit()
+    bench.shards[1].leader._tending._returners.introduce = lambda *_: False  # as if it moved just too late
+    mover.work_s = None
+    for node in "bc":
+        mover.hang_up()
+        mover.connect(node)
+        bench.run(0.1)
+    assert len(mover.tasks) == 2
+    mover.answer()
+    bench.run(2)
+    assert bench.labels() == {"fresh": 1, "unoffered": 1}

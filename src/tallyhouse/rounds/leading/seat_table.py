@@ -71,6 +71,7 @@ class SeatTable:
         self._retries: list[Bitmap] = []  # item n has the seats that were dealt again more than n times
         self._unsent = self.seats  # sure not to have reached a worker since their last attempt was counted
         self._offered = 0  # as any gateway has said, and none has since taken back
+        self._handed_back = 0  # since they were last dealt, perhaps at another gateway than offered them
         self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
         self._doubts: list[tuple[float, Bitmap]] = []  # seats, and the horizon at which they are settled
         self._union: Share | None = None  # of all shares, until one changes
@@ -126,6 +127,7 @@ class SeatTable:
         if carry:
             self._retries.append(carry)
         self._unsent &= ~seats
+        self._handed_back &= ~seats
         share = self._share(session)
         share.fills += 1
         share.unconfirmed |= seats
@@ -153,6 +155,7 @@ class SeatTable:
             self._doubts.append((doubt_until, no_longer_owed))
         newly_offered = share.offered & ~self._offered
         self._offered |= newly_offered
+        self._handed_back |= newly_returned
         if newly_returned:  # the log must not call these offered, or they would be silent to a later leader
             self._offered &= ~newly_returned | self._all_shares().offered | self.fresh | self.failed
         return News(
@@ -227,6 +230,7 @@ class SeatTable:
         unclaimed = in_doubt & ~(offered | self._unsent)
         if outlook.taking_over:
             doubted |= self.seats & ~(self._unsent | union.queued)
+        offered &= ~self._handed_back
         return Evidence(
             self.seats, self.fresh, self.failed, self.retried, running, doubted, union.queued, offered,
             self.spent, candidates, absentees, unclaimed,
