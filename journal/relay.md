@@ -25,19 +25,36 @@ Its cost is in waking, and hardly in the results. That decided most of what foll
 
 ## What was measured
 
-One machine's 40 workers, each a process that sends 12.5 results a second, by `tools/time_relay.py`. One run, on a shared host:
+Everything in this section is one run at 5dc0205, with TLS, on a 32-core virtual machine that ran nothing else.
+
+One machine's 40 workers, each a process that sends 12.5 results a second, by `tools/time_relay.py`:
 
 | Percent of a core | Workers | Relay | Both |
 | --- | --- | --- | --- |
-| Direct TLS, busy | 64.9 | | 64.9 |
-| Through a relay, busy | 48.4 | 3.0 | 51.4 |
-| Direct TLS, idle | 10.4 | | 10.4 |
-| Through a relay, idle | 6.2 | 0.85 | 7.1 |
+| Direct TLS, busy | 35.0 | | 35.0 |
+| Through a relay, busy | 26.7 | 2.2 | 28.9 |
+| Direct TLS, idle | 4.8 | | 4.8 |
+| Through a relay, idle | 4.6 | 0.7 | 5.2 |
 
-So the relay moves no cost to the worker machines: what their workers save on TLS is five times what it takes.
+So a busy machine pays less in all with a relay, and an idle one pays a little more. On a shared host the relay took 3.0%.
 
-With 8,000 workers in 200 relays and the storm's 250 rounds a second, the nodes took 5.6 cores and the relays 1.8. Links were about a tenth
-of a gateway's profile. The rest was a fixed cost for each gateway's part in each round, which is why a round is now dealt to few gateways.
+Full-size drills, with the fleet and the relays on the same machine as the nodes:
+
+| Scenario | p50 ms | p99 ms | Failover ms | Node cores | Relay cores | Promises broken | Fleet lag, p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `calm` for 35 s, `--relay 40` | 890 | 960 | | 4.9 | 8.4 | 0 | 12 |
+| `storm`, `--relay 400` | 887 | 1,564 | 419 | 6.0 | 3.8 | 0 | 62 |
+| `storm-machines`, `--relay 40` | 937 | 2,273 | 391 | 7.4 | 8.7 | 7 | 218 |
+
+These are far from the aims of 930 ms and 2.2 cores, and in both storms the fleet lagged by more than the 50 ms that the drill allows.
+
+- **The storm's slow rounds come with its two node faults.** They start from 18 to 21 s and from 44 to 45 s. The cause is not shown. The
+  first suspect is the switch itself, since the other gateways greet a third of the fleet and hold their reports back meanwhile.
+- **The seven violations** are seats that stayed unknown for longer than the grace while machines were cut off. A lost relay's workers
+  count as possibly reconnecting for 3 s whatever the deadline, which may be why.
+- **Links are no longer the wall.** With 1,000 of them, reading, parsing and writing links is a third of a gateway's profile, or about 0.9
+  cores against the roofline's 0.4. Most of the rest is a fixed cost for each gateway's part in each round.
+- **Relays of 400 take 3.8 cores against a roofline of about 1.3.** They have not been profiled.
 
 ## Decisions
 
@@ -54,6 +71,10 @@ just before each tick, by a time that the gateway names. Three rules were run on
 
 Looking less often saves two fifths of the relays' CPU. I expected the phase to save 16 ms, and these runs cannot show it: 70 relays
 that share a process cannot all be just in time.
+
+The full storm with relays of 400 did not settle it either. At any phase it had a p50 of 892 ms and a p99 of 1,361, against 887 and
+1,564 just before the tick, and the p99 is set by the node faults. The phase stays for its 5 ms of median, on thin evidence.
+Letting gateways step only on ticks saved 4% of the nodes' cores, added 7 ms to the median, and was not kept.
 
 ### Who resends after a switch
 
@@ -103,7 +124,7 @@ A link that lags is not lost. Its seats stay unknown for as long as any bytes ar
 
 - **I expected results to be the cost, and wrote that path in C first.** It is 1.5% of a relay's profile. Half is the
   interpreter running a few hundred lines on cold caches: a look that takes 170 µs among 70 relays in one process takes 480 µs
-  in a process of its own. A drill's `relay_cores` therefore understates real machines about fourfold at 40 workers a relay,
+  in a process of its own. A drill's `relay_cores` therefore understates real machines about threefold at 40 workers a relay,
   and `tools/time_relay.py` exists to say so.
 - **Making the detector native** took NumPy from 11% of the profile to 3%, and **keeping the timer** when a pulse barely moves it removed
   most of another 9%. Neither moved the total outside the noise of a shared host: 3.2%, 3.3% and 3.3% of a core.
