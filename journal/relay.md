@@ -48,8 +48,9 @@ Full-size drills, with the fleet and the relays on the same machine as the nodes
 
 These are far from the aims of 930 ms and 2.2 cores, and in both storms the fleet lagged by more than the 50 ms that the drill allows.
 
-- **The storm's slow rounds come with its two node faults.** They start from 18 to 21 s and from 44 to 45 s. The cause is not shown. The
-  first suspect is the switch itself, since the other gateways greet a third of the fleet and hold their reports back meanwhile.
+- **The storm's slow rounds come with its two node faults.** They start from 18 to 21 s and from 44 to 45 s. A third of each
+  open round's seats are behind the lost node until its relays have switched and resent, and the other gateways must first greet a
+  third of the fleet. How the delay divides among those steps was not measured. Greeting workers on the standby in advance is untried.
 - **The seven violations** are seats that stayed unknown for longer than the grace while machines were cut off. A lost relay's workers
   count as possibly reconnecting for 3 s whatever the deadline, which may be why.
 - **Links are no longer the wall.** With 1,000 of them, reading, parsing and writing links is a third of a gateway's profile, or about 0.9
