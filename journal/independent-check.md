@@ -33,12 +33,11 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 3. No task runs before its round's start, though it is sent ahead | `tasks_wait_for_their_start` |
 | 4. Floor, quorum and status; seats add up; no early close; a short value raises | `status_adds_up` |
 | 4. Away from faults, a round closes within 0.5 s of its quorum, and holding keeps no result out for longer | `closes_at_its_quorum`, `prompt_results_are_fresh` |
-| 4. Silent, owed, failed and unoffered agree with what the workers saw | `seats_are_true` |
-| 4. While no worker or gateway has a fault, a silent seat was offered to someone | `silent_seats_were_offered` |
+| 4. Running, waiting, unknown, silent, failed and unoffered agree with what the workers saw; graces; `attempts` | `seats_are_true` |
 | 4. A gateway that is cut from the leader alone keeps its seats | `test_faults.py` |
-| 4. Through up to two failovers, seats that found no worker stay unoffered or go to workers that come free, and lost ones stay silent | `test_seats.py` |
+| 4. Through up to two failovers, seats that found no free worker keep waiting or go to workers that come free, and lost ones stay silent | `test_seats.py` |
 | 4. Silent seats are offered again for the floor; a seat is owed by its second worker that moved to the gateway of its first | `test_seats.py` |
-| 4. A worker that a node sends away still owes its seat; while no worker or gateway has a fault, no seat that reached a worker is silent | `test_seats.py`, `moved_workers_owe_their_seats` |
+| 4. A worker that a node sends away still owes its seat; while no worker or gateway has a fault, no seat that reached a worker is silent | `test_seats.py`, `seats_are_true` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
 | 6. The count is within what was true in the 2 s before its answer; `unknown` when cut off, and never away from a fault; without a fault, no moved worker leaves it | `live_count` |
 | 6. A worker that froze just before its node stopped leaves the count in 2 s | `test_seats.py` |
@@ -60,8 +59,8 @@ Four gaps that earlier checks found are closed by tests elsewhere:
 | --- | --- |
 | A start on an old, empty or unproven disk logs a line | `tests/replica/test_host.py`. A damaged log's line is written by the same statement, and was seen in the eighth check. |
 | The time spent asking again for a disputed count | `tests/liveness/test_witnesses.py`, which fails with `DISPUTES = 20` |
-| A new leader's wait for claims | `tests/rounds/test_sessions.py`, which fails with `OVERDUE_S = 0.5` |
-| A worker that brings a seat is not called silent before it is judged | `tests/gateway/test_core.py`, which fails with `Holdings.add` claiming `SILENT` in place of `LEFT` |
+| A new leader's wait for results | `tests/rounds/test_sealing.py` |
+| A worker that brings a seat is not called silent before it is judged | `tests/seats/test_failovers.py` |
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
 a flood of late work, five nodes, TLS, the other aggregates, floats, values that are not numbers, HTTP, backups, tokens,
@@ -581,6 +580,88 @@ None lost strictness between `f518f3f` and `49d6f7a`. The frozen mover's test on
 | `Holdings.add` claims `SILENT` in place of `LEFT` | The new test of a worker that brings a seat fails. |
 | `Door.in_transit` keeps nobody | 5 fail. |
 | A worker that is sent away twice within 0.75 s keeps its first time | All pass. The source keeps the later time, which is right. |
+
+## The eleventh check, from `4698cc4`
+
+This was the first check of the rewritten seats, of relays, and of promises 3, 4, 7 and 8 in their stricter form. A model that
+had written none of that code made it. It also made the fixes below, so those have had no independent reader.
+
+| Promised | Where | How it was tried |
+| --- | --- | --- |
+| 1, 2. Counted once; one seal for all | [Concepts](../docs/concepts.md#the-promises) | Every task, result and outcome against every node's seals and contributors |
+| 3. On time; sheds only new work; inputs wait for slots | Concepts, [overload](../docs/overload.md) | A job with a 1 s deadline, timed while there was a majority and at most one node was starved |
+| 4. A seat leaves the base only on evidence about workers | [Seats](../docs/seats.md) | No worker dies, so no seat may be silent or unoffered |
+| 5. Late work | Concepts | `tests.promises chaos`, and a job that carries late work |
+| 6. The live count | Concepts | Never above the fleet, and exact from 4 s after a fault; `chaos` holds it to 2 s |
+| 7. Faults cost only time | Concepts, [relays](../docs/relay.md#when-something-fails) | All of these through each fault |
+| 8. One job spoils no other | Concepts | A small periodic job beside 500 backlogs, 1 MB inputs and a costly seal |
+| A key has one round until a retry or a new version; one version a round; `attempts` | [Client](../docs/client.md#keys) | Four drivers sending the same 60 keys; a fleet replaced in mid-file; an input that ends its workers |
+| Every stated size works | [Limits](../docs/concepts.md#limits) | 1 MiB to 256 workers, a `Collect` of 64 MiB, 65,000 seats, deadlines of 10 ms and a day |
+
+Large values, keys, versions and the poison input were tried while the shard's leader was killed and frozen, with a relay and without.
+
+**The aimed runs** had 85 real workers, 25 of them with one or two slots, and nine jobs. Eight jobs had deadlines of 30 or 40 s,
+and six of those had `quorum=1`. Two workers in five were slow. Three jobs needed every matching worker. In half the runs, five
+relays carried 65 of the workers. The faults came 2 to 5 s apart: one, two or all nodes killed or frozen; all gateways or all replicas
+killed or frozen; rolling restarts; cuts; stalled and empty disks; processes stopped 85% of the time; and relays killed, frozen
+and stopped. Other work kept the machine's load at 15 to 70. The script was not kept. Its rule for seats is in
+`tests/faults/test_slow_voters.py`, whose slow test fails at `4698cc4`.
+
+Ten runs had 122 faults and 248,570 results. **None lost a receipt, counted twice, or gave a differing seal or a wrong sum.**
+Keys, versions and `attempts` held. Promise 4 did not. Each of these sealed a round as `complete` without a live worker:
+
+| What happened | Seen | Fixed in |
+| --- | --- | --- |
+| A thawed gateway read its workers' last beats, and gave them tasks before it read that they had hung up. | 2 of 3, and 9 of 10 | `3887f85` |
+| A frozen relay's unacknowledged tasks were taken back only when its link closed, 10 s later. | 40 of 60 | `3887f85` |
+| A seat that had waited at a lost gateway was dealt again at once. Its first worker came back with it, so one seat used up two workers, and the last seat found none. | 9 of 10 | `3887f85` |
+| The same, for a task that was taken back but had arrived. The fix above made this common. | 24 of 25 | `6bfcaed` |
+| Workers that were moving were not awaited, because seats still in a grace were subtracted from them. | 8 of 10 | `6bfcaed` |
+| With no fault, a process of 300 workers paused for 0.22 s every 7 s, as a garbage collection does. Rounds with two minutes to spare lost their seats. | 17 of 20, in 3 runs of 3 | `6bfcaed` |
+| Tasks of 1 MiB were in a frozen gateway's own buffers when their workers left. | 243 of 256 | `fb6bef6` |
+| A stopping relay sent a worker away while its task was on the link. | 1 seat of 30 | `c8e3a63` |
+
+Most of these lose a task before any worker has it. A check that asks only whether seats *held by workers* stay in the base
+cannot see that. They also need a long deadline or a fleet with no worker to spare, or else a grace excuses them or a spare hides them.
+
+| Way to mend a lost task | Why, or why not |
+| --- | --- |
+| Deal every silent seat again | Not built. In a death wave it would add a task's time to rounds that can do without those seats. |
+| Doubt every task sent since its worker was last heard | Not built, for the same reason. A thawed gateway has also just heard its workers. |
+| **Take back only what the gateway has its own reason to doubt** | Chosen: its stall, its backlog, or a relay's missing acknowledgement. |
+
+Two guesses about backlogs failed. Looking only at connections that had one when they closed still left 12 seats silent, because a
+failed write emptied the backlog first. Remembering those from the start of the stall left 11, probably because the freeze usually
+strikes while backlogs are being written. A backlog now stays until its connection closes.
+
+**Still open.** A seat that waits at a gateway which is then lost has used an attempt. After three such losses it cannot be dealt
+again, so it is unknown until the deadline, and holds up its job's later seals until then. The round is honestly `partial`, and `map`
+asks again. It happened to 26 rounds, all in jobs that needed every one of a few busy workers.
+
+### Tests that had been replaced
+
+| Replaced | As strict? |
+| --- | --- |
+| `tests/rounds/test_sessions.py`, and the seat tests of `tests/gateway/test_core.py` | No. Nothing on the cores still held that a seat is owed until the last of several gateways lets go, that a new route deals lost seats again, that a failover keeps silent and unoffered apart, or that a returning worker owes at every moment. `tests/seats/test_failovers.py` does. |
+| `tests/rounds/test_zones.py` | No. 70 zones reach no limit. It now has 300, and 240 of them on one gateway. |
+| `tests/replica/test_keys.py` | No. It was deleted, and nothing counted trips to the disk. It is back. |
+| Stuck threads and slots | Stricter about slots, but it no longer checked `task.cancelled`. It does again. |
+| Dialects of files | Yes, for the new rule that no guess changes a cell. Three forms had dropped out, and are back. |
+| Seats that found no worker; busy workers in `explain` | Yes, with `waiting` for `unoffered`. |
+| Shedding in `test_archive.py`; `round_full`; the result's room; late bytes | Yes, for the new limits. |
+| `window=8` in the backup under load | Yes. That was the default in 0.1.0. |
+
+Five faults were planted in the seat table, the key lookup and the wipe, and the restored or new tests caught each.
+
+### The wipe of SQLite's unused bytes
+
+| Risk | Result |
+| --- | --- |
+| A crash between writes, or half way through one | No damage. Copies of the files taken at every 25th write reopen, finish the wipe and pass SQLite's integrity check. Power loss was not tried. |
+| Pages still in the WAL; another reader | The WAL is emptied first, and the file's lock keeps other processes out. A checkpoint that reported "busy" was ignored, and is now an error. |
+| Rotten page headers | No wrong answer in 6 seeds. |
+| The page at 1 GiB that SQLite skips | By arithmetic it is not a pointer map, so the maps do not shift. |
+| A file that was rebuilt with another page size, or without pointer maps | The wipe misread it and left deleted text, and could have zeroed live bytes. Such a file is now copied into a new one. |
 
 ## Wrong guesses
 
