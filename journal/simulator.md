@@ -181,7 +181,47 @@ Each fault has a direct test in `tests/seats/`, but for the last.
 | 2 of 400 | An idle leader sent its gateways nothing, so their clocks drifted. That read as lag, and **submitted inputs never started again**. Seeds with 30% drift reach in seconds what real clocks would in hours. | An idle leader sends an update every 2 s. |
 | 1 of 400 | A gateway took its own start for a stall, and every node's live count was unknown for half a second. | The time before the first look is no stall. |
 | 2 of 700 | A worker that returned to its relay left the live count. | Its DRAIN says that it is moving. |
+| 3 of 6,500 | An input waited for a slot that was busy with a round that had sealed, until that round's deadline. | A seal tells gateways which of its seats still run. |
+| 2 of 2,700 | A new leader took a thawed gateway's word that a dead worker was running. | A report that says it is old counts as lag in a new session too. |
+| 1 | A second seat was refused after its worker had moved on. Its first gateway still called it offered, so it was silent and the round **`complete`**. | A seat that is handed back anywhere needs a worker. |
 | 1 of 400 | A cluster that was killed in its first second lost the time for which it was down. | The clock is saved as soon as it is known. |
+
+Three are still open. [The simulator's page](../docs/simulator.md#figures) lists them.
+
+### Planted bugs in the new code
+
+Seeds, of 40, that caught each bug at `8901444`. The test suite searches up to 300.
+
+| Bug | Caught | By promise |
+| --- | --- | --- |
+| `receipt_before_the_sync` | 4 | 1 |
+| `seal_by_a_deposed_leader` | 35 | 1, 2, 7 |
+| `snapshot_without_outcomes` | 7 | 1 |
+| `forgotten_refusal` | 31 | 1 |
+| `old_resend_is_not_looked_up` | 36 | 1 |
+| `worker_counts_twice` | 3 | 1 |
+| `late_work_joins_another_question` | 2 | 5 |
+| `deaths_lower_the_floor` | 27 | 4 |
+| `followers_never_relay` | 2 | 4 |
+| `old_disk_is_trusted` | 12 | 2, 7 |
+| `silent_workers_stay_live` | 21 | 4, 6 |
+| `slow_takeover` | 16 | 3 |
+| `waiting_seats_leave_the_base` | 14 | 4 |
+| `lagging_gateways_seats_are_silent` | 4 | 4 |
+| `takeover_does_not_wait` | 19 | 4 |
+| `no_grace_after_an_outage` | 3 | 4 |
+| `dead_workers_seats_are_running` | 28 | 4, 6 |
+| `no_grace_after_a_lost_gateway` | 0 |  |
+| `moving_workers_are_silent` | 2 | 4, 6 |
+| `vacant_seats_stay_unknown` | 17 | 4 |
+| `wall_clock_is_believed` | 25 | 1, 2, 7 |
+| `attempts_have_no_limit` | 6 | 4 |
+| `versions_are_mixed` | 12 | 4 |
+| `inputs_wait_for_absent_workers` | 4 | 3 |
+
+The graces are the hardest to catch. Simulated workers reconnect within a second, and a missing grace shows only if a round seals
+in that time. The first version of the lagging gateway's bug was caught by no seed: it changed the labels, but gave the leader no
+reason to look at the round.
 
 ### The checker's own errors
 
@@ -198,7 +238,8 @@ The others were false alarms. Each was narrowed by the promises' words, and no f
 | A task that had gone out 5 ms before the seal was not owed | It was a benched worker's probe, of which the leader could not yet know. |
 | A seat was silent though its task never arrived, or was a second seat | Its worker had been cut off or had died, which is evidence. |
 | An input waited 1.04 s with free slots | There had just been an election, or workers' connections had just closed. |
+| Starts were skipped 3 s after most gateways had frozen | Overload control had turned on, and promise 3 gives it 5 s. It cannot tell a freeze from overload. |
 | A bad value was refused as late | It was late as well. |
-| No live count while a gateway was starved | Promise 6 allows a node that is too far behind to say so. |
+| No live count while a gateway was starved or had just thawed | Promise 6 allows a node that is too far behind to say so. |
 | A starved relay's seats were silent | Ten starvations at once had frozen it. They no longer overlap. |
 | No live count after a reboot | The simulator let a front keep talking on a machine with no power. |
