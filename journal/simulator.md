@@ -239,6 +239,7 @@ The others were false alarms. Each was narrowed by the promises' words, and no f
 | A seat was silent though its task never arrived, or was a second seat | Its worker had been cut off or had died, which is evidence. |
 | An input waited 1.04 s with free slots | There had just been an election, or workers' connections had just closed. |
 | Starts were skipped 3 s after most gateways had frozen | Overload control had turned on, and promise 3 gives it 5 s. It cannot tell a freeze from overload. |
+| No 3 s grace after every gateway had been starved | Their short waits overlapped, and the checker had added them up to an outage. |
 | A bad value was refused as late | It was late as well. |
 | No live count while a gateway was starved or had just thawed | Promise 6 allows a node that is too far behind to say so. |
 | A starved relay's seats were silent | Ten starvations at once had frozen it. They no longer overlap. |

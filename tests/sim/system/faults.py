@@ -132,7 +132,7 @@ class Faults(RelayFaults):
         if not any(trouble.harm == "lag" for trouble in self.seen.troubles(self.clock.now, math.inf)):
             self.world.note(f"    {parts} wait up to {wait_s}")
             for one in nodes:
-                self._starve(partial(one.pause, parts), wait_s, seconds)
+                self._starve(partial(one.hold_up, parts), wait_s, seconds)
                 self._lasting(one, lambda: None, seconds=seconds, harm="lag")
 
     def _starve(self, pause, wait_s, seconds):

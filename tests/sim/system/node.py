@@ -127,6 +127,11 @@ class Node(Machine):
             self.running[part].pause(seconds)
             self.world.seen.halts.append(Halt(self.name, part, False, now, now + seconds))
 
+    def hold_up(self, parts, seconds):
+        """One wait of a starved process. Several nodes' waits may overlap, but they make no outage."""
+        for part in [part for part in parts if part in self.running]:
+            self.running[part].pause(seconds)
+
     def terminate(self, done):
         """As the supervisor does on SIGTERM: the gateways stop in good order, and then the replicas."""
         processes = dict(self.running)
