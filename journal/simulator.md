@@ -167,7 +167,7 @@ The last two rows went to none in 1,000 seeds with the change that stopped the s
 ### What it found in the new code
 
 In its first 1,600 seeds the rewrite dropped a seat from the base wrongly three times, and had a lesser fault in about 130.
-Each fault has a direct test in `tests/seats/`, but for the last.
+Each fault below has a direct test, but for the last.
 
 | Seeds | Fault | Fix |
 | --- | --- | --- |
@@ -186,7 +186,8 @@ Each fault has a direct test in `tests/seats/`, but for the last.
 | 1 | A second seat was refused after its worker had moved on. Its first gateway still called it offered, so it was silent and the round **`complete`**. | A seat that is handed back anywhere needs a worker. |
 | 1 of 400 | A cluster that was killed in its first second lost the time for which it was down. | The clock is saved as soon as it is known. |
 
-Three are still open. [The simulator's page](../docs/simulator.md#figures) lists them.
+About one seed in 1,200 still fails, and no run of 20,000 has yet been clean. [The simulator's page](../docs/simulator.md#figures) lists
+what is open.
 
 ### Planted bugs in the new code
 
