@@ -144,6 +144,19 @@ def test_a_seat_whose_task_is_stuck_at_a_frozen_relay_is_given_back_before_its_g
     assert (node.seats(2, "offered"), node.seats(2, "returned")) == ([], EVERY_SEAT)
 
 
+def test_a_seat_whose_task_is_stuck_at_a_relay_is_given_back_when_its_worker_dials_the_same_gateway():
+    machine = Machine()
+    gateway = machine.active.gateway
+    machine.frozen.add("relay")
+    assert not machine.ask(1, 4, deadline=30)
+    connection = gateway.numbers.take()
+    gateway.connections.connect(connection, machine.now)
+    machine.workers[1].disconnect()
+    machine.active.unread[connection] += machine.workers[1].connect(machine.now + 1)
+    machine.run(1.5)
+    assert machine.active.seats(1, "returned") == EVERY_SEAT
+
+
 def test_a_relay_does_not_leave_one_starved_gateway_for_another():
     machine = Machine()
     machine.ask(1, 4, deadline=30, wait_s=0.2)

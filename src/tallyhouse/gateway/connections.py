@@ -102,6 +102,8 @@ class Connections:
             reject = Reject(error=type(error).__name__, message=str(error))
             self._outbox.writes.append(Spans.of([(connection, frame(REJECT, encode(reject)))]))
             self.counters["rejected"] += 1
+            if self._relays.is_relayed[connection] and connection in self._identities:
+                self._doubt_relayed(connection)
             self.close(connection, is_our_doing=isinstance(error, Overloaded | Unavailable))
             self.drops.append(connection)
 
@@ -194,6 +196,12 @@ class Connections:
 
     def _doubt_delivery(self, link: int) -> None:
         self._leases.doubt_delivery(self._relays.members(link), self._relays.acknowledged(link))
+
+    def _doubt_relayed(self, member: int) -> None:
+        """It is leaving its link, so a later doubt of that link would pass it over."""
+        link = self._relays.carrier(member)
+        if link not in self._stuck_links:
+            self._leases.doubt_delivery(np.array([member]), self._relays.acknowledged(link))
 
     def _close_link(self, connection: int) -> None:
         members = self._relays.members(connection)

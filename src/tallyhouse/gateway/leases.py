@@ -91,8 +91,12 @@ class Leases:
 
     def doubt_delivery(self, connections: Column, since: float) -> None:
         """The tasks given to these workers after that time may have been lost with their link."""
-        if len(connections):
-            self.undelivered.append((self.of_connection[connections], since))
+        if not len(connections):
+            return
+        leases = self.of_connection[connections]
+        if self.undelivered and self.undelivered[-1][1] == since:  # each entry costs a look at every round
+            leases = np.concatenate([self.undelivered.pop()[0], leases])
+        self.undelivered.append((leases, since))
 
     def doubt_closed(self, deliveries: Deliveries, now: float) -> None:
         """The same for leases that have closed since the last review, if their deliveries are in doubt."""
