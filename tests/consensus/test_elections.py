@@ -101,6 +101,17 @@ def test_a_leader_that_hears_nobody_steps_down():
     assert group.leader.status().contact_age < 0.05
 
 
+def test_a_starved_leader_that_hears_nobody_steps_down_too():
+    group = Group().start().settle()
+    for turn in range(29):
+        if turn == 20:
+            group.network.partition("bc", "a", one_way=True)
+        group.a.pause(0.09)
+        group.run(0.1)
+        assert turn > 20 or group.leader is group.a
+    assert group.a.status().role != "leader"
+
+
 def test_leadership_returns_once_the_preferred_node_is_steady():
     group = Group().start().settle()
     group.run(0.3)

@@ -38,6 +38,8 @@ class Leader:
         self._output = output
         self._tuning = tuning
         self._depose_at = now + tuning.quorum_s
+        self._stalled_at = -math.inf
+        self._excused_until: float | None = None
         self._review_at = self._stirred_at = now
         self._proposed = 0
         self._disk_kept_up_at = now
@@ -56,15 +58,21 @@ class Leader:
         return self._successor_told
 
     def excuse_stall(self, now: float) -> None:
-        self._depose_at = max(self._depose_at, now + self._tuning.stall_s)
-        self._disk_kept_up_at = now
+        self._stalled_at = self._disk_kept_up_at = now
 
-    def has_quorum(self, now: float) -> bool:
+    def has_quorum(self, now: float, extra_s: float) -> bool:
         """It counts itself only while its disk keeps up, or it could lead for ever and commit nothing."""
-        if now >= self._depose_at:
+        grace_s = min(extra_s, self._tuning.most_grace_s)
+        if now >= self._depose_at + grace_s:
             heard_at = self._quorum_value(lambda peer: peer.heard_at, self._disk_kept_up_at)
             self._depose_at = heard_at + self._tuning.quorum_s + self.replication.slack_s
-        return now < self._depose_at
+        if now < self._depose_at + grace_s:
+            self._excused_until = None
+            return True
+        # Replies may be waiting unread. Once is enough, or a starved leader never steps down.
+        if self._excused_until is None:
+            self._excused_until = self._stalled_at + self._tuning.stall_s
+        return now < self._excused_until
 
     def step(self, now: float) -> None:
         self._commit()

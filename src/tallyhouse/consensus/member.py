@@ -155,7 +155,7 @@ class Member:
         self._election.extra_s = self._patience.extra_s
         self._stepped_at = now
         extra_s = max(self._patience.extra_s, self._election.leeway_s(now))
-        if self._leader and not self._leader.has_quorum(now - extra_s):
+        if self._leader and not self._leader.has_quorum(now, extra_s):
             self._abandon_term(now)
         if not self._leader:
             self._follow(now)

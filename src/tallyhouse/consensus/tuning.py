@@ -21,6 +21,7 @@ class Tuning:
     retry_s: float = 0.06  # between trial ballots
     loyalty_s: float = 0.1  # a leader heard this recently is not voted against
     quorum_s: float = 0.3  # a leader without a majority this long steps down
+    most_grace_s: float = 0.4  # more for a starved one. While a deaf one still speaks, nobody else stands.
     stall_s: float = 0.08  # a longer gap between steps is this process's own stall
     disk_stall_s: float = 0.25
     disk_retry_s: float = 0.2
