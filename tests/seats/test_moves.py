@@ -55,14 +55,26 @@ def test_a_worker_that_connects_again_keeps_its_seat(node):
     assert_it_counts_the_slow_worker(bench, slow)
 
 
-def test_a_task_that_was_lost_with_a_connection_is_not_owed_for_ever():
-    bench, slow = waiting_for_one()
+def come_back_without_the_task(bench, slow):
     slow.hang_up()
     slow.core.tasks.clear()
     slow.core.running = 0
     slow.connect("a")
     bench.run(1)
+
+
+def test_a_task_that_its_worker_no_longer_has_is_not_owed_for_ever():
+    bench, slow = waiting_for_one(deadline=30)
+    bench.run(1)
+    come_back_without_the_task(bench, slow)
+    bench.run(0.6)  # the grace for a pause
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
+
+
+def test_a_task_that_was_sent_as_its_connection_broke_is_dealt_again():
+    bench, slow = waiting_for_one()
+    come_back_without_the_task(bench, slow)
+    assert_it_counts_the_slow_worker(bench, slow)
 
 
 @pytest.mark.parametrize("node", "ab")

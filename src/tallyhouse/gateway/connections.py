@@ -218,8 +218,9 @@ class Connections:
         fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
         self.counters[fate] += 1
         has_finished = fate == "drained" and not roster.busy_slots(np.array([connection]))[0]
-        was_sent_away = is_our_doing or (fate == "moved" and not self._relays.is_relayed[connection])
-        self._leases.close(connection, may_return and not has_finished, was_sent_away)
+        is_direct = not self._relays.is_relayed[connection]
+        was_sent_away = is_our_doing or (fate == "moved" and is_direct)
+        self._leases.close(connection, may_return and not has_finished, was_sent_away, is_direct)
         del self._identities[connection]
         roster.leave(connection)
         self._outbox.discard(connection)

@@ -200,13 +200,13 @@ class Gateway:
             self._intake.has_relayed_news = False
             self.leases.note_lag(self.relays.judge(now), now)
         self.leases.doubt_closed(self._deliveries, now)
+        if changes := self.leases.review(now):
+            for gathered, more in zip(self._changes, changes, strict=True):
+                gathered.update(more)
         while self.leases.undelivered:
             leases, since = self.leases.undelivered.pop()
             for session in self.sessions.values():
                 session.assignments.take_back(leases, since)
-        if changes := self.leases.review(now):
-            for gathered, more in zip(self._changes, changes, strict=True):
-                gathered.update(more)
 
     def _note_changes(self, now: float) -> None:
         """A seat that is owed again is reported next, and so is a lost one if its round may soon close.

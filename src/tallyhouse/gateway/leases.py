@@ -9,12 +9,14 @@ to seats when a worker falls silent, returns, moves or leaves: only the lease's 
 
 A closed connection is not yet evidence of a death, since the worker may be on its way to another gateway.
 A worker that comes back takes out a new lease and says which seats it still has. So a task that was lost
-with the old connection lapses with the old lease.
+with the old connection lapses with the old lease. If it was sent as the connection broke, and its worker is
+back, it is dealt again. That waits for the worker, or a task that kills workers would pass for undelivered.
 
 When the cause is not the worker's own, its seats are unknown for a grace as well (see graces.py).
 """
 
 import heapq
+import math
 from collections import Counter
 from typing import NamedTuple, TypeVar
 
@@ -29,6 +31,7 @@ from tallyhouse.wire.worker import RECONNECT_S
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
 NO_LEASE = 0  # always LOST
 SENT_AWAY_S = 1.5  # in place of RECONNECT_S, since the first node that such a worker tries may be frozen
+CROSSING_S = 0.05  # a task sent this long before a worker's last frame may still not have reached it
 
 Leased = TypeVar("Leased", int, Column)
 
@@ -37,6 +40,7 @@ class _Closed(NamedTuple):
     worker: int
     kind: Kind
     counted_until: float  # in the live count
+    sure_until: float  # later tasks may have been lost with the connection
 
 
 class Changes(NamedTuple):
@@ -71,16 +75,18 @@ class Leases:
         self._serial += 1
         self.of_connection[connection] = self._serial << CONNECTION_BITS | connection
 
-    def close(self, connection: int, may_return: bool, is_our_doing: bool) -> None:
+    def close(self, connection: int, may_return: bool, is_our_doing: bool, is_direct: bool) -> None:
         """Call it while the worker is still on the roster."""
         roster, lease = self._roster, int(self.of_connection[connection])
         self.of_connection[connection] = NO_LEASE
         self._just_closed.append(lease)
         if may_return and (roster.live[connection] or roster.unsure[connection]):
             # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
-            counted_until = roster.detector.heard[connection] + RECONNECT_S * roster.moving[connection]
+            heard = float(roster.detector.heard[connection])
+            counted_until = heard + RECONNECT_S * roster.moving[connection]
+            sure_until = heard - CROSSING_S if is_direct else math.inf  # relays acknowledge their tasks
             kind = Kind.of(roster.hellos[connection])
-            self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until)
+            self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until, sure_until)
             self.reconnecting[kind] += 1
             if is_our_doing:
                 self._excused.append(lease)
@@ -162,14 +168,18 @@ class Leases:
             self.graces.begin(np.array(list(excused)), now)
         for lease in filter(self._closed.__contains__, closed):
             heapq.heappush(self._lapses, (now + (SENT_AWAY_S if lease in excused else RECONNECT_S), lease))
-        lapsed = []
+        lapsed, in_doubt = [], {}
         while self._lapses and self._lapses[0][0] <= now:
             _, lease = heapq.heappop(self._lapses)
             lapsed.append(lease)
-            kind = self._closed.pop(lease).kind
+            worker, kind, _, sure_until = self._closed.pop(lease)
+            if sure_until < now and worker in self._roster.connection_of:
+                in_doubt[lease] = sure_until
             self.reconnecting[kind] -= 1
             if not self.reconnecting[kind]:
                 del self.reconnecting[kind]
+        if in_doubt:
+            self.undelivered.append((np.array(list(in_doubt)), min(in_doubt.values())))
         return closed + lapsed
 
 
