@@ -3,7 +3,7 @@
 The simulator and the one-machine drills fake power loss, partitions and slow disks. These runs used virtual
 machines whose unsynced writes really vanish, with TLS on and the drill auditing from other machines.
 [docs/scaling.md](../docs/scaling.md#the-machines) describes them. The load was 3,000 workers and 40 jobs of
-fan-out 1,000 every 2 s, on three nodes that each led one shard.
+fan-out 1,000 every 2 s, on three nodes that each led one shard. [The last section](#the-storm-on-three-machines) has the full storm.
 
 ## The faults
 
@@ -72,3 +72,93 @@ only after a sync, so the disk still proves itself.
 
 **An accident tested old disks.** A launch script put the founding copies of all three folders back under their
 old marks. Every group stopped, and `status` named the three disks and the command that would go on.
+
+## The storm on three machines
+
+The target is 40,000 workers on three machines of 8 cores, with TLS. With direct workers, 0.1.0 collapsed there.
+These runs asked whether [relays](relay.md) carry it. With relays it keeps every promise, and misses the aim of 950 ms at p99 by about 350 to 600 ms.
+
+All ran on one set of machines, in the order below, each on a new cluster with `init`'s defaults: three shards, and four
+gateways a node. The fleet, its relays of 400 workers and the audit were on seven more machines of 8 cores. A loop of Python took
+66 to 81 ms on the nodes and 48 to 90 ms on the fleet's machines. The shortest round trip was 3 ms.
+
+Node a led the catalog and a shard. It was cut off at about 19.0 s, lost power within 0.8 s, and was started again at 27.1 to 27.3 s with its
+marks cleared. The cut makes the loss silent, as a real one is. Without it, the machine answers with resets at once, which is
+easier. Node b led another shard, and was frozen from 45 to 48 s.
+
+### Every run of the storm
+
+| Run | Commit | Violations | p50, p99, p99.9 ms | Worst ms | Failover ms | Node cores | Relay cores | Fleet lag, p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 7a8c8c0 | 0 | 905, 1,548, 1,839 | 1,954 | 1,124 | 7.5 | 4.8 | 9 |
+| 2 | 7a8c8c0 | 0 | 901, 1,344, 1,599 | 1,712 | 370 | 7.0 | 4.6 | 7 |
+| 3 | 7a8c8c0 | 0 | 909, 1,317, 1,553 | 1,730 | 378 | 7.4 | 4.8 | 7 |
+| 4, `--shards 6` | 7a8c8c0 | 0 | 920, 1,529, 1,774 | 1,954 | 486 | 9.8 | 4.9 | 8 |
+| 5, direct | 7a8c8c0 | Never began | | | | | | |
+| 6 | e2426fa | 0 | 928, 1,396, 1,654 | 1,799 | 405 | 8.1 | 5.0 | 8 |
+| 7 | e2426fa | 0 | 911, 1,298, 1,487 | 1,658 | 264 | 7.7 | 4.9 | 8 |
+| 8 | e2426fa | 0 | 916, 1,342, 1,553 | 1,640 | 309 | 7.8 | 4.7 | 7 |
+| 9, direct | e2426fa | 384,823 | 7,798, never, never | never | 603 | Void | | 9 |
+
+In each relayed run, all 15,000 timed rounds were complete and none was short, skipped or past its deadline. Each audited 36.6 million
+contributions, at 495,000 a second, and workers spent over 99.9% of their connected time on relays. All seven missed the scenario's
+bounds on p50 (880 ms), p99 (1,000), p99.9 (1,250) and CPU (4.5 cores). All but run 7 missed that on failover (300 ms), and run 4 that on
+memory (5.3 GB against 5, where the others took 4.2 to 4.3). They met the rest.
+
+Runs 6 to 8 were made because the leader had meanwhile been given less to do in a death wave. They show no gain in p99. They used
+8% more CPU, but the commits did not alternate, so that cannot be told from a drift in the machines.
+
+### Where the slow rounds are
+
+These are the timed rounds that took over 1,000 ms, by the second in which they were due to start. A p99 under 1,000 ms allows 150.
+
+| Run | 10 and 11 s: deaths and pauses | 18 to 20 s: flood and power loss | 44 and 45 s: freeze | The other 53 s | p99 of those 53 s, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 155 | 532 | 270 | 112 | 994 |
+| 2 | 1 | 466 | 256 | 84 | 983 |
+| 3 | 77 | 474 | 341 | 164 | 1,006 |
+| 4 | 0 | 442 | 461 | 423 | 1,038 |
+| 6 | 43 | 510 | 340 | 648 | 1,053 |
+| 7 | 3 | 413 | 229 | 68 | 988 |
+| 8 | 3 | 465 | 301 | 172 | 1,007 |
+
+Run 6's others were mostly from 27 to 36 s, while node a came back and 12,000 workers joined.
+
+**A silent node delays every shard's open rounds.** New leaders were in place 180 to 340 ms after each freeze. But in runs 1 and 2, the shards that
+kept their leaders were also about 200 ms late at the freeze and 300 to 700 ms at the power loss, and their seals still had up to about 100 unknown seats. A third of each round's seats are
+behind the lost node, and stay owed until their relays have switched and resent. So the freeze alone puts over 1% of the rounds
+past 1,000 ms. The throw-away relay's p99 of 956 ms was on 0.1.0, which dropped such seats from the quorum and did not wait for them.
+That is the likely difference, but it was not run on these machines.
+
+**The wrong guess was the leader's process.** In run 1 the busiest took 0.75 core before any fault, and lost its shard at 11.5 s with no node
+at fault. In the flood, the slowest shard was one that had kept its leader. Run 4 tested the guess with twice the shards. Each leader still took 0.42 to 0.49 core,
+against 0.44 to 0.67 in runs 2 and 3, so most of a leader's cost does not follow its load. The tail was no better. Run 1's failover of
+1,124 ms was not traced: its elections took under 300 ms, and no shard's readers waited over 380 ms between seals.
+
+**The median misses with no fault.** In the first 7 s, p50 was 889 to 906 ms and p99 948 to 973. In runs 1 to 3, the median round
+sealed after 865 to 869 ms, and took 23 to 31 ms more to reach its reader.
+
+**The network is no longer the wall.** A calm node took in about 3,000 packets a second, and no tunnel dropped one.
+The busiest second, at 23,000 to 29,000, was that of the power loss. It is also when the partitioned workers return, and
+they presumably dial the nodes before they find their relays again. The two remaining nodes then used about 6 of their 8 cores.
+
+### Direct workers
+
+In run 5, only 22,276 of the 40,000 workers had joined after 44 s, so the drill stopped before its warm-up. With no round open, the
+nodes were taking in 76,000 to 101,000 packets a second each, and one tunnel was dropping 6,900.
+
+Run 9 allowed 105 s for joining, and then collapsed from its first round, as 0.1.0 had. Of the 15,000 timed starts, 47% were skipped.
+Of the rest, 80% were short and 0.1% complete, at 168,000 results a second. The nodes counted 9,000 to 27,000 live workers. Their tunnels were
+dropping packets before any job began, and up to 28,000 a second afterwards. Shedding rounds cannot relieve that, since heartbeats alone fill them.
+
+| Promise | Violations | What they were |
+| --- | --- | --- |
+| 1 | 371,124 | Results of living workers that had no outcome when the drill stopped waiting. |
+| 3 | 9,123 | Seals over a second late by the audit's schedule. Some jobs began seconds late and stayed so: the two examined, by 9.4 and 4.6 s. |
+| 3 | 4,123 | Starts that were skipped with no node starved or lost. The audit is told nothing of a full network. |
+| 4 | 140 | Seals with seats that were unknown for longer than the grace. Not traced. |
+| 4 | 2 | Seals that left live workers' seats out of the base. Both were short anyway. Not traced. |
+| 5 | 311 | Late work counted past its 30 s window, by the audit's schedule. The three listed were sent 21 to 26 s after their rounds' real deadlines, so those come from the slip. The others were not examined. |
+
+No receipt was lost, nothing was counted twice, and no seal had two versions. The drill gave the nodes 25.9 cores, which is more than
+they have. A node that misses the first reading of its CPU is charged for all that it used before. The machines were 6 to 7 cores busy each, tunnels included.
