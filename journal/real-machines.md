@@ -161,4 +161,4 @@ dropping packets before any job began, and up to 28,000 a second afterwards. She
 | 5 | 311 | Late work counted past its 30 s window, by the audit's schedule. The three listed were sent 21 to 26 s after their rounds' real deadlines, so those come from the slip. The others were not examined. |
 
 No receipt was lost, nothing was counted twice, and no seal had two versions. The drill gave the nodes 25.9 cores, which is more than
-they have. A node that misses the first reading of its CPU is charged for all that it used before. The machines were 6 to 7 cores busy each, tunnels included.
+they have. A node that missed the first reading of its CPU was charged for all that it had used before, which has since been mended. The machines were 6 to 7 cores busy each, tunnels included.

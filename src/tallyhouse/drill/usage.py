@@ -58,17 +58,21 @@ class Usage:
 
         async def follow(node: str) -> None:
             stored, filed_s = await self._sample(node, 0.0), 0.0
-            before = self._cpu_s[node].copy()
+            before, read_s = self._cpu_s[node].copy(), duration_s
             while clock.now() + SAMPLE_S < duration_s:
                 await asyncio.sleep(SAMPLE_S)
                 due_s = math.floor(clock.now() / THOROUGH_S) * THOROUGH_S
                 await self._sample(node, due_s if filed_s < due_s < duration_s else None)
                 filed_s = due_s
+                if not before and self._cpu_s[node] and clock.now() + SAMPLE_S < duration_s:
+                    # It missed its first reading, so the rest of the run stands for the whole.
+                    before, read_s = self._cpu_s[node].copy(), duration_s - clock.now()
             await clock.until(duration_s)
             if (after := await self._sample(node, duration_s)) is not None and stored is not None:
                 grown[node] = after - stored
             for (pid, name), cpu_s in self._cpu_s[node].items():
-                spent[name.removeprefix(TITLE).partition("-")[0]] += cpu_s - before.get((pid, name), 0)
+                kind = name.removeprefix(TITLE).partition("-")[0]
+                spent[kind] += (cpu_s - before.get((pid, name), 0)) * duration_s / read_s
 
         await asyncio.gather(*map(follow, self._nodes))
         self.figures = {
