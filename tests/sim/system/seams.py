@@ -262,6 +262,7 @@ def simulated(ticking=False):
         (gateway_server, "listen_tcp", Listener),
         (relay_server, "listen_tcp", Listener),
         (relay_server, "Sockets", Sockets),
+        (relay_server.socket, "gethostname", lambda: "worker"),  # or seeds would differ between machines
         (relay_server, "relay_uses_tls", lambda where: False),
         (
             relay_server,
