@@ -346,6 +346,17 @@ def test_a_task_that_was_still_being_sent_when_its_connection_closed_is_given_ba
     assert bench.seats(1, "returned") == returned
 
 
+def test_a_crowd_that_pauses_briefly_stays_in_the_live_count():
+    bench = Bench(40)
+    bench.run(10)  # in which the gateway learns how prompt beats are
+    bench.frozen.update(range(1, 21))
+    bench.run(0.3)
+    assert not bench.gateway.roster.live[1:21].any()
+    assert len(bench.gateway.census(bench.now).workers) == 40 * 8
+    bench.run(0.25)
+    assert len(bench.gateway.census(bench.now).workers) == 20 * 8
+
+
 def sent_away(bench):
     """The first worker that a closing gateway drops, which is never heard of again."""
     bench.gateway.rebalancer.close_up("stopping", at_once=True)

@@ -33,6 +33,7 @@ from tallyhouse.wire.worker import GATEWAY_BEAT_S, GATEWAY_SILENT_S, HELLO
 CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
 UPKEEP_S = 0.1
+PAUSE_S = 0.5  # of silence, through which a worker stays in the live count
 UNSTEADY_S = GATEWAY_SILENT_S - GATEWAY_BEAT_S - UPKEEP_S  # a longer stall may make workers leave
 TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
 GATHER_S = 0.25  # for changes that no seal is waiting for, at most,
@@ -157,7 +158,16 @@ class Gateway:
 
     def census(self, now: float) -> LiveWorkers:
         counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
-        return self.roster.census(self.leases.in_transit(now), counters, now)
+        return self.roster.census(self.leases.in_transit(now) + self._paused(now), counters, now)
+
+    def _paused(self, now: float) -> list[int]:
+        """Direct workers that were judged silent with a crowd, sooner than the live count needs to know."""
+        roster, top = self.roster, slice(self.roster.top)
+        is_suspect = roster.ready[top] & ~roster.live[top] & ~self.relays.is_relayed[top]
+        paused: list[int] = roster.worker[top][
+            is_suspect & (roster.detector.heard[top] > now - PAUSE_S)
+        ].tolist()
+        return paused
 
     def _rhythm(self, now: float) -> Rhythm:
         busy = (
