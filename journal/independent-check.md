@@ -663,6 +663,35 @@ Five faults were planted in the seat table, the key lookup and the wipe, and the
 | The page at 1 GiB that SQLite skips | By arithmetic it is not a pointer map, so the maps do not shift. |
 | A file that was rebuilt with another page size, or without pointer maps | The wipe misread it and left deleted text, and could have zeroed live bytes. Such a file is now copied into a new one. |
 
+## The twelfth check, at `00e8c61` and `d3072d8`
+
+It repeated the eleventh after the last fixes, at a load of about 6. `d3072d8` adds the fix that the first half called for.
+
+| Run | Commit | Faults | Results | Found |
+| --- | --- | --- | --- | --- |
+| Aimed, direct | `00e8c61` | 15 | 28,810 | 2 rounds `partial`, with a seat unknown until the deadline |
+| Aimed, with relays | `00e8c61` | 16 | 33,664 | 1 such round |
+| `tests.promises chaos --faults 11 --seed 12` | `00e8c61` | 11 | 278,783 | Nothing. The latest seal came 493 ms past its deadline. |
+| Sizes, keys, versions and poison, direct and with a relay | `00e8c61` | Leaders killed and frozen | | Nothing |
+| Aimed, direct | `d3072d8` | 10 | 18,517 | 5 such rounds, and **3 wrongly `complete`** |
+| Aimed, with relays | `d3072d8` | 10 | 19,501 | Nothing |
+
+No run lost a receipt, counted twice, or gave a differing seal or a wrong sum.
+
+Ten scripted cases ran too: slow voters through two killed nodes and through a frozen majority, 500 backlogs, a busy judge, large
+inputs, a costly seal, a wrong clock, a poison input, mixed versions and a large `Collect`. Nine held at `00e8c61`. Under the backlogs
+the live count fell to 598 of 630, probably in the workers' own pauses of 0.2 s. A direct worker now stays in the count through 0.5 s
+of silence. All ten held at `d3072d8`, and the backlogs held in three runs of three with that fix.
+
+**Promise 4 is still broken in one way.** Three rounds were `complete` on 9 of 10 or 24 of 25 with one seat silent, though no worker died.
+Each needed every one of a few busy workers, and stayed open for 35 s through five to eight faults, two of them losses of the majority.
+In each, the seat had gone only to workers that had already answered, whose results were refused as `second_seat`. The likely cause is that
+such a seat, once out of attempts, reads as offered again when the gateway that gave it back is lost or an old report returns.
+That was not confirmed, and there is no fix or test.
+
+The test of a task that was lost with its connection became two in `e2988f1`. Together they are as strict: one still requires the seat
+to go silent, and the other requires a task that was just sent to be dealt again.
+
 ## Wrong guesses
 
 - **Hundreds of results "refused but counted".** The nodes were restarting from a tree that was being edited, and
