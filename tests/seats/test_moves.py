@@ -494,8 +494,9 @@ def test_a_new_leader_does_not_take_a_thawed_gateway_s_word_that_a_dead_worker_i
     assert bench.labels() == {"fresh": 2, "unknown": 1}
 
 
-def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_silent():
-    bench = Bench(fanout=2, floor=1.0)
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_silent(is_forgotten):
+    bench = Bench(fanout=2, floor=1.0, deadline=10)
     [mover] = bench.hire("a", work_s=0)
     bench.submit()
     bench.shards[1].leader._tending._returners.introduce = lambda *_: False  # as if it moved just too late
@@ -508,3 +509,8 @@ def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not
     mover.answer()
     bench.run(2)
     assert bench.labels() == {"fresh": 1, "unoffered": 1}
+    if is_forgotten:  # by the gateway that handed it back, and by the leader that heard of that
+        bench.nodes["c"].kill()
+        bench.elect()
+        bench.run(4)
+        assert bench.labels() == {"fresh": 1, "unoffered": 1}

@@ -144,6 +144,9 @@ class SeatAssignments:
         added, withdrawn = bitmaps.unpack(order.add), bitmaps.unpack(order.withdraw) & round_.waiting
         round_.waiting = round_.waiting & ~withdrawn | added
         round_.withdrawn = (round_.withdrawn | withdrawn) & ~added
+        if order.void:
+            round_.offered &= ~bitmaps.unpack(order.void)
+            round_.note_change()
         if terms := order.terms:
             round_.may_close_at = zero + terms.hold
             round_.note_deadline(zero + terms.start, zero + terms.due)

@@ -95,6 +95,7 @@ class FillSeats(Struct, array_like=True, gc=False):
     terms: Terms | None = None  # only with a round's first seats in a session, so an input is sent once
     withdraw: bytes = b""  # seats to give back, unless they have found workers
     answered: bytes = b""  # 64-bit ids of workers that have come here since they answered the round
+    void: bytes = b""  # seats that were offered here, and that their workers have handed back elsewhere
 
 
 class Sealed(Struct, array_like=True, gc=False):

@@ -19,7 +19,7 @@ from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
 from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import Report, RoundSeats
+from tallyhouse.wire.mesh import FillSeats, Report, RoundSeats
 from tallyhouse.wire.worker import RECONNECT_S
 
 LOOKS = 1000  # for one entry, besides those at rounds whose timers have run out
@@ -108,8 +108,14 @@ class OpenRounds:
             self._changed.pop(key, None)
         return [self.by_key[key] for key in keys]
 
-    def hear(self, session: int, reports: list[RoundSeats], is_steady: bool, clock: float) -> None:
-        """A gateway that is not steady has just stalled or closed, and its workers left for that reason."""
+    def hear(
+        self, session: int, reports: list[RoundSeats], is_steady: bool, clock: float
+    ) -> list[tuple[int, FillSeats]]:
+        """A gateway that is not steady has just stalled or closed, and its workers left for that reason.
+
+        Returns orders for other gateways, by session.
+        """
+        orders = []
         for report in reports:
             if open_round := self.by_key.get(report.key):
                 deadline, doubt_until = open_round.round.spec.deadline, clock - HORIZON_SLACK_S
@@ -118,6 +124,8 @@ class OpenRounds:
                 news = open_round.seats.hear(session, report, doubt_until)
                 open_round.seats.doubt(news.suspected, doubt_until + pause_grace_s(deadline))
                 open_round.seats.doubt(news.returned, clock + loss_grace_s(deadline))  # it may have arrived
+                for other, seats in open_round.seats.void_offers():
+                    orders.append((other, FillSeats(report.key, void=bitmaps.pack(seats))))
                 if news.has_offers:
                     self._unlogged[report.key] = None
                 open_round.note_losses(news.lost)
@@ -125,6 +133,7 @@ class OpenRounds:
                 needs_workers = news.of_queue or open_round.lacks or open_round.seats.retried
                 if frees_admission or needs_workers or (news.lost and open_round.is_near):
                     self._changed[report.key] = None
+        return orders
 
     def lose(self, session: int, lost_at: float) -> None:
         for key, open_round in self.by_key.items():

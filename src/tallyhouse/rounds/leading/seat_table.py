@@ -41,6 +41,7 @@ class Share:
     offered: Bitmap = 0
     returned: Bitmap = 0
     withdrawn: Bitmap = 0
+    voided: Bitmap = 0  # offers that it has been told to forget
     seated: int = 0
     strangers: int = 0  # at most so many more of its workers have had a seat, as it has yet to confirm
     zones: dict[str, bytes] = field(default_factory=dict)
@@ -131,7 +132,19 @@ class SeatTable:
         share = self._share(session)
         share.fills += 1
         share.unconfirmed |= seats
+        share.voided &= ~seats
         return share
+
+    def void_offers(self) -> list[tuple[int, Bitmap]]:
+        """By session, the offers that were handed back elsewhere. A later leader would call them silent."""
+        voids = []
+        if handed_back := self._handed_back & ~(self.fresh | self.failed):
+            for session, share in self.shares.items():
+                if seats := handed_back & share.offered & ~(share.running | share.voided):
+                    share.fills += 1
+                    share.voided |= seats
+                    voids.append((session, seats))
+        return voids
 
     def withdraw(self, session: int, seats: Bitmap) -> None:
         share = self._share(session)
@@ -146,7 +159,9 @@ class SeatTable:
         share.running, share.unsure = unpack(report.running), unpack(report.unsure)
         share.waiting, share.withdrawn = unpack(report.waiting), unpack(report.withdrawn)
         newly_returned = unpack(report.returned) & ~share.returned
+        was_offered = share.offered
         share.offered, share.returned = unpack(report.offered), unpack(report.returned)
+        undone = newly_returned | was_offered & ~share.offered & share.voided
         share.seated, share.zones = report.seated, report.zones
         if report.fills == share.fills:
             self._unsent |= share.withdrawing & share.withdrawn
@@ -156,10 +171,10 @@ class SeatTable:
         newly_offered = share.offered & ~self._offered
         self._offered |= newly_offered
         self._handed_back |= newly_returned
-        if newly_returned:  # the log must not call these offered, or they would be silent to a later leader
-            self._offered &= ~newly_returned | self._all_shares().offered | self.fresh | self.failed
+        if undone:  # the log must not call these offered, or they would be silent to a later leader
+            self._offered &= ~undone | self._all_shares().offered | self.fresh | self.failed
         return News(
-            has_offers=bool(newly_offered or newly_returned),
+            has_offers=bool(newly_offered or undone),
             confirms_deal=was_unconfirmed,
             of_queue=bool(had_queue or share.waiting or share.returned),
             lost=no_longer_owed & ~self.fresh,

@@ -103,7 +103,10 @@ class Sessions:
         if report.open_for is None and session.has_workers:
             self._lost_at = clock
         is_steady = report.open_for is not None and report.open_for >= STEADY_S
-        self._rounds.hear(session.number, report.rounds, is_steady, clock)
+        if orders := self._rounds.hear(session.number, report.rounds, is_steady, clock):
+            numbered = {each.number: each for each in self}
+            for number, order in orders:
+                numbered[number].next_update.fills.append(order)
         return True
 
     def expects_gateways(self, start: float, clock: float) -> bool:
