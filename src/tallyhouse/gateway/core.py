@@ -75,6 +75,7 @@ class Gateway:
         self._noted = -math.inf
         self._received = -math.inf
         self._deliveries = Deliveries()
+        self.is_led = True  # the owner says. A time with no leader at all begins the grace for an outage.
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
@@ -134,7 +135,7 @@ class Gateway:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
         if now - self._stepped > UNSTEADY_S and self._stepped > -math.inf:
             self._deliveries.note_stall(self._stepped, now)
-        if self.connections.shut or now - self._stepped > UNSTEADY_S:
+        if self.connections.shut or not self.is_led or now - self._stepped > UNSTEADY_S:
             self._opened = now
         self._stepped = now
         has_news = self._hear(now) or self._intake.has_relayed_news

@@ -83,6 +83,7 @@ class Server:
 
     def open_or_close(self) -> None:
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
+        self.core.is_led = not self._unled
         name, rebalancer = self._config.name, self.core.rebalancer
         node = self.mesh.view.nodes.get(name)
         if self.stopping or (node and node.leaving):
