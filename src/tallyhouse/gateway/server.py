@@ -22,7 +22,8 @@ from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Update, WorkerCounts
 from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
-ADRIFT_LOOKS = 4  # censuses in a row with no leader, after which workers are sent elsewhere
+UNLED_LOOKS = 2  # censuses in a row with no leader, which is longer than an election
+ADRIFT_LOOKS = 4  # after which workers are sent elsewhere
 
 
 class Server:
@@ -83,7 +84,7 @@ class Server:
 
     def open_or_close(self) -> None:
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
-        self.core.is_led = not self._unled
+        self.core.is_led = self._unled < UNLED_LOOKS
         name, rebalancer = self._config.name, self.core.rebalancer
         node = self.mesh.view.nodes.get(name)
         if self.stopping or (node and node.leaving):
