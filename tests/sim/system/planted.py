@@ -184,8 +184,8 @@ def no_grace_after_a_lost_gateway(lose, rounds, session, lost_at):
 
 
 @bug(Leases, "close", "sent_away", workload="long")
-def moving_workers_are_silent(close, leases, connection, *_):
-    close(leases, connection, False, False)
+def moving_workers_are_silent(close, leases, connection, may_return, is_our_doing, is_direct):
+    close(leases, connection, False, False, is_direct)
 
 
 @bug(Outlook, "expects_workers", "duplicates", workload="long")
