@@ -683,11 +683,12 @@ inputs, a costly seal, a wrong clock, a poison input, mixed versions and a large
 the live count fell to 598 of 630, probably in the workers' own pauses of 0.2 s. A direct worker now stays in the count through 0.5 s
 of silence. All ten held at `d3072d8`, and the backlogs held in three runs of three with that fix.
 
-**Promise 4 is still broken in one way.** Three rounds were `complete` on 9 of 10 or 24 of 25 with one seat silent, though no worker died.
+**Promise 4 was still broken in one way.** Three rounds were `complete` on 9 of 10 or 24 of 25 with one seat silent, though no worker died.
 Each needed every one of a few busy workers, and stayed open for 35 s through five to eight faults, two of them losses of the majority.
 In each, the seat had gone only to workers that had already answered, whose results were refused as `second_seat`. The likely cause is that
 such a seat, once out of attempts, reads as offered again when the gateway that gave it back is lost or an old report returns.
-That was not confirmed, and there is no fix or test.
+The joined bench later gave the same false label that way: the gateway that first offered the seat still said so to a new leader.
+The leader now tells that gateway to forget the offer (`FillSeats.void`), with a test. The recorded run was not repeated after that.
 
 The test of a task that was lost with its connection became two in `e2988f1`. Together they are as strict: one still requires the seat
 to go silent, and the other requires a task that was just sent to be dealt again.

@@ -39,6 +39,12 @@ honest and slow. The independent check saw that in 7 rounds through 28 faults.
 | 50255a9 | 0.1.0, beside the next row | 859 | 938 | 4.6 | 12.4 |
 | 9351763 | Only changes in what is owed go at once; silent seats of keyed rounds retried | 876 | 1,502 | 6.2 | 11.9 |
 | 99b8707 | That retry only with no period; native passes over holds | 869 | 1,055 | 6.2 | 12.8 |
+| 50255a9 | 0.1.0, beside the next row | 856, 853, 855 | 935, 927, 934 | 4.4, 3.9, 4.2 | 11.5, 10.6, 11.5 |
+| 987ae14 | A closer horizon; news of lost workers gathers. My command cut off the answer times. | | over 1,000 in all three | 5.4, 5.4, 5.2 | 11.5, 11.4, 11.0 |
+| 50255a9 | 0.1.0 on a busier host, beside the next row | 876, 861, 857 | 1,003, 961, 938 | 5.1, 4.7, 4.4 | 13.3, 12.8, 12.3 |
+| 00e8c61 | Nearly the same code | 866, 867, 860 | 1,049, 1,057, 977 | 5.4, 5.7, 4.9 | 12.0, 12.5, 10.8 |
+
+In two of those last six runs of the new code the live count was unknown for 1% and 2% of the time, which 0.1.0 never was. I did not find why.
 
 **Wrong guesses**
 

@@ -245,3 +245,31 @@ The others were false alarms. Each was narrowed by the promises' words, and no f
 | No live count while a gateway was starved or had just thawed | Promise 6 allows a node that is too far behind to say so. |
 | A starved relay's seats were silent | Ten starvations at once had frozen it. They no longer overlap. |
 | No live count after a reboot | The simulator let a front keep talking on a machine with no power. |
+
+### Sweeps of 20,000 seeds
+
+A first sweep of 8,695 seeds at e2426fa had 7 failures, and an earlier one had seed 7075. Three were mended before the full sweeps.
+
+| Seed | Cause | Mend |
+| --- | --- | --- |
+| 13097, false `complete` | A worker left a cut-off relay for the same gateway. That closed its old lease, so the later doubt of the link passed it over. | Doubt its tasks when it is closed. |
+| 15041, false `complete` | A task crossed the close of its connection. The worker came back without it, and still counted as seated. | Deal it again when the old lease lapses, if the worker is back. |
+| 7075, late seal | Every stall of a starved leader excused its followers' silence again, so a deaf leader never stepped down. | One excuse for each silence, and at most 0.4 s more patience. |
+
+For 7075 I first blamed the leader's patience and capped it, and the seed failed at the very same millisecond. For 15041 I first took the
+task back as soon as its worker returned. That came before the worker had named its seats, and so also took back tasks that had arrived.
+
+| Commit | Change | Failing seeds | False `complete` |
+| --- | --- | --- | --- |
+| c64e306 | | 11 | 2 |
+| aa8f9c0 | One look with no leader begins the grace for an outage | 19 | 0 |
+| 36de919 | Two looks in a row do | 9 | 0 |
+
+Both false statuses were of one kind (9382 and 13213). Replicas lost their majority for too short a time for gateways to close, so no
+3 s grace began, and a relay was then lost inside it. One look also fired in ordinary elections, and held inputs back for no reason.
+Two looks is a threshold, so a still shorter loss of the majority gets no grace. A change like this also shifts every later event in a
+seed, so these two seeds' passing is weak evidence, and the mend has no direct test yet. A sweep of 1,000 seeds aimed at such outages
+failed the same two seeds (953 and 961) before and after the one-look change, and was not repeated with two.
+
+Three seeds of the first full sweep would not replay on another machine. I suspected NumPy's sorts, which vary with the processor.
+It was the host's name in a relay's hello, and the simulator now fixes that name.
