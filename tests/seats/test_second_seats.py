@@ -1,0 +1,102 @@
+"""A worker counts once in a round, so one that has answered and moved is no use to its other seats."""
+
+import pytest
+
+from tests.seats.bench import Bench, counts
+
+
+def answered_and_moved():
+    """Three seats, all needed. Two workers have answered, and one of them has gone to gateway c."""
+    bench = Bench(floor=1.0)
+    mover, _ = bench.hire("ab", work_s=0)
+    bench.submit()
+    mover.hang_up()
+    mover.connect("c")
+    return bench, mover
+
+
+def test_a_second_seat_that_is_refused_stays_owed_by_the_other_worker_that_holds_it():
+    bench = Bench(fanout=2, floor=1.0)
+    [mover], [sleeper] = bench.hire("a"), bench.hire("b")
+    bench.submit()
+    sleeper.freeze()
+    bench.nodes["c"].lag()
+    mover.answer()
+    bench.run(0.05)
+    bench.nodes["c"].recover()
+    mover.hang_up()
+    mover.connect("c")
+    bench.run(0.05)
+    ticket = mover.tasks[0].ticket
+    leader = bench.shards[1].leader
+    leader._tending._returners.introduce = lambda *_: False  # as if it moved just after the seat was dealt
+    bench.run(1.5)
+    assert [task.ticket != ticket for task in mover.tasks] == [False, True]
+    sleeper.frozen = False
+    bench.run(0.1)
+    mover.answer()
+    bench.run(1)
+    assert bench.labels() == {"fresh": 1, "running": 1}
+
+
+def test_a_worker_that_has_answered_and_moved_is_not_offered_a_second_seat():
+    bench, mover = answered_and_moved()
+    bench.run(1)
+    assert (len(mover.tasks), bench.labels()) == (1, {"fresh": 2, "unoffered": 1})
+
+
+def test_a_worker_that_has_answered_and_moved_is_never_what_a_seat_waits_for():
+    bench, _ = answered_and_moved()
+    for _ in range(200):
+        bench.run(0.005)
+        assert "waiting" not in bench.labels()
+
+
+def test_a_worker_that_brings_a_result_is_not_given_a_seat_that_waits_at_its_new_gateway(capsys):
+    bench = Bench(input=0, every=5, fanout=2, floor=1.0, deadline=60)
+    [mover], _ = bench.hire("a"), bench.hire("b", slots=1)
+    bench.run(8)
+    number = mover.tasks[-1].round
+    assert bench.labels(number) == {"running": 1, "waiting": 1}
+    mover.hang_up()
+    mover.answer()
+    mover.connect("b")
+    bench.run(1)
+    assert "returned" not in capsys.readouterr().out
+    assert bench.labels(number) == {"fresh": 1, "waiting": 1}
+
+
+def test_a_seat_is_waiting_again_when_a_worker_that_had_answered_makes_way_for_one_that_has_not():
+    bench = Bench(floor=1.0, fanout=2)
+    [mover] = bench.hire("a", work_s=0)
+    bench.submit()
+    mover.hang_up()
+    mover.connect("b")
+    bench.run(1)
+    mover.hang_up()
+    bench.run(1)
+    bench.hire("b", work_s=0)
+    bench.run(0.1)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2}]
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_silent(is_forgotten):
+    bench = Bench(fanout=2, floor=1.0, deadline=10)
+    [mover] = bench.hire("a", work_s=0)
+    bench.submit()
+    bench.shards[1].leader._tending._returners.introduce = lambda *_: False  # as if it moved just too late
+    mover.work_s = None
+    for node in "bc":
+        mover.hang_up()
+        mover.connect(node)
+        bench.run(0.1)
+    assert len(mover.tasks) == 2
+    mover.answer()
+    bench.run(2)
+    assert bench.labels() == {"fresh": 1, "unoffered": 1}
+    if is_forgotten:  # by the gateway that handed it back, and by the leader that heard of that
+        bench.nodes["c"].kill()
+        bench.elect()
+        bench.run(4)
+        assert bench.labels() == {"fresh": 1, "unoffered": 1}
