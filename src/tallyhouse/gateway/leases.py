@@ -81,8 +81,8 @@ class Leases:
         self.of_connection[connection] = NO_LEASE
         self._just_closed.append(lease)
         if may_return and (roster.live[connection] or roster.unsure[connection]):
-            # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
             heard = float(roster.detector.heard[connection])
+            # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
             counted_until = heard + RECONNECT_S * roster.moving[connection]
             sure_until = heard - CROSSING_S if is_direct else math.inf  # relays acknowledge their tasks
             kind = Kind.of(roster.hellos[connection])
