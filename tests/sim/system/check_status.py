@@ -4,16 +4,20 @@ A seal gives counts and not seats. So each count is held between the seats that 
 those that may have had it.
 """
 
+import math
 from bisect import bisect
-from collections import Counter, defaultdict
+from collections import Counter
 from functools import cached_property
+from itertools import pairwise
 
-from tests.sim.system.evidence import OUTAGE_GRACE_S, SETTLE_S, Evidence, grace_s
+from tests.sim.system import intervals, story
+from tests.sim.system.evidence import MOST_GRACE_S, SETTLE_S, Evidence, grace_s
+from tests.sim.system.fleet import ANY_VERSION, Fleet
 
 LIVE_S = 2.0  # promise 6: no worker is live for longer after its last frame
 GIVE_UP_S = 1.0  # a leader may deal seats to a gateway for this long after it fell silent
 ELECTION_S = 1.0
-ANY_VERSION = "*"
+PROMPT_S = 1.0  # a round that can open or close does so in this time, and a free worker gets a seat
 LATE_REFUSALS = "late_refused", "other_question"
 
 
@@ -23,27 +27,24 @@ def share(fraction, count):
 
 def honest_status(seen):
     evidence = Evidence(seen)
-    strikes = _possible_strikes(seen)
+    fleet = Fleet(seen, evidence)
     for (job, number), reads in seen.seals.items():
-        seal = reads[0][2]
+        seal, sealed = reads[0][2], None
         facts = _arithmetic(seen.jobs[job], seal)
         for people in seen.contributors.get((job, number), [])[:1]:
-            facts |= SealedRound(seen, evidence, strikes, seal, people).facts()
+            sealed = SealedRound(seen, evidence, fleet, seal, people)
+            facts |= sealed.facts()
         for fact in [fact for fact, holds in facts.items() if not holds]:
-            yield f"a seal is wrong about {fact}: {_describe(seen, seal)}"
+            lines = [f"a seal is wrong about {fact}: {story.of_seal(seen, seal)}"]
+            yield "\n    ".join(lines + (sealed.explain() if sealed else []))
     for work, outcomes in seen.outcomes.items():
         (at, told), fault = outcomes[0], seen.sent[work].fault
         is_late = work[:2] not in seen.seals or at > seen.sealed_at(seen.seal(*work[:2]))
         if fault and told not in (fault, "too_old", *LATE_REFUSALS * is_late):
             yield f"a bad value was not failed: {work} should be {fault}, and was told {told}"
-    yield from _attempts_and_versions(seen)
-
-
-def _describe(seen, seal):
-    names = "fanout", "fresh", "owed", "waiting", "unknown", "silent", "failed", "unoffered", "version"
-    counts = ", ".join(f"{name} {getattr(seal, name)}" for name in names)
-    when = f"from {seen.started_at(seal):.3f} to {seen.sealed_at(seal):.3f}"
-    return f"round {seal.job_id, seal.round} {when}, {seal.status} by {seal.closed_by}: {counts}"
+    yield from _attempts(seen)
+    yield from _versions(seen)
+    yield from _ways_back(seen, evidence)
 
 
 def _arithmetic(plan, seal):
@@ -51,7 +52,7 @@ def _arithmetic(plan, seal):
     quorum = max(floor, share(plan.spec.quorum, seal.fresh + seal.owed))
     status = "complete" if seal.fresh >= quorum else "partial" if seal.fresh >= floor else "short"
     seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
-    rules = {"quorum": ["quorum"], "deadline": [], "decided": ["quorum", "decided"]}[plan.spec.close]
+    rules = {"deadline": [], "decided": ["quorum", "decided"]}.get(plan.spec.close, ["quorum"])
     return {
         "its floor, quorum and status": (seal.floor, seal.quorum, seal.status) == (floor, quorum, status),
         "its seats": sum(seats) == seal.fanout and min(seats) >= 0,
@@ -61,18 +62,67 @@ def _arithmetic(plan, seal):
         "its failures": sum(seal.failures.values()) == seal.failed,
         "its quorum": seal.closed_by != "quorum" or status == "complete",
         "its deadline": seal.closed_by != "deadline" or seal.elapsed > seal.deadline - 1e-6,
-        "being exhausted": seal.closed_by != "exhausted" or seal.fresh + seal.failed == seal.fanout,
         "its closing rule": seal.closed_by in ("deadline", "exhausted", *rules),
     }
 
 
-def _attempts_and_versions(seen):
+def _coordinators_faults(seen, task, end):
+    """Those that may have cost the cluster its knowledge of this task, from its dealing until `end`."""
+    start, visits = task.issued_at - GIVE_UP_S, seen.visits[task.work.worker]
+    visits = [visit for visit in visits if visit.start <= end and visit.end >= task.issued_at]
+    places = {task.node, *(visit.node for visit in visits), *(visit.relay for visit in visits)}
+    troubles = seen.troubles(start, end) + seen.relay_troubles(start, end)
+    touching = [t for t in troubles if places & {*seen.nodes_of(t), *(n for pair in t.cut for n in pair)}]
+    died_at = min((s.start for s in seen.absences[task.work.worker] if s.end == math.inf), default=math.inf)
+    partings = [v.end for v in visits if v.ended_by != "reset" and v.end <= end and v.end < died_at]
+    return {*(t.start for t in touching), *(at for at in seen.elections if start <= at <= end), *partings}
+
+
+def _attempts(seen):
+    """Each worker past the job's attempts must be explained by a fault of the coordinator's own."""
+    for (job, number), assignments in seen.assignments.items():
+        attempts = seen.jobs[job].spec.attempts
+        for seat in sorted({one.work.seat for one in assignments if one.started}):
+            tasks = {one.work: one for one in assignments if one.started and one.work.seat == seat}.values()
+            seen.tally["seats_tried_again"] += len(tasks) > 1
+            if len(tasks) <= attempts:
+                continue
+            last_at = max(one.issued_at for one in tasks)
+            faults = [_coordinators_faults(seen, one, last_at) for one in tasks]
+            explained = min(sum(map(bool, faults)), len(set().union(*faults))) if attempts > 1 else 0
+            if len(tasks) > attempts + explained:
+                lines = [
+                    f"a seat had too many attempts: {len(tasks)} workers ran seat {seat} of round "
+                    f"{job, number}; the job allows {attempts}, and faults explain {explained} more"
+                ]
+                yield "\n    ".join(lines + [story.of_task(seen, one) for one in tasks])
+
+
+def _ways_back(seen, evidence):
+    """A well worker is back within the longest grace, if a majority is well and nothing more goes wrong."""
+    troubles = seen.trouble + seen.relay_trouble
+    hindrances = evidence.unsteady + [(t.start, t.start + 1e-6) for t in troubles]
+    hindrances += [(t.start, t.end) for t in seen.trouble if t.harm == "lag"]
+    hindrances += [(t.start, t.end) for t in seen.relay_trouble if t.cut]
+    for worker, visits in seen.visits.items() if seen.steady_clocks else ():
+        absences = [(span.start, span.end) for span in seen.absences[worker]]
+        for visit, after in pairwise(visits):
+            losses = [t for t in troubles if t.harm == "loss" and t.node in (visit.node, visit.relay or "")]
+            starts = [t.start for t in losses if visit.start <= t.start <= visit.end <= t.undone_at]
+            lost_at = max(starts, default=visit.end) if visit.ended_by == "loss" else visit.end
+            clear = intervals.gaps(hindrances + absences, lost_at, after.knocked)
+            seen.tally["ways_back"] += 1
+            if intervals.longest(clear) > MOST_GRACE_S * (1 + seen.drift):
+                yield (
+                    f"a live worker was slow to find its way back: {worker} lost {story.of_place(visit)} at "
+                    f"{lost_at:.3f}, left it at {visit.end:.3f}, and reached {story.of_place(after)} at "
+                    f"{after.knocked:.3f}; nothing hindered it {story.of_times(clear)}"
+                )
+
+
+def _versions(seen):
     for (job, number), assignments in seen.assignments.items():
         spec, started = seen.jobs[job].spec, {one.work for one in assignments if one.started}
-        for seat, workers in Counter(work.seat for work in started).items():
-            seen.tally["seats_tried_again"] += workers > 1
-            if workers > spec.attempts:
-                yield f"a seat had too many attempts: {workers} workers ran seat {seat} of {job, number}"
         versions = {seen.workers[work.worker].version for work in started}
         if spec.version != ANY_VERSION and versions and (job, number) in seen.seals:
             named = seen.seal(job, number).version
@@ -82,26 +132,21 @@ def _attempts_and_versions(seen):
                 yield f"a seal names the wrong version: {job, number} names {named}, and ran {versions}"
 
 
-def _possible_strikes(seen):
-    """By worker: when it may have been given a strike, of which a few bench it."""
-    strikes = defaultdict(list)
-    for (job, number), assignments in seen.assignments.items():
-        seal = seen.seal(job, number) if (job, number) in seen.seals else None
-        for one in assignments:
-            told = [told for _, told in seen.outcomes.get(one.work, [])]
-            failed = one.work in seen.sent and seen.sent[one.work].fault
-            if number not in told and (failed or seal is None or seal.status != "complete" or seal.failed):
-                strikes[one.work.worker].append(
-                    (one.issued_at, seen.sealed_at(seal) if seal else float("inf"))
-                )
-    return strikes
+def lead_of(votes):
+    """By how many votes the winner is ahead."""
+    first, second, *_ = sorted([*Counter(votes).values(), 0, 0], reverse=True)
+    return first - second
+
+
+def waits_for_winner(plan):
+    return plan.spec.close == "auto" and plan.kind == "vote" and plan.spec.every is None
 
 
 class SealedRound:
     """A round as it stood when its leader sealed it."""
 
-    def __init__(self, seen, evidence, strikes, seal, people):
-        self.seen, self.evidence, self.strikes, self.seal, self.people = seen, evidence, strikes, seal, people
+    def __init__(self, seen, evidence, fleet, seal, people):
+        self.seen, self.evidence, self.fleet, self.seal, self.people = seen, evidence, fleet, seal, people
         self.plan, self.at = seen.jobs[seal.job_id], seen.sealed_at(seal)
         self.fresh = [work for work in people if work.origin == seal.round]
         self.open_seats = set(range(seal.fanout)) - {work.seat for work in self.fresh}
@@ -119,17 +164,37 @@ class SealedRound:
             "its failed seats": seal.failed <= len(self.failing & self.open_seats),
             "its silent seats": seal.fresh + seal.failed + seal.silent <= len(issued),
             "its zones": zones == +Counter({zone: row[0] for zone, row in seal.zones.items()}),
+            "being exhausted": seal.closed_by != "exhausted" or self._no_seat_can_add(),
+            "its winner being safe": not self._closed_on_an_open_vote(),
         }
         if self.seen.steady_clocks:
             facts |= self._keeps_the_base() | {
                 "its running seats": seal.owed - seal.waiting - seal.unknown <= len(self._maybe_running()),
                 "its waiting seats": seal.waiting <= len(self._maybe_spare()),
-                "its unknown seats": seal.unknown <= len(self._maybe_mislaid())
+                "its unknown seats": seal.unknown <= len(self._maybe_forfeited())
                 or self._has_cause_for_doubt(),
                 "its unoffered seats": seal.unoffered <= len(self.open_seats - self._surely_offered()),
                 "its seats having failed for good": not self._gave_up_too_soon(),
+                "its seats waiting beside idle workers": not self._idle_beside_waiting_seats(),
+                "there being anything to wait for": not self._waited_for_nothing(),
             }
         return facts
+
+    def explain(self):
+        """Lines that say what the checker knows of each seat that is not fresh, and of each worker."""
+        seen, spec, vacant = self.seen, self.plan.spec, self._vacant()
+        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
+        lines = [
+            f"deadline {spec.deadline}, grace {grace_s(spec.deadline):.2f}, attempts {spec.attempts}, "
+            f"close {spec.close}, every {spec.every}; cause for unknown seats: {self._has_cause_for_doubt()}",
+            f"surely held: {sorted(held)}; in need of a worker: {sorted(vacant)}; workers surely spare: "
+            f"{self._surely_spare}, maybe spare: {self._maybe_spare()}",
+        ]
+        lines += [story.of_task(seen, one) for one in self.assignments if one.work.seat in self.open_seats]
+        for worker in self._matching():
+            if not any(work.worker == worker for work in self.fresh):
+                lines.append(story.of_worker(seen, self.evidence, worker, self.plan, self.at))
+        return lines + story.of_faults(seen, seen.started_at(self.seal) - GIVE_UP_S, self.at)
 
     def _keeps_the_base(self):
         seal, tally = self.seal, self.seen.tally
@@ -158,7 +223,7 @@ class SealedRound:
 
     def _in_an_outage_grace(self):
         outages = self.evidence.outages(self.plan.shard)
-        return any(start <= self.at <= end + OUTAGE_GRACE_S for start, end in outages)
+        return any(start <= self.at <= end + MOST_GRACE_S for start, end in outages)
 
     @cached_property
     def _holding(self):
@@ -185,16 +250,20 @@ class SealedRound:
 
     def _vacant(self):
         """Seats whose tasks, if they have had any, were lost on the way or went to workers with another."""
-        tries = Counter(one.work.seat for one in self.assignments)
-        had = {
+        vacant = self.open_seats - self.failing - set(self._tries())
+        if self.plan.spec.attempts == 1:
+            vacant -= {one.work.seat for one in self.assignments}
+        return vacant
+
+    def _tries(self):
+        """By seat: the tasks that a worker had or may have lost. Those that the coordinator lost are none."""
+        return Counter(
             one.work.seat
             for one in self.assignments
             if (one.started and not one.second)
             or self._may_be_gone(one.work.worker)
             or self._was_cut_off(one)
-        }
-        vacant = self.open_seats - had - self.failing
-        return {seat for seat in vacant if tries[seat] < self.plan.spec.attempts}
+        )
 
     @cached_property
     def _surely_spare(self):
@@ -251,59 +320,92 @@ class SealedRound:
         return (
             bool(seen.troubles(since, self.at) or seen.relay_troubles(since, self.at))
             or any(since <= at <= self.at for at in seen.elections)
-            or not seen.calm(self.at - OUTAGE_GRACE_S - ELECTION_S, self.at)
+            or not seen.calm(self.at - MOST_GRACE_S - ELECTION_S, self.at)
             or any(
                 since <= visit.end <= self.at + SETTLE_S or since <= visit.start <= self.at
                 for visit in visits
             )
         )
 
-    def _maybe_mislaid(self):
-        """Seats whose attempts may have gone to lost gateways and leaders, or to workers with another seat.
+    def _maybe_forfeited(self):
+        """Seats that may have lost their job's only attempt to a fault of the coordinator's.
 
-        Nobody can tell whether a worker had them, and no evidence will come. So they stay unknown.
+        No other worker may be given them, and no evidence about a worker takes them out of the base.
         """
+        if self.plan.spec.attempts > 1:
+            return set()
         seen, since = self.seen, self.seen.started_at(self.seal) - GIVE_UP_S
-        upsets = len(seen.troubles(since, self.at)) + sum(since <= at <= self.at for at in seen.elections)
-        upsets += len(seen.relay_troubles(since, self.at))
-        tries = Counter(one.work.seat for one in self.assignments)
+        upsets = seen.troubles(since, self.at) + seen.relay_troubles(since, self.at)
+        upsets += [at for at in seen.elections if since <= at <= self.at]
+        upsets += [v for visits in seen.visits.values() for v in visits if since <= v.end <= self.at]
         seconds = {one.work.seat for one in self.assignments if one.second}
-        return {
-            seat
-            for seat in self.open_seats - self._surely_offered()
-            if (upsets or seat in seconds) and upsets + tries[seat] >= self.plan.spec.attempts
-        }
+        return {seat for seat in self.open_seats - self._surely_offered() if upsets or seat in seconds}
+
+    def _no_seat_can_add(self):
+        """Each seat has answered or failed, or has no attempt left and no worker that surely has it."""
+        seal, tries = self.seal, Counter(one.work.seat for one in self.assignments)
+        if seal.fresh + seal.failed == seal.fanout:
+            return True
+        spent = {seat for seat in self.open_seats if tries[seat] >= self.plan.spec.attempts}
+        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
+        hopeless = (spent | self._maybe_forfeited()) - held
+        return seal.owed == seal.unknown and self.open_seats <= hopeless | self.failing
+
+    def _waited_for_nothing(self):
+        """It stayed open, though its last seats were forfeited and none could add to it."""
+        seen, seal, since = self.seen, self.seal, self.at - PROMPT_S - SETTLE_S
+        if seal.round > 1 and seen.sealed_at(seen.seal(seal.job_id, seal.round - 1)) > since:
+            return False
+        answered_at = [seen.outcomes.get(work, [(math.inf,)])[0][0] for work in self.answers]
+        return (
+            self.plan.spec.attempts == 1
+            and self.plan.spec.close != "deadline"
+            and 0 < seal.unknown == seal.fanout - seal.fresh - seal.failed
+            and max(answered_at, default=seen.started_at(seal)) < since
+            and not self._has_cause_for_doubt()
+        )
+
+    def _closed_on_an_open_vote(self):
+        """It closed early, though its owed seats could have overturned the winner or made a tie."""
+        waits = waits_for_winner(self.plan) or self.plan.spec.close == "decided"
+        if not waits or self.seal.closed_by in ("deadline", "exhausted") or not self.seal.owed:
+            return False
+        self.seen.tally["votes_closed_with_seats_owed"] += 1
+        return lead_of(self.seen.sent[work].value for work in self.people) <= self.seal.owed
+
+    def _idle_beside_waiting_seats(self):
+        """Workers that could long have taken a seat which never had a task. Failures may slow a job down."""
+        seen, since = self.seen, self.at - PROMPT_S - SETTLE_S
+        untried = self.open_seats - {one.work.seat for one in self.assignments}
+        if not (self.seal.waiting and untried) or since < seen.started_at(self.seal):
+            return []
+        if self._has_cause_for_doubt() or self.fleet.has_failed(self.plan, self.at):
+            return []
+        return [
+            worker
+            for worker in self._surely_spare
+            if not intervals.gaps(self.fleet.idle(worker, self.plan), since, self.at)
+        ]
 
     def _gave_up_too_soon(self):
         """It closed short and early, though failed seats had attempts left and workers to go to."""
         if self.seal.closed_by != "exhausted" or self.seal.status == "complete":
             return False
-        tries = Counter(one.work.seat for one in self.assignments)
+        tries, attempts = self._tries(), self.plan.spec.attempts
         final = {work.seat for work, sent in self.answers.items() if sent.fault != "handler_error"}
-        again = [seat for seat in self.open_seats - final if tries[seat] < self.plan.spec.attempts]
+        again = [seat for seat in self.open_seats - final if max(1, tries[seat]) < attempts]
         in_time = self.seal.elapsed < self.seal.deadline / 2
         return in_time and self.seal.fresh + min(len(again), len(self._surely_spare)) >= self.seal.floor
 
     def _matching(self):
-        wanted = self.plan.spec.version or self.seal.version
-        return [
-            name for name, profile in self.seen.workers.items() if wanted in (ANY_VERSION, profile.version)
-        ]
+        return self.fleet.matching(self.plan, self.plan.spec.version or self.seal.version)
 
     def _may_be_gone(self, worker):
-        return self.evidence.may_be_gone(worker, self.plan, self.at)
+        return bool(self.evidence.ground_against(worker, self.plan, self.at))
 
     def _may_be_live(self, worker):
         times = self.seen.heard[worker]
         return bisect(times, self.at - LIVE_S) < bisect(times, self.at)
 
     def _may_be_benched(self, worker):
-        """One good result ends a benching."""
-        struck = [sealed_at for issued_at, sealed_at in self.strikes[worker] if issued_at <= self.at]
-        return bool(struck) and not any(
-            work.worker == worker
-            and outcomes[0][1] == work.origin
-            and max(struck) + SETTLE_S < self.seen.sent[work].at
-            and outcomes[0][0] < self.at - SETTLE_S
-            for work, outcomes in self.seen.outcomes.items()
-        )
+        return any(start <= self.at < end for start, end in self.fleet.maybe_benched(worker, self.plan))

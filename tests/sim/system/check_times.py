@@ -3,14 +3,14 @@
 import math
 from bisect import bisect
 
-from tests.sim.system import intervals
-from tests.sim.system.check_status import ELECTION_S, LIVE_S, share
-from tests.sim.system.evidence import OUTAGE_GRACE_S, RECONNECT_S
+from tests.sim.system import intervals, story
+from tests.sim.system.check_status import ELECTION_S, LIVE_S, PROMPT_S, lead_of, share, waits_for_winner
+from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
+from tests.sim.system.fleet import Fleet
 
 SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
 DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
-RECOVERY_S = 5.0  # after most nodes have fallen behind, in which a shard may still shed new work
-PROMPT_S = 1.0  # a round that can open or close does so in this time
+RECOVERY_S = 5.0  # after an overload's end, in which a shard may still shed new work
 
 
 def deadline_of(seen, job, number):
@@ -33,8 +33,12 @@ def on_time(seen):
         yield from _closes_when_it_can(seen, plan, seal)
         if number > 1:
             yield from _schedule(seen, plan, seen.seal(job, number - 1), seal)
+    fleet = Fleet(seen, Evidence(seen))
     for plan in seen.jobs.values():
-        yield from _inputs_wait_only_for_slots(seen, plan)
+        yield from _inputs_wait_only_for_slots(seen, fleet, plan)
+    for at, job in seen.overloads if seen.steady_clocks else ():
+        if not seen.may_be_overloaded(at - RECOVERY_S, at):
+            yield f"a call was refused as Overloaded with no overload: job {job} at {at:.3f}"
 
 
 def _read_in_time(seen, seal, reads):
@@ -59,19 +63,27 @@ def _read_in_time(seen, seal, reads):
 
 
 def _may_have_stood_still(seen, start, end):
-    """Machines that were off can tell for how long only by wall clocks, so that time may go uncounted."""
-    return seen.is_majority({node for at, node in seen.reboots if start - DOWN_S <= at <= end})
+    """Machines that were off can tell for how long only by wall clocks, or from one that stayed well."""
+    reboots = [(at, node) for at, node in seen.reboots if start - DOWN_S <= at <= end]
+    rebooted = {node for _, node in reboots}
+    if not seen.is_majority(rebooted):
+        return False
+    return (
+        not set(seen.nodes) - rebooted - seen.troubled(reboots[0][0], end) - seen.cut_off(reboots[0][0], end)
+    )
 
 
 def _closes_when_it_can(seen, plan, seal):
     """It can once it has the whole fan-out's quorum, or every seat has answered or abstained."""
     spec, round_ = plan.spec, (seal.job_id, seal.round)
     told = {work: outcomes[0] for work, outcomes in seen.outcomes.items() if work[:2] == round_}
-    receipts = sorted(at for at, outcome in told.values() if outcome == seal.round)
+    receipts = sorted((at, work) for work, (at, outcome) in told.items() if outcome == seal.round)
     final = {work.seat: at for work, (at, outcome) in told.items() if outcome in (seal.round, "abstained")}
     most, ready = share(max(spec.floor, spec.quorum), seal.fanout), math.inf
-    if spec.close == "quorum" and len(receipts) >= most:
-        ready = receipts[most - 1] + spec.grace
+    for count in range(most, len(receipts) + 1) if spec.close in ("auto", "quorum") else ():
+        votes = [seen.sent[work].value for _, work in receipts[:count]]
+        if not waits_for_winner(plan) or lead_of(votes) > seal.fanout - count + seal.late:
+            ready = min(ready, receipts[count - 1][0] + spec.grace)
     if spec.close != "deadline" and len(final) == seal.fanout:
         ready = min(ready, max(final.values()))
     if seal.round > 1:
@@ -89,13 +101,13 @@ def _schedule(seen, plan, before, seal):
         yield f"a start was off the schedule: {round_} came {seal.started - before.started} s after the last"
     if not seen.calm(first - ELECTION_S, second + seal.deadline):
         return
-    if seal.skipped and seen.calm(first - RECOVERY_S, second):
-        yield f"starts were skipped with a majority: {seal.skipped} before round {round_}"
+    if seal.skipped and not seen.may_be_overloaded(first - RECOVERY_S, second):
+        yield f"starts were skipped with a majority: {seal.skipped} before round {round_}, at {second:.3f}"
     if abs(second - first - gap_s) > SLACK_S:
         yield f"a schedule shifted: round {round_} started {second - first:.3f} s after the last, not {gap_s}"
 
 
-def _inputs_wait_only_for_slots(seen, plan):
+def _inputs_wait_only_for_slots(seen, fleet, plan):
     if plan.spec.every or not seen.steady_clocks:
         return
     for number, accepted in plan.accepted.items():
@@ -104,29 +116,41 @@ def _inputs_wait_only_for_slots(seen, plan):
             opened = seen.started_at(seen.seal(plan.id, number))
         seen.tally["inputs_that_waited"] += opened > accepted + SLACK_S
         if opened > accepted + PROMPT_S:
-            idle = intervals.gaps(_reasons_to_wait(seen, plan), accepted, opened)
-            if intervals.longest(idle) > PROMPT_S:
-                yield f"an input waited for no busy slot: round {plan.id, number}, in {idle}"
+            reasons = _other_reasons_to_wait(seen, plan) + _short_of_slots(seen, fleet, plan)
+            idle = intervals.gaps(reasons, accepted, opened)
+            if long := [(start, end) for start, end in idle if end - start > PROMPT_S]:
+                yield (
+                    f"an input waited for no busy slot that it needed: round {plan.id, number}, of fan-out "
+                    f"{max(plan.fanouts)}, was accepted at {accepted:.3f} and opened at {opened:.3f}; "
+                    f"it could have started {story.of_times(long)}"
+                )
 
 
-def _reasons_to_wait(seen, plan):
-    """The job was paused, workers may have been reconnecting, or some worker had no slot free."""
+def _short_of_slots(seen, fleet, plan):
+    """When a matching worker was busy, and the idle ones of that version were too few for a round."""
+    versions = [plan.spec.version] if plan.spec.version else {one.version for one in seen.workers.values()}
+    reasons, fanout = [], max(plan.fanouts)
+    for version in versions:
+        spans = []
+        for worker in fleet.matching(plan, version):
+            live_until = max(seen.heard[worker], default=0.0) + LIVE_S
+            spans += [(*span, "busy") for span in intervals.within(fleet.busy(worker), 0.0, live_until)]
+            spans += [(*span, "idle") for span in fleet.idle(worker, plan)]
+        reasons += intervals.where(lambda states: "busy" in states and states.count("idle") < fanout, spans)
+    return reasons
+
+
+def _other_reasons_to_wait(seen, plan):
+    """The job was paused, the cluster was in trouble, or it could not yet tell which workers exist."""
     reasons = [(span.start, span.end) for span in plan.pauses]
     reasons += [(at, at + ELECTION_S) for at in seen.elections]
     reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
     reasons += [(trouble.start, trouble.end) for trouble in seen.relay_trouble]
     for trouble in seen.trouble:
-        hurt_most = not seen.calm(trouble.start - OUTAGE_GRACE_S, trouble.end)
-        reasons.append((trouble.start, trouble.end + RECOVERY_S * hurt_most))
-    for worker, profile in seen.workers.items():
-        tasks = []
-        for round_, assignments in seen.assignments.items():
-            sealed_at = seen.sealed_at(seen.seal(*round_)) if round_ in seen.seals else math.inf
-            for one in [one for one in assignments if one.work.worker == worker]:
-                ends = min(one.finished_at, one.dropped_at, one.expired_at)
-                tasks += [(one.issued_at, min(ends, sealed_at), "open"), (sealed_at, ends, "late")]
-        busy = intervals.where(lambda held, slots=profile.slots: len(held) >= slots and "open" in held, tasks)
-        reasons += intervals.within(busy, 0.0, max(seen.heard[worker], default=0.0) + LIVE_S)
+        is_outage = not seen.calm(trouble.start, trouble.end)
+        reasons.append(
+            (trouble.start, trouble.end + is_outage * (RECOVERY_S if trouble.overload else MOST_GRACE_S))
+        )
     return reasons
 
 
@@ -134,19 +158,17 @@ def live_count(seen):
     for _, at, node, count, age in seen.counts if seen.steady_clocks else ():
         since = at - LIVE_S
         if count is None:
-            is_behind = any(trouble.harm == "lag" for trouble in seen.troubles(since, at))
-            is_behind |= any(
-                halt.part[0] == "gateway" and not halt.killed and since <= halt.end and halt.start <= at
-                for halt in seen.halts
-            )
-            if seen.calm(since, at) and node not in seen.troubled(since, at) and not is_behind:
-                yield f"a node had no count: {node} at {at:.3f}"
+            if seen.calm(since, at) and node not in seen.troubled(since, at):
+                yield f"a node had no count: {node} at {at:.3f}; {story.of_faults(seen, since, at)[0]}"
             continue
         most = [who for who, times in seen.heard.items() if bisect(times, since) < bisect(times, at)]
         least = _surely_live(seen, node, since, at)
         seen.tally["counts"] += 1
         if not len(least) <= count <= len(most) or not 0 <= age <= LIVE_S:
-            yield f"a count was wrong: {node} said {count, age} at {at:.3f}, not {len(least)} to {len(most)}"
+            yield (
+                f"a count was wrong: {node} said {count}, {age:.2f} s old at {at:.3f}; surely live: {least}, "
+                f"maybe live: {most}; {story.of_faults(seen, since, at)[0]}"
+            )
 
 
 def _surely_live(seen, node, since, at):

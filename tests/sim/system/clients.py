@@ -44,7 +44,14 @@ class Clients:
         self.tasks.append(node.front.run(coroutine))
 
     async def _call(self, call, node=None):
-        return await until_answered((node or self._node).router.leader, self.plan.shard, call)
+        return await until_answered(self._ask_leader, node or self._node, call)
+
+    async def _ask_leader(self, node, call):
+        try:
+            return await node.router.leader(self.plan.shard, call)
+        except Overloaded:
+            self.seen.overloads.append((self.world.clock.now, self.plan.id))
+            raise
 
     async def _drive(self):
         plan, random = self.plan, self.random
@@ -54,6 +61,7 @@ class Clients:
         self.created = True
         for node in self.world.nodes:
             self._spawn(node, self._follow(node))
+        await asyncio.sleep(0.0 if plan.spec.every else self.world.workload.quiet_s)
         while not self.world.closing and random.random() > 0.015:
             await asyncio.sleep(random.uniform(0, 0.7))
             if random.random() < 0.1:

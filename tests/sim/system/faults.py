@@ -13,7 +13,13 @@ NETWORK_TAIL_S = 1.3  # after a cut or a reboot, for TCP to resend and to connec
 REPLICA = [("replica", 1)]
 TRAP_WRITES = 14  # a seal takes a leader about this many writes, from its proposal to the last reader
 # With these no gateway is ever lost, so no grace runs out and every seal is held to every living worker.
-GENTLE = "failover", "two_failovers", "mid_ask", "sent_away", "terminate", "starve", "worker_deaths"
+GENTLE = (
+    "failover", "two_failovers", "mid_ask", "sent_away", "terminate", "starve", "worker_deaths",
+    "workers_leave",
+)  # fmt: skip
+OUTAGES = "no_majority", "half_thaw", "power_cut"
+LOSSES = "kill", "kill_gateway", "reboot", "pause", "freeze", "terminate", "isolate", "worker_deaths"
+MIXES = "any", "any", "gentle", "outages"  # a seed draws one
 
 
 def _harm(parts):
@@ -23,24 +29,27 @@ def _harm(parts):
 class Faults(RelayFaults):
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
-    def __init__(self, world, only):
+    def __init__(self, world, only, mix):
         self.world, self.random, self.clock = world, world.random, world.clock
         self.network, self.seen = world.network, world.seen
         self.active = 0  # faults that are not yet undone
         self._bad = {}  # nodes whose disks are yet to be repaired, and a count of the harm done to each
         self._images = {node: [({}, {})] for node in world.nodes}
-        kinds = [name for name in dir(self) if name.startswith("fault_") and "relay" not in name]
-        self._kinds = self.random.sample(kinds, self.random.randint(2, len(kinds)))
-        self._kinds += ["fault_mid_seal"] * self.random.randint(0, 2)
-        given = only
-        if not only and (draw := self.random.random()) < 0.25:
-            only = self._some(GENTLE)
-        elif not only and draw < 0.5:
-            only = ["no_majority", *(kind.removeprefix("fault_") for kind in self._kinds[:2])]
-        self._kinds = [f"fault_{name}" for name in only] or self._kinds
-        if world.relays and not given:
+        self._kinds = [f"fault_{name}" for name in only or self._draw_kinds(mix or self.random.choice(MIXES))]
+
+    def _draw_kinds(self, mix):
+        if mix == "gentle":
+            kinds = self._some(GENTLE)
+        elif mix == "outages":
+            kinds = ["no_majority", *self._some(OUTAGES), *self.random.sample(LOSSES, 2)]
+        else:
+            names = [name for name in dir(self) if name.startswith("fault_") and "relay" not in name]
+            kinds = self.random.sample(names, self.random.randint(2, len(names)))
+            kinds = [name.removeprefix("fault_") for name in kinds] + ["mid_seal"] * self.random.randint(0, 2)
+        if self.world.relays:
             more = self._some(relay_faults.KINDS)
-            self._kinds += [f"fault_{name}" for name in more] * max(1, len(self._kinds) // 2 // len(more))
+            kinds += more * max(1, len(kinds) // 2 // len(more))
+        return kinds
 
     def inject(self):
         nodes, kind = self.world.nodes, self.random.choice(self._kinds)
@@ -52,9 +61,9 @@ class Faults(RelayFaults):
             node = self.random.choice(nodes)
             self._images[node].append(node.image())
 
-    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=(), harm="loss"):
+    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=(), harm="loss", overload=False):
         """Undo a fault after a while. The node counts as troubled until it is whole again."""
-        span = Trouble(node and node.name, "cut" if cut else harm, self.clock.now, cut=cut)
+        span = Trouble(node and node.name, "cut" if cut else harm, self.clock.now, cut=cut, overload=overload)
         self.seen.trouble.append(span)
         self.active += 1
 
@@ -76,6 +85,10 @@ class Faults(RelayFaults):
 
     def _duration(self):
         return self.random.choice([0.01, 0.15, 0.5, 1.2, 2.5]) * self.random.uniform(0.5, 1)
+
+    def _long_duration(self):
+        """Long enough for every timer of a worker's to run out."""
+        return self.random.uniform(3.0, 6.0)
 
     def _some(self, things):
         return self.random.sample(things, self.random.randint(1, len(things)))
@@ -107,6 +120,24 @@ class Faults(RelayFaults):
         node.pause(parts, seconds)
         self._lasting(node, lambda: None, seconds=seconds, harm=_harm(parts))
 
+    def fault_freeze(self, node):
+        """A whole node, which goes on accepting connections and answers none."""
+        if not self.active:
+            self._freeze_node(node, self._long_duration())
+
+    def fault_half_thaw(self, _):
+        """Most nodes freeze together. Just enough for a majority return, and the rest much later."""
+        if not self.active:
+            nodes, seconds = self.world.nodes, self.random.uniform(2.0, 4.0)
+            first, *rest = self.random.sample(nodes, len(nodes) // 2 + 1)
+            self._freeze_node(first, seconds)
+            for node in rest:
+                self._freeze_node(node, seconds + self._long_duration())
+
+    def _freeze_node(self, node, seconds):
+        node.pause(node.parts, seconds)
+        self._lasting(node, lambda: None, seconds=seconds)
+
     def fault_no_majority(self, _):
         """Most nodes, or only their replicas or gateways, are killed or frozen together."""
         nodes, seconds = self.world.nodes, self.random.choice([0.1, 0.6, 1.0, 2.0])
@@ -133,7 +164,7 @@ class Faults(RelayFaults):
             self.world.note(f"    {parts} wait up to {wait_s}")
             for one in nodes:
                 self._starve(partial(one.hold_up, parts), wait_s, seconds)
-                self._lasting(one, lambda: None, seconds=seconds, harm="lag")
+                self._lasting(one, lambda: None, seconds=seconds, harm="lag", overload=True)
 
     def _starve(self, pause, wait_s, seconds):
         if seconds > 0:
@@ -211,7 +242,8 @@ class Faults(RelayFaults):
 
     def fault_delay(self, _):
         self.network.delay_s = self.random.choice([0.02, 0.08])
-        self._lasting(None, lambda: setattr(self.network, "delay_s", self.world.delay_s), harm="lag")
+        undo = partial(setattr, self.network, "delay_s", self.world.delay_s)
+        self._lasting(None, undo, harm="lag", overload=True)
 
     def fault_duplicates(self, node):
         for host in node.hosts.values():
@@ -235,7 +267,8 @@ class Faults(RelayFaults):
     def fault_slow_disk(self, node):
         host = node.hosts[1]
         host.sync_s = self.random.choice([0.05, 0.6])
-        self._lasting(node, lambda: setattr(host, "sync_s", self.world.sync_s), tail_s=1.0, harm="replica")
+        undo = partial(setattr, host, "sync_s", self.world.sync_s)
+        self._lasting(node, undo, tail_s=1.0, harm="replica", overload=True)
 
     def fault_full_disk(self, node):
         disk = node.hosts[1].disk
@@ -338,9 +371,15 @@ class Faults(RelayFaults):
         self._lasting(node, lambda: None, seconds=seconds, harm="replica")
 
     def fault_worker_deaths(self, _):
+        self._replace_workers(lambda worker: worker.die(resets=self.random.random() < 0.5))
+
+    def fault_workers_leave(self, _):
+        self._replace_workers(lambda worker: worker.leave())
+
+    def _replace_workers(self, end):
         for worker in self._some(self.world.workers):
             self.world.workers.remove(worker)
-            worker.die(resets=self.random.random() < 0.5)
+            end(worker)
             self.clock.after(self._duration(), self.world.add_worker)
         self.world.workers or self.world.add_worker()
 

@@ -5,6 +5,7 @@ from collections import Counter, deque
 SYN_RETRY_S = 1.0
 RESEND_S = 0.2  # the most that held bytes wait once their path is open again
 LOCAL_S = 0.00005
+PIECE_BYTES = 4096  # in which a slow uplink sends
 CLOSED = None  # in place of bytes
 
 
@@ -17,6 +18,8 @@ class End:
         self.broken = False  # by a fault of the connection itself
         self.local = False  # both ends are on one machine
         self.splits = False  # what it writes may arrive in pieces
+        self.bytes_per_s = None  # of a slow uplink
+        self.sent_by = 0.0  # when that will have sent all that has been written
         self.held = deque()  # arrivals behind a partition
         self.written_at = 0.0  # in true time, of the bytes that are being read
         self.on_arrival = lambda: None  # bytes have reached its machine
@@ -37,6 +40,19 @@ class End:
     def write(self, data):
         self.on_write(data)
         if self.closed or not data or (self.process.on_write and not self.process.on_write()):
+            return
+        self._network.on_write(self, data)
+        if not self.bytes_per_s:
+            self._depart(data)
+            return
+        clock = self._network.clock
+        for at in range(0, len(data), PIECE_BYTES):
+            piece = data[at : at + PIECE_BYTES]
+            self.sent_by = max(self.sent_by, clock.now) + len(piece) / self.bytes_per_s
+            clock.at(self.sent_by, self._depart, piece)
+
+    def _depart(self, data):
+        if self.closed:
             return
         random = self._network.random
         while self.splits and len(data) > 1 and random.random() < 0.2:
@@ -112,6 +128,7 @@ class Network:
         self.machines = {}
         self.cut = Counter()  # by sending and receiving machine: how many faults block that way
         self.stuck = []
+        self.on_write = lambda end, data: None  # for a trace
         self._listeners = {}
 
     def delay(self):

@@ -185,6 +185,7 @@ class Node(Machine):
             path.write_bytes(data)
 
     def _lead(self, lead, term, now):
+        self.world.note(f"    {self.name} leads in term {term}")
         self.world.seen.elections.append(self.world.clock.now)
         lead(term, now)
 
@@ -200,6 +201,7 @@ class Node(Machine):
             for seal in entry.seals:
                 uncounted_s = shard.machine.open[round_key(seal.job_id, seal.round)].stood_still
                 seen.sealings.setdefault(seal.digest, Decision(at, entry.clock + uncounted_s))
+            self.world.on_entry(self.name, entry)
             if process.on_propose:
                 process.on_propose(entry)
         return data

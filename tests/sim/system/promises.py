@@ -84,7 +84,7 @@ def _results(seen):
         plan, seal = seen.jobs[job], seen.seal(job, number)
         got = seal.result and _result(plan.kind, plan.spec.aggregate.read(seal.result, seal.names))
         if got != (wanted := _expected(plan.kind, [(w, seen.sent[w].value) for w in reads[0]])):
-            yield f"round {job, number} has the result {got}, not {wanted}"
+            yield f"round {job, number} has the result {got!r:.500}, not {wanted!r:.500}"
 
 
 def _inputs(seen):

@@ -29,6 +29,9 @@ class Server(RelayServer):
                 end = self._link_sockets[link].transport
                 was_left = isinstance(why, Moved) or not end.closed
                 self._relay.unlinked("move" if was_left else "reset" if end.broken else "loss")
+        if links.active and links.active is not self._carrier:
+            for worker in self._relay.workers:
+                worker.linked(links.active.node)
         self._carrier = links.active
         super().serve_links()
 
@@ -42,9 +45,7 @@ class Relay(Machine):
 
     @property
     def serving(self):
-        return bool(
-            self.server and self.server.node and not self.process.paused and not self.server.core.draining
-        )
+        return bool(self.server and self.server.node)
 
     @property
     def workers(self):

@@ -3,18 +3,25 @@
 import math
 from functools import partial
 
+from tallyhouse import limits
 from tests.sim.system.network import RESEND_S, SYN_RETRY_S
 from tests.sim.system.seen import Trouble
 
 TAIL_S = 0.3
-KINDS = "relay_kill", "relay_pause", "relay_starve", "relay_cut", "relay_terminate", "relay_move"
+FULL_BYTES = 1  # what a relay that has filled up may keep
+KEPT_BYTES = limits.RELAY_KEPT_BYTES
+KINDS = (
+    "relay_kill", "relay_pause", "relay_freeze", "relay_starve", "relay_cut", "relay_terminate", "relay_full",
+    "relay_move",
+)  # fmt: skip
 
 
 class RelayFaults:
-    def _upset(self, relay, harm, seconds, undo=lambda: None, tail_s=TAIL_S):
+    def _upset(self, relay, harm, seconds, undo=lambda: None, tail_s=TAIL_S, cut=()):
         self.world.note(f"    {harm} {relay.name} for {seconds:.3f}")
+        now = self.clock.now
         self.seen.relay_trouble.append(
-            Trouble(relay.name, harm, self.clock.now, self.clock.now + seconds + tail_s)
+            Trouble(relay.name, harm, now, now + seconds + tail_s, now + seconds, cut)
         )
         self.active += 1
 
@@ -35,9 +42,22 @@ class RelayFaults:
             self._upset(relay, "loss", self._duration(), relay.start)
 
     def fault_relay_pause(self, _):
+        self._pause_a_relay(self._duration())
+
+    def fault_relay_freeze(self, _):
+        self._pause_a_relay(self._long_duration())
+
+    def _pause_a_relay(self, seconds):
         for relay in self._a_relay():
-            relay.process.pause(seconds := self._duration())
+            relay.process.pause(seconds)
             self._upset(relay, "loss", seconds)
+
+    def fault_relay_full(self, _):
+        """For a while no relay has room, so each turns away the workers whose tasks it holds."""
+        seconds = self.random.choice([0.05, 0.2, 0.6])
+        for relay in self.world.relays:
+            limits.RELAY_KEPT_BYTES = FULL_BYTES
+            self._upset(relay, "lag", seconds, partial(setattr, limits, "RELAY_KEPT_BYTES", KEPT_BYTES))
 
     def fault_relay_starve(self, _):
         """It gets a core only in short turns, and so lags and is never lost."""
@@ -53,7 +73,7 @@ class RelayFaults:
             pairs = [(relay.name, node.name)[::way] for node in nodes for way in ways]
             self.network.block(pairs)
             undo = partial(self.network.unblock, pairs)
-            self._upset(relay, "loss", self._duration(), undo, RESEND_S + SYN_RETRY_S)
+            self._upset(relay, "loss", self._duration(), undo, RESEND_S + SYN_RETRY_S, tuple(pairs))
 
     def fault_relay_terminate(self, _):
         for relay in self._a_relay():

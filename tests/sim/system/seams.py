@@ -12,6 +12,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from tallyhouse import limits
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.relay import server as relay_server
@@ -270,6 +271,7 @@ def simulated(ticking=False):
             lambda nodes: SimpleNamespace(nodes=nodes, token="", tls=lambda: None),
         ),
         (gateway_server, "Gateway", _gateway),
+        (limits, "RELAY_KEPT_BYTES", limits.RELAY_KEPT_BYTES),  # which a fault lowers
         (link, "_strangers", {}),  # or the last run's would be left in it
         (link.Link, "__hash__", serial),
         (asyncio.Timeout, "__hash__", serial),

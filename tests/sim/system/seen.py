@@ -25,7 +25,8 @@ class Profile(NamedTuple):
 
     slots: int
     zone: str
-    version: str | None
+    version: str | None  # of each of its handlers
+    handlers: tuple[str, ...]
 
 
 @dataclass(eq=False)
@@ -44,10 +45,11 @@ class Assignment:
 
 @dataclass
 class Visit:
-    """A worker's time at one gateway, from its welcome."""
+    """A worker's time at one gateway, from its welcome or from its relay's switch to that gateway."""
 
     node: str
     relay: str | None
+    knocked: float  # its hello arrived
     start: float
     end: float = math.inf
     ended_by: Literal["move", "reset", "loss"] = "loss"  # "loss" is of the gateway, or of the worker itself
@@ -71,6 +73,7 @@ class Trouble:
     end: float = math.inf
     undone_at: float = math.inf
     cut: tuple = ()  # pairs of a sending and a receiving node
+    overload: bool = False  # it takes away capacity: CPU, or the speed of a disk or the network
 
 
 @dataclass
@@ -133,6 +136,7 @@ class Seen:
     contributors: dict = field(default_factory=_lists)  # by round: a list of Work for each read
     missing: list = field(default_factory=list)  # rounds that a node denied after they had been read
     expired: list = field(default_factory=list)  # and those that it called expired
+    overloads: list = field(default_factory=list)  # (time, job) of each call that was refused as Overloaded
     counts: list = field(default_factory=list)  # (time asked, time answered, node, count, age)
     trouble: list[Trouble] = field(default_factory=list)
     relay_trouble: list[Trouble] = field(default_factory=list)  # each names a relay in place of a node
@@ -142,6 +146,7 @@ class Seen:
     heard: dict = field(default_factory=_lists)  # by worker: when its bytes reached a gateway's machine
     absences: dict = field(default_factory=_lists)  # by worker: a Span for each freeze or cut, and its death
     visits: dict = field(default_factory=_lists)  # by worker
+    uploads: dict = field(default_factory=_lists)  # by worker: a Span for each write that was slow to leave
     tally: Counter = field(default_factory=Counter)  # of faults injected and checks made
 
     @property
@@ -170,6 +175,10 @@ class Seen:
     def calm(self, start, end):
         """Whether one majority of the nodes was well for all of this time."""
         return self.steady_clocks and not self.is_majority(self.troubled(start, end))
+
+    def may_be_overloaded(self, start, end):
+        """Whether most nodes were in trouble, and some of it was a want of capacity."""
+        return not self.calm(start, end) and any(trouble.overload for trouble in self.troubles(start, end))
 
     def seal(self, job, number):
         return self.seals[job, number][0][2]

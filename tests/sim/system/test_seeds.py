@@ -50,11 +50,26 @@ RARE = {
 SLOW = [pytest.mark.slow, pytest.mark.timeout(600)]
 
 
+# Each once showed a fault. Any change of timing moves what a seed does, so a direct test guards each fix too.
+ONCE_FAILED = [
+    953, 961, 1791, 1795, 1956, 5266, 5862, 6188, 7020, 7075, 8331, 8631, 8879, 9382, 9497, 10107, 10737,
+    13097, 13213, 13806, 14112, 15041, 15224, 15496, 16574, 17458, 18698, 18785, 18959, 19053, 500341, 502603,
+    550010, 550079, 550113,
+]  # fmt: skip
+
+
 @pytest.mark.parametrize(
-    "seed", [*range(30), *(pytest.param(n, marks=pytest.mark.slow) for n in range(30, 400))]
+    "seed", [*range(30), *ONCE_FAILED, *(pytest.param(n, marks=pytest.mark.slow) for n in range(30, 400))]
 )
 def test_no_promise_breaks(seed):
     simulate(seed)
+
+
+@pytest.mark.parametrize(
+    "seed", [*range(8), 953, 961, *(pytest.param(n, marks=pytest.mark.slow) for n in range(8, 100))]
+)
+def test_no_promise_breaks_through_outages(seed):
+    simulate(seed, mix="outages")
 
 
 @pytest.mark.parametrize("name", [pytest.param(name, marks=SLOW * (name in RARE)) for name in BUGS])

@@ -11,6 +11,7 @@ from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, Moved
+from tallyhouse.worker.session import PROBE_POLL_S
 from tallyhouse.worker.task import Task
 from tests.sim.system.node import Machine
 from tests.sim.system.seen import Assignment, Profile, Sent, Span, Visit, Work
@@ -18,6 +19,30 @@ from tests.sim.system.workloads import answer
 
 SLOW_S = 1.5, 4.5  # what a task takes a worker of the slow minority
 FAST_S = 1.0  # and, at most, any other worker
+RESENT_BYTES = 10_000  # a larger result is resent only by the core
+LEAVE_S = 0.1  # from a worker's polite notice until it exits
+
+
+class Probe:
+    """A second connection, on which a worker asks whether its relay is serving."""
+
+    def __init__(self, process, patience_s, done):
+        self._process, self._patience_s, self._done, self._end = process, patience_s, done, None
+
+    def connection_made(self, end):
+        self._end = end
+        end.local = end.peer.local = True
+        end.write(PROBE)
+        self._process.call_later(self._patience_s, self.data_received, b"")
+
+    def data_received(self, reply):
+        done, self._done = self._done, lambda _: None
+        if self._end:
+            self._end.close()
+        done(reply)
+
+    def connection_lost(self, _):
+        self.data_received(b"")
 
 
 class Worker(Machine):
@@ -28,26 +53,44 @@ class Worker(Machine):
         self.seen, self.clock = world.seen, world.clock
         self.awaited = set()  # work that it has sent, or sent again, and not heard of since
         self.end = self.visit = self._timer = None
-        self._timer_at = math.inf
+        self._timer_at, self._knocked_at = math.inf, 0.0
         self._answers, self._finished, self._held, self._extra = {}, {}, set(), []
         self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice(world.workload.flaws)
         self._always_slow = random.random() < world.workload.slow_minority
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
         self._expires = random.random() < 0.5
-        self.seen.workers[name] = slots, zone, version = Profile(
+        self._uplink_bytes_per_s = random.choice(world.workload.uplinks_bytes_per_s)
+        self.seen.workers[name] = slots, zone, version, handlers = Profile(
             random.choice(world.workload.slots),
             random.choice(["", "east", "west"]),
             random.choice(world.versions),
+            random.choice(world.workload.skills),
         )
-        hello = wire.Hello(
-            protocol=PROTOCOL, token="", name=name, handlers=[("answer", version)], zone=zone, slots=slots
-        )
+        self._broken_handler = handlers[0] if random.random() < world.workload.broken_share else None
+        offered = [(handler, version) for handler in handlers]
+        hello = wire.Hello(protocol=PROTOCOL, token="", name=name, handlers=offered, zone=zone, slots=slots)
         self.core = WorkerCore(hello, self._welcomed)
         profile = {name: node.address for name, node in world.view.nodes.items()}
         self._relay = random.choice([*world.relays * 4, None])
         self._dialer = Dialer(profile, random, self.process.time(), self._relay and self._relay.address)
         self._on_their_way = []  # tasks that have left a gateway
         self.process.call_soon(self._dial)
+        if self._relay:
+            self.process.call_later(PROBE_POLL_S, self._probe)
+
+    def leave(self):
+        """As on SIGTERM with no time to finish: it hands its seats back, and exits."""
+
+        def hand_back():
+            self.core.drain(now := self.process.time())
+            for task in [task for task in self.core.tasks.values() if not task.row]:
+                self.core.release(task, Code.CANCELLED, now)
+                task.note.dropped_at = self.clock.now
+            self._follow()
+
+        self.seen.absences[self.name].append(Span(self.clock.now))
+        self.process.feed(hand_back)
+        self.clock.after(LEAVE_S, self.die, True)
 
     def die(self, resets):
         self.powered = resets
@@ -57,15 +100,17 @@ class Worker(Machine):
 
     def resend(self, most):
         """Send some results again, as if their outcomes had been lost."""
-        for work in self.random.sample(list(self._finished), min(most, len(self._finished))):
+        small = [work for work, task in self._finished.items() if len(task.blob or b"") < RESENT_BYTES]
+        for work in self.random.sample(small, min(most, len(small))):
             self._extra.append(self._finished[work])
             self.awaited.add(work)
 
     def connection_made(self, end):
         self.end, end.splits, self._tap = end, True, Splitter(1 << 30)
-        end.peer.on_arrival = lambda: self.seen.heard[self.name].append(self.clock.now)
+        end.peer.on_arrival = self._note_heard
         end.local = end.peer.local = self._dialer.dial.node == RELAY
         if not end.local:
+            end.bytes_per_s = self._uplink_bytes_per_s
             end.peer.on_write = partial(self._tap_gateway, end, Splitter(1 << 30))
         self._extra = [self._finished[work] for work in sorted(self.awaited) if not self._core_has(work)]
         end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s))
@@ -78,6 +123,11 @@ class Worker(Machine):
         self._on_their_way.append(assignment)
         if not self.visit or self.visit.node != node:
             assignment.dropped_at = self.clock.now  # unless it arrives after all
+
+    def linked(self, node):
+        """Its relay has a new gateway."""
+        if self.core.welcome and not self.visit:
+            self._begin_visit(node, self.clock.now)
 
     def unlinked(self, how):
         """Its relay has lost the gateway, and whatever was on its way from there."""
@@ -107,21 +157,49 @@ class Worker(Machine):
         self._follow()
 
     def _dial(self):
-        dial, done = self._dialer.dial, []
+        self._connect(self._dialer.dial, self)
+
+    def _connect(self, dial, protocol):
+        done = []
 
         def connected(end):
             if not done:
                 done.append(True)
-                end.attach(self) if end else self.connection_lost(None)
+                end.attach(protocol) if end else protocol.connection_lost(None)
 
         self.process.network.connect(self.process, dial.host, dial.port, lambda: bool(done), connected)
         self.process.call_later(CONNECT_S, connected, None)
 
+    def _probe(self):
+        relay = self._dialer.relay
+        if self.process.time() >= self._dialer.probe_at and not self.core.draining:
+            self._connect(relay, Probe(self.process, relay.patience_s, self._probed))
+        else:
+            self.process.call_later(PROBE_POLL_S, self._probe)
+
+    def _probed(self, reply):
+        if self._dialer.probed(reply, now := self.process.time()):
+            self.core.return_to_relay(now)
+            self._follow()
+        self.process.call_later(PROBE_POLL_S, self._probe)
+
+    def _note_heard(self):
+        self.seen.heard[self.name].append(self.clock.now)
+        if not self.core.welcome:
+            self._knocked_at = self.clock.now
+
     def _welcomed(self, welcome):
         self._dialer.welcomed(welcome)
-        if not self.visit:
-            self.visit = Visit(welcome.node, self._relay.name if self.end.local else None, self.clock.now)
-            self.seen.visits[self.name].append(self.visit)
+        if self.visit:
+            return
+        if not self.end.local:
+            self._begin_visit(welcome.node, self._knocked_at)
+        elif self._relay.serving:
+            self._begin_visit(self._relay.server.node, self.clock.now)
+
+    def _begin_visit(self, node, knocked_at):
+        self.visit = Visit(node, self._relay.name if self.end.local else None, knocked_at, self.clock.now)
+        self.seen.visits[self.name].append(self.visit)
 
     def _end_visit(self, how=None):
         if self.visit:
@@ -167,7 +245,8 @@ class Worker(Machine):
     def _duration_s(self, spec):
         random = self.random
         if self.world.workload.slow_minority:
-            return random.uniform(*SLOW_S) if self._always_slow else random.uniform(0, FAST_S)
+            fast_s = 0, min(FAST_S, spec.deadline / 2)
+            return random.uniform(*(SLOW_S if self._always_slow else fast_s))
         slow = random.random() < self._slowness
         return random.uniform(
             0, 1.5 * spec.deadline + min(spec.late_window, 0.5) if slow else spec.deadline / 2
@@ -176,7 +255,9 @@ class Worker(Machine):
     def _result(self, work):
         """A handler that runs twice gives the same value."""
         if work not in self._answers:
-            self._answers[work] = answer(self.seen.jobs[work.job].kind, self.random, self._flaws)
+            plan = self.seen.jobs[work.job]
+            flaws = 1.0 if plan.spec.handler == self._broken_handler else self._flaws
+            self._answers[work] = answer(plan.kind, self.random, flaws, self.world.workload.value_bytes)
         value, fault = self._answers[work]
         kinds = {"handler_error": wire.ERROR, "abstained": wire.ABSTAINED}
         return results.of_text(kinds[fault], value) if fault in kinds else results.of_value(value)
@@ -232,10 +313,6 @@ class Worker(Machine):
         self._timer, self._timer_at = None, math.inf
         if self.end is None or self.end.closed:
             return
-        if (now := self.process.time()) >= self._dialer.probe_at and self._dialer.probed(
-            PROBE * self._relay.serving, now
-        ):
-            self.core.return_to_relay(now)
         for task in self.core.expire(self.process.time()) if self._expires else ():
             task.note.expired_at = self.clock.now
         if data := self.core.flush(self.process.time()):
@@ -244,6 +321,8 @@ class Worker(Machine):
             if self.random.random() < self.world.resends:
                 self.resend(2)
             self.end.write(data + self._extra_frames(HEADER.unpack_from(data)[2]))
+            if self.end.sent_by > self.clock.now + wire.BEAT_S / 10:
+                self.seen.uploads[self.name].append(Span(self.clock.now, self.end.sent_by))
         self._follow()
 
     def _extra_frames(self, done):

@@ -21,22 +21,48 @@ class Workload(NamedTuple):
 
     share: int  # of the seeds, in percent
     jobs: tuple = (1, 2, 3)
+    kinds: tuple = tuple(AGGREGATES)
+    relays: tuple = (0, 0, 0, 0, 0, 1, 2)
     slots: tuple = (1, 2, 8, 32)
     deadlines_s: tuple = (0.1, 0.3, 0.6, 1.0)
     periods_s: tuple = (None, 0.25, 0.4, 0.7)
     quorums: tuple = (0.5, 0.7, 0.9, 1.0)
     floors: tuple = (0.1, 0.5, 0.8, 1.0)
-    closing_rules: tuple = ("quorum", "quorum", "quorum", "deadline", "decided")
+    closing_rules: tuple = ("default", "default", "quorum", "deadline", "decided")
     flaws: tuple = (0, 0.05, 0.3)  # the share of a worker's answers that fail
     bursts: tuple = (1,)  # inputs that a driver submits at once
     most_rounds: float = math.inf  # a driver then adds no more
     slow_minority: float = 0.0  # the share of workers that take seconds over every task
+    fanout_shares: tuple = (0.01, 0.25, 0.5, 0.8, 1.0, 1.5)  # of the fleet, rounded up
+    quiet_s: float = 0.0  # before which a job with no period gets no input
+    skills: tuple = (("answer",),)  # the handlers that a worker has. A job asks for any of them.
+    broken_share: float = 0.0  # of the workers, whose first handler always fails
+    value_bytes: tuple = ()  # of each collected value, if they are large
+    uplinks_bytes_per_s: tuple = (None,)  # of a worker that has no relay
+    first_job: tuple = ()  # (field, choices) in which the first job differs from the others
 
+
+LONG = Workload(
+    share=20,
+    jobs=(1, 1, 2),
+    relays=(0, 0, 1, 1, 2),
+    slots=(1, 2, 8, 8),
+    deadlines_s=(4.0, 4.0, 6.0, 6.0, 10.0, 30.0),
+    periods_s=(None, None, 1.5),
+    quorums=(0.7, 0.9, 1.0, 1.0),
+    floors=(0.1, 0.1, 0.3, 0.5),
+    closing_rules=("default", "default", "default", "quorum", "decided"),
+    flaws=(0, 0, 0.05),
+    most_rounds=3,
+    slow_minority=0.4,
+    fanout_shares=(0.5, 0.8, 1.0, 1.5),
+)
+TWO_HANDLERS = (("answer", "review"),) * 4 + (("answer",), ("review",))
 
 WORKLOADS = {
-    "brisk": Workload(share=50),
+    "brisk": Workload(share=38),
     "scarce": Workload(
-        share=25,
+        share=18,
         jobs=(2, 2, 3),
         slots=(1, 1, 2),
         deadlines_s=(0.6, 1.0, 2.0),
@@ -45,18 +71,37 @@ WORKLOADS = {
         bursts=(1, 1, 4),
         most_rounds=8,
     ),
-    "long": Workload(
-        share=25,
-        jobs=(1, 1, 2),
-        slots=(1, 2, 8, 8),
-        deadlines_s=(4.0, 4.0, 6.0, 6.0, 10.0, 30.0),
-        periods_s=(None, None, 1.5),
-        quorums=(0.7, 0.9, 1.0, 1.0),
-        floors=(0.1, 0.1, 0.3, 0.5),
-        closing_rules=("quorum", "quorum", "quorum", "quorum", "decided"),
-        flaws=(0, 0, 0.05),
-        most_rounds=3,
-        slow_minority=0.4,
+    "long": LONG,
+    "unlike": LONG._replace(
+        share=8,
+        jobs=(2,),
+        kinds=("vote", "vote", "sum"),
+        slots=(8, 32),
+        deadlines_s=(5.0, 10.0),
+        periods_s=(None,),
+        fanout_shares=(1.0, 1.0, 1.5),
+        quiet_s=2.5,
+        skills=TWO_HANDLERS,
+        broken_share=0.2,
+        first_job=(("deadlines_s", (0.3, 0.5)), ("periods_s", (0.3, 0.4)), ("quorums", (1.0,))),
+    ),
+    "queued": LONG._replace(
+        share=8,
+        jobs=(2,),
+        slots=(1,),
+        deadlines_s=(10.0, 12.0),
+        flaws=(0, 0, 0.3),
+        most_rounds=2,
+        fanout_shares=(0.01, 0.25, 0.5, 1.0, 1.0),
+        skills=TWO_HANDLERS,
+    ),
+    "bulky": LONG._replace(
+        share=8,
+        jobs=(1,),
+        kinds=("collect",),
+        periods_s=(None,),
+        value_bytes=(10, 3_000, 60_000, 60_000, 180_000),
+        uplinks_bytes_per_s=(None, 100_000, 100_000),
     ),
 }
 
@@ -66,12 +111,14 @@ def choose_workload(random):
 
 
 def plan_job(random, workload, number, shard, workers, versions):
-    kind, close = random.choice(list(AGGREGATES)), random.choice(workload.closing_rules)
-    fanouts = [workers // 2, workers - 1, workers, workers + 3] + [1, 2] * (not workload.slow_minority)
+    if number == 1:
+        workload = workload._replace(**dict(workload.first_job))
+    kind, close = random.choice(workload.kinds), random.choice(workload.closing_rules)
+    is_default = close == "default" or (close == "decided" and kind != "vote")
     spec = JobSpec(
-        handler="answer",
+        handler=random.choice(workload.skills[0]),
         aggregate=AGGREGATES[kind],
-        fanout=random.choice(fanouts),
+        fanout=math.ceil(workers * random.choice(workload.fanout_shares)),
         deadline=random.choice(workload.deadlines_s),
         version=random.choice([None, None, "*", versions[-1]]),
         quorum=random.choice(workload.quorums),
@@ -80,21 +127,23 @@ def plan_job(random, workload, number, shard, workers, versions):
         late=random.choice(["auto", "auto", "carry", "carry", "refuse"]),
         late_window=random.choice([0.0, 0.2, 0.8, 30.0]),
         late_share=random.choice([0.0, 0.2, 1.0, 1.0]),
-        close="quorum" if close == "decided" and kind != "vote" else close,
         grace=random.choice([0.0, 0.0, 0.05]),
         keep=random.choice([None, 600.0]),
         keep_values=random.random() < 0.3,
         priority=random.choice([0, 0, 0, 1]),
         weight=random.choice([1.0, 1.0, 3.0]),
         attempts=random.choice([1, 2, 3, 3]),
+        **({} if is_default else {"close": close}),
     )
     return Plan(number, shard, kind, spec, {spec.fanout})
 
 
-def answer(kind, random, flaws):
+def answer(kind, random, flaws, value_bytes):
     """A value, and the reason for which it must be refused, if any."""
     if random.random() < flaws:
         return random.choice([("it broke", "handler_error"), ("no view", "abstained"), *INVALID[kind]])
+    if value_bytes:
+        return random.randbytes(random.choice(value_bytes)), None
     if kind == "vote":
         return random.choice("aab"), None
     if kind == "stats":

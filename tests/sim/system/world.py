@@ -1,6 +1,7 @@
 """One seed's cluster, workload and faults, from its founding until everything has settled."""
 
 import tempfile
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -16,6 +17,7 @@ from tests.sim.system.node import Node
 from tests.sim.system.relay import Relay
 from tests.sim.system.seams import simulated
 from tests.sim.system.seen import Seen, Trouble
+from tests.sim.system.trace import tracing
 from tests.sim.system.worker import Worker
 from tests.sim.system.workloads import WORKLOADS, choose_workload, plan_job
 
@@ -32,13 +34,14 @@ class World:
         self.versions = random.choice([[None]] * 4 + [["1"], ["1", "1", "2"], [None, "1"]])  # of the handler
         self.clock, self.folder, self.verbose = Clock(), folder, verbose
         self.processes, self.workers, self.closing = [], [], False
+        self.on_entry = lambda node, entry: None  # a leader proposes it
         self.delay_s, self.sync_s = random.choice([0.0003, 0.002, 0.005]), random.choice([0.001, 0.004, 0.01])
         self.drift = random.choice([0.0, 0.0, 0.001, 0.001, 0.01, 0.01, 0.01, 0.3])
         self.resends = random.choice([0.0, 0.05, 0.2])  # the share of a worker's frames that carry some
         self.tuning = replace(
             Tuning(),
             snapshot_entries=random.choice([15, 50, 20_000]),
-            chunk_bytes=random.choice([300, 1 << 18]),
+            chunk_bytes=1 << 18 if self.workload.value_bytes else random.choice([300, 1 << 18]),
             memory_bytes=random.choice([500, 1 << 23]),
             steady_s=random.choice([0.5, 5.0]),
             rest_after_s=0.05 if seed % 2 else Tuning.rest_after_s,  # few seeds are ever idle for that long
@@ -51,7 +54,7 @@ class World:
         self.seen.tally[f"seeds_{name}"] = 1
         self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
         self.nodes = [Node(self, name, 2 if random.random() < 0.1 else 1) for name in names]
-        self.relays = [Relay(self, f"r{number}") for number in range(random.choice([0] * 5 + [1, 2]))]
+        self.relays = [Relay(self, f"r{number}") for number in range(random.choice(self.workload.relays))]
         self.seen.tally["seeds_with_relays"] = int(bool(self.relays))
 
     def note(self, text):
@@ -70,9 +73,9 @@ class World:
             self.note(f"job {number} on shard {plan.shard}: {plan.spec}")
             yield plan
 
-    def run(self, only):
+    def run(self, only, mix):
         jobs = self._found()
-        faults, random = Faults(self, only), self.random
+        faults, random = Faults(self, only, mix), self.random
         gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
         while self.clock.now < ends:
             self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5, ends - self.clock.now + 1e-6))
@@ -127,15 +130,19 @@ class World:
         self.note(f"settled: {what}")
 
 
-def simulate(seed, verbose=False, only=(), workload=None):
-    """Returns what was seen. Raises Broken, or whatever the product raised. `only` names kinds of fault."""
+def simulate(seed, verbose=False, only=(), workload=None, mix=None, trace=None):
+    """Returns what was seen. Raises Broken, or whatever the product raised.
+
+    `only` names kinds of fault, and `mix` one of faults.MIXES. `trace` is a job's id and a round's number.
+    """
     with (
         simulated(ticking=seed % 4 == 3),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
         world = World(seed, Path(folder), verbose, workload)
         try:
-            world.run(only)
+            with tracing(world, *trace) if trace else nullcontext():
+                world.run(only, mix)
         except Exception:
             promises.check_so_far(world.seen)
             raise
