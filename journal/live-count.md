@@ -49,6 +49,22 @@ that is cut off says `unknown` after 0.7 s, well before the other nodes' censuse
 After a start, a stall of its own or a time without a majority, a replica says `unknown` for 0.5 s. What it reads
 then may have waited in a socket, and gateways may still be redialling.
 
+## A relay that is behind
+
+A relay that ran for 0.2 s in each second held the count at 0 of 30 for as long as it was starved. After a long stall a
+relay must hear each worker again before its verdicts are current, which takes 0.375 s, so they never were. Its gateway stopped
+vouching for the workers, and nothing told the catalog that they were missing.
+
+| Option | Outcome |
+| --- | --- |
+| Date the verdicts from the relay's last look | Ruled out on paper. A stall of 0.8 s makes them 0.8 s old when they leave and 1.6 s old before the next, and a gateway vouches for 1 s. |
+| Say `unknown` whenever a link lags | Ruled out on paper. A dead machine looks the same, so the count would be unknown all through a death wave. |
+| Say `unknown` while a link lags that has lately delivered late | Chosen. Late bytes prove that the relay still runs. |
+
+The gateway lists those workers in its census as unjudged, and the count is unknown until each is counted somewhere. The check then gave 0 wrong
+counts of 71, in each of three runs. A relay's first stall cannot be told from its machine's death, so it still lowers the count until
+the relay next speaks. Stalls of 0.65 s had the same fault with current verdicts, which a fix in the detector alone would have missed.
+
 ## Measured
 
 Three nodes on one busy machine, 300 workers and 250 seals a second, with every node asked ten times a second.

@@ -12,10 +12,11 @@
 #define FRAME_BYTES (4 << 20)
 #define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
 #define LONGEST_TRANSIT_S 0.5
+#define LATE_S 0.3 /* past a promise. One that is kept little later takes live workers out of the count. */
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 
 typedef struct {
-    double transit, promised, arrived, acknowledged, written, pulse_by;
+    double transit, promised, arrived, arrived_late, acknowledged, written, pulse_by;
     uint64_t taken, told_taken;
     uint16_t connection, top;
     uint8_t busy;
@@ -113,6 +114,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         size_t at = span.start, link = AT(link_at, uint16_t, span.connection);
         REQUIRE(link < COUNT(links, Link));
         AT(links, Link, link).arrived = now;
+        if (now > AT(links, Link, link).promised + LATE_S) AT(links, Link, link).arrived_late = now;
         const char *fault = NULL;
         Header header;
         char *payload;

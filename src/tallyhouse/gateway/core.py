@@ -159,7 +159,9 @@ class Gateway:
 
     def census(self, now: float) -> LiveWorkers:
         counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
-        return self.roster.census(self.leases.in_transit(now) + self._paused(now), counters, now)
+        census = self.roster.census(self.leases.in_transit(now) + self._paused(now), counters, now)
+        census.unjudged = self.relays.unjudged(now).tobytes()
+        return census
 
     def _paused(self, now: float) -> list[int]:
         """Direct workers that were judged silent with a crowd, sooner than the live count needs to know."""

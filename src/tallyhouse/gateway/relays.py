@@ -19,11 +19,13 @@ from tallyhouse.errors import Overloaded
 from tallyhouse.gateway import _relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.liveness.count import DESERTED_S
 from tallyhouse.liveness.detector import CAP_S
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.worker import GATEWAY_SILENT_S
 
 LAG_S = 0.1  # past the time that a relay promised, its link lags
 # A gateway that has lately been late with its pulses promises less, or its relays would all leave it, and the
@@ -37,6 +39,7 @@ LINK = np.dtype(
         ("transit", "f8"),  # the round trip, when nothing holds a frame up
         ("promised", "f8"),  # when the next STATE is due
         ("arrived", "f8"),  # when its last bytes did
+        ("arrived_late", "f8"),  # and when any last did long after they were promised
         ("acknowledged", "f8"),  # the relay has had all that was written until then
         ("written", "f8"),
         ("pulse_by", "f8"),
@@ -97,6 +100,7 @@ class Relays:
             math.inf,
             now + wire.LONGEST_PROMISE_S,
             now,
+            -math.inf,
             now,
             now,
             now,
@@ -181,11 +185,26 @@ class Relays:
         np.copyto(roster.live[top], vouched_for, where=relayed)
         np.copyto(roster.ready[top], flags & wire.READY != 0, where=relayed)
         links = self._links[: self._link_numbers.top]
-        is_lagging = (links["promised"] + LAG_S < now) & (links["connection"] != 0)
+        is_lagging = _is_lagging(links, now)
         if not is_lagging.any():
             return None
         lost_since = np.where(is_lagging, _lost_since(links), math.inf)
         return np.where(was_live, lost_since.take(self._routes["link"][top]), math.inf)
+
+    def unjudged(self, now: float) -> Column:
+        """The ids of workers that may be live, on relays that still run but are too far behind to say.
+
+        A link that has only fallen silent has none, since its machine may have died.
+        """
+        roster, top = self._roster, slice(self._roster.top)
+        links = self._links[: self._link_numbers.top]
+        is_behind = _is_lagging(links, now) & (links["arrived_late"] > now - DESERTED_S)
+        if not is_behind.any():
+            return roster.worker[:0]
+        long_silent = np.where(is_behind, links["promised"] - GATEWAY_SILENT_S, math.inf)
+        may_live = roster.detector.heard[top] > long_silent.take(self._routes["link"][top])
+        ids: Column = roster.worker[top][may_live & ~roster.live[top] & (roster.worker[top] != 0)]
+        return ids
 
     def silent_links(self, before: float) -> list[int]:
         links = self._links[: self._link_numbers.top]
@@ -236,6 +255,11 @@ class Relays:
             self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, pulses_s, now
         )
         return Spans(table, data)
+
+
+def _is_lagging(links: Column, now: float) -> Column:
+    is_lagging: Column = (links["promised"] + LAG_S < now) & (links["connection"] != 0)
+    return is_lagging
 
 
 def _lost_since(links: Column) -> Column:

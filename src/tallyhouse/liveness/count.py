@@ -2,8 +2,9 @@
 
 A gateway that is dead or on a silent node is left out once its census is old, since its workers are on their
 way to others. One that is only **behind** keeps its workers, so while it holds any that no other gateway
-counts, the count is unknown. So is a count that falls while most gateways are starved of CPU, since workers
-that move between those are counted by neither for a while.
+counts, the count is unknown. The same goes for a relay that is behind, whose gateway lists its workers as
+**unjudged**. A count that falls while most gateways are starved of CPU is unknown too, since workers that
+move between those are counted by neither for a while.
 """
 
 import math
@@ -107,7 +108,8 @@ class LiveCount:
         if gateway not in self._heard:
             self._merged = None
         self._heard[gateway] = _Heard(census, sent - census.age)
-        before, self._latest[gateway] = self._latest.get(gateway), _Latest(census.workers, now)
+        before = self._latest.get(gateway)
+        self._latest[gateway] = _Latest(census.workers + census.unjudged, now)
         if census.stamp - stamp >= DESERTED_S:
             self._latest[gateway] = _Latest(b"", now)
         elif before and census.age > FRESH_S:
@@ -134,7 +136,7 @@ class LiveCount:
             return Count(Live(count=None, age=0.0), set(censuses), heard)
         if self._has_fallen(merged.distinct, now):
             return Count(Live(count=None, age=0.0), set(censuses), heard)
-        if behind := self._behind(merged, running, now):
+        if behind := self._behind(merged, running, now) | _unjudged(merged):
             return Count(Live(count=None, age=0.0), set(censuses), heard | behind)
         live = Live(count=merged.distinct, age=now - merged.judged)
         if query.handler is not None or query.version is not None or query.tags:
@@ -200,6 +202,15 @@ class LiveCount:
         ends = (heard.judged + (FRESH_S if key in fresh else KEPT_S) for key, heard in self._heard.items())
         self._merged = _Merged(censuses, fresh, ids, distinct, surplus, judged, min([now + CENSUS_S, *ends]))
         return self._merged
+
+
+def _unjudged(merged: _Merged) -> set[Gateway]:
+    """The gateways that cannot judge some worker which no other counts."""
+    return {
+        gateway
+        for gateway, census in merged.fresh.items()
+        if census.unjudged and not among(np.frombuffer(census.unjudged, "<u8"), merged.ids).all()
+    }
 
 
 def _matching(census: LiveWorkers, query: CountLive) -> int:

@@ -59,7 +59,7 @@ class CatalogApp(App):
             self._count.disconnected((link.greeting.node, link.greeting.index))
 
     def notice(self, link: Link, message: LiveWorkers) -> None:
-        if len(message.workers) % 8:
+        if len(message.workers) % 8 or len(message.unjudged) % 8:
             raise ProtocolError("a census must hold whole 64-bit ids")
         self._count.hear((link.greeting.node, link.greeting.index), message, monotonic())
 

@@ -190,6 +190,7 @@ class LiveWorkers(Notice):
     siblings: int = 1  # gateways on its node
     prompt: int = 0  # the first so many of its workers were heard within PROMPT_S
     is_starved: bool = False  # of CPU, so it should be sent no more workers
+    unjudged: bytes = b""  # 64-bit ids of workers that may be live, on relays that are too far behind to say
 
 
 class WorkerCounts(Notice):
