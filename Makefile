@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 
-.PHONY: backup-drill decay demo lint model pin promises sanitize sim soak test test-slow
+.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-slow
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -32,6 +32,11 @@ sanitize: .venv/.dev
 SEEDS ?= 0 1999
 sim: .venv/.dev
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m tests.sim.system $(SEEDS)
+
+# Every ordered choice of DEPTH faults in a few small scenes: see docs/search.md.
+DEPTH ?= 2
+search: .venv/.dev
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m tests.search run --depth $(DEPTH)
 
 lint: .venv/.dev
 	$(BIN)/ruff check
