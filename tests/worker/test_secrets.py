@@ -1,6 +1,7 @@
 """Credentials stay on the worker. Every key here is made up."""
 
 import base64
+import hashlib
 import shutil
 import socket
 import ssl
@@ -15,20 +16,28 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 import tallyhouse as th
-from tallyhouse import limits
+from tallyhouse import limits, values
+from tallyhouse.aggregates.quoting import marked_private
 from tallyhouse.config import certs
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.worker.redaction import redact, redact_lines
-from tallyhouse.worker.results import of_exception, of_text
+from tallyhouse.worker.results import of_exception, of_text, of_value
 from tests.worker.hosts import eventually, job_for, running, serving
 from tests.worker.scripted import pack, tasks, welcome
 
 JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
 BODY = "Zq7x" * 9
 PLAIN = "correct/horse+battery"  # has no shape, so it is found only by its value
+SETTINGS = {
+    "MAX_TOKENS": "4096", "MAX_TOKENS_PER_MINUTE": "200000", "KEYBOARD": "Too Many",
+    "API_KEY_FILE": "/v1/chat", "PASS_LABEL": "correct", "COMPASS_DATA_CACHE": "/data/sets",
+    "VALKEY_HOST": "cache-1", "AUTH_MODE": "oauth2", "SORT_KEY": "created_at", "EOS_TOKEN": "<|im_end|>",
+    "TOKEN_MODEL": "gpt-4o-2024-08-06", "AUTH_URL": "https://login.test/oauth/token",
+    "APPLICATION_CREDENTIALS": "/data/sets/test.csv",
+}  # fmt: skip
 
 needs_node = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
 
@@ -58,13 +67,67 @@ def test_a_credential_is_known_by_its_shape_or_its_place(text):
         "http://localhost:8000/v1/chat?page=2", "key='essay-17'", "task-3f2a9c1e5b7d4f608a1b",
         "in hf_hub_download_to_cache",
         "Client(api_key=settings.key)", "Basic authentication failed", "429 Too Many Requests", "4096",
+        "expected eos_token='</s>', not eos_token='<|im_end|>'", "{'token': 'Yes', 'logprob': -0.1}",
+        "Unexpected token: 'Sure' at 0", "basic arithmetic/algebra", "the API token parameter is required",
+        "Bearer token is missing for task-runner-configuration-file", "the limit is 200000",
+        "'incorrect' is not 'correct'", "no such file: /data/sets/test.csv", "cannot reach cache-1:6379",
+        "no column created_at", "model gpt-4o-2024-08-06 uses oauth2", "https://login.test/oauth/token",
+        "columns ['token', 'logprob', 'api_key', 'model']", "{'signature': 'def add(a, b)'}",
+        "connect(user=user, password=password)", 'headers={"Authorization": f"Bearer {key}"}',
+        "password: must have 8 characters", "password: required", "api_key=None", "token: 128001",
+        "Authorization: denied for this model", "no api_key: 'JUDGE_API_KEY'", "/rounds?key=essay-17",
+        "http://localhost:8000/users/a@b.test", "sk-learn-compatible-estimator", "the token limit 131072000",
+        "key '3f2a9c1e5b7d4f608a1b3f2a9c1e' is unknown", "token AutoModelForCausalLM",
+        "fortune cookie: stale", "token LLMJudgeError",
     ],
 )  # fmt: skip
 def test_ordinary_text_is_left_alone(text, monkeypatch):
-    monkeypatch.setenv("MAX_TOKENS", "4096")
-    monkeypatch.setenv("KEYBOARD", "Too Many")
-    monkeypatch.setenv("API_KEY_FILE", "/v1/chat")
+    for name, value in SETTINGS.items():
+        monkeypatch.setenv(name, value)
     assert redact(text) == text
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["JUDGE_KEY", "PGPASSWORD", "DB_PASS", "MYSQL_PWD", "HF_TOKEN", "API_KEY_PROD", "MODEL_KEY_2", "apikey"],
+)
+def test_a_variable_that_is_named_as_a_secret_may_hold_any_text(name, monkeypatch):
+    monkeypatch.setenv(name, f"open {name[::-1]}")
+    assert redact(f"<open {name[::-1]}>") == "<[redacted]>"
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("TOKEN_FOR_JUDGE", "{}"),
+        ("JUDGEKEY", "{}"),
+        ("ALERT_WEBHOOK_URL", "https://a.test/{}"),
+        ("TOKENS", "{},a"),
+    ],
+)
+def test_a_variable_that_only_hints_at_a_secret_loses_what_looks_random(name, value, monkeypatch):
+    key = secrets_like(name)
+    monkeypatch.setenv(name, value.format(key))
+    assert redact(f"https://a.test/{key}") == "https://a.test/[redacted]"
+
+
+def secrets_like(name):
+    return base64.b32encode(hashlib.sha256(name.encode()).digest()).decode().rstrip("=")
+
+
+def test_a_key_that_a_message_has_cut_short_is_still_known(monkeypatch):
+    monkeypatch.setenv("CUT_API_KEY", key := secrets_like("cut"))
+    assert redact(f"got '{key[:20]}...{key[-15:]}'") == "got '[redacted]...[redacted]'"
+    assert key[-20:].encode() not in of_value(f"{key}\ud800")[2]
+
+
+@pytest.mark.parametrize("size", [0, 1, 3, 15, 16, 31, 32, 255, 256, 70_000])
+def test_a_private_value_is_the_same_value(size):
+    text = "a" * size
+    for value in text, text.encode(), [0] * size, dict.fromkeys(map(str, range(size))), th.Scored(1, text):
+        marked = marked_private(values.encode(value))
+        assert values.decode(marked) == value
+        assert th.Sum().describe_refused(marked).startswith("a value of")
 
 
 def test_a_known_value_is_found_however_it_is_quoted_and_after_it_is_unset(monkeypatch):
@@ -120,6 +183,57 @@ def test_no_credential_reaches_a_seal(cluster, client, monkeypatch, tmp_path):
     stored = b"".join(path.read_bytes() for path in cluster.folder("a").rglob("*") if path.is_file())
     assert b"401 for" in stored
     assert not [each for each in (token, PLAIN, "from-a-vault", BODY, "hunter2") if each.encode() in stored]
+
+
+def test_a_refused_value_keeps_its_meaning_and_loses_its_credentials(cluster, client, monkeypatch):
+    monkeypatch.setenv("JUDGE_SECRET", PLAIN)
+    monkeypatch.setenv("JUDGE_API_KEY", f"sk-{BODY}")
+    stats, vote, fields = th.Stats(), th.Vote(["pass"]), {"score": th.Stats(0, 1), "why": th.Collect()}
+    hidden = "bytes that may hold a credential, and"
+    refusals = [
+        (stats, f"Error: 401 for key sk-{BODY}", "'Error: 401 for key [redacted]', and it must be a finite"),
+        (stats, "." * 100 + f" hf_{BODY} " + "." * 9000, ". [redacted]..., and"),
+        (stats, {"password": "hunter2"}, "{'password': '[redacted]'}"),
+        (vote, f"401 for {PLAIN}", f"{hidden} the choices are 'pass'"),
+        (stats, [b"from-a-vault"], hidden),
+        (th.TopK(1), th.Scored("from-a-vault", 1), hidden),
+        (fields, {"score": "from-a-vault", "why": ""}, f"{hidden} it must be a finite number"),
+        (fields, {"score": "from-a-vault", "why": "." * 70_000}, "a value of 13 bytes, and"),
+        (fields, {"score": 7, "why": "from-a-vault"}, "returned 7, and"),
+        (vote, "eos_token='</s>'", """returned "eos_token='</s>'", and"""),
+    ]
+    worker = th.Worker(cluster.profile("worker"))
+    worker.add_secret("from-a-vault")
+    for number, (_, value, _) in enumerate(refusals):
+        worker.handler(f"h{number}")(lambda task, value=value: value)
+    with serving(worker):
+        client.wait_for_workers(1, timeout=20)
+        for number, (aggregate, _, shown) in enumerate(refusals):
+            job = client.job(f"j{number}", handler=f"h{number}", aggregate=aggregate, fanout=1, deadline=5)
+            assert shown in job.submit(0).result(20).record.errors[0]
+        stored = b"".join(path.read_bytes() for path in cluster.folder("a").rglob("*") if path.is_file())
+        assert not [each for each in (PLAIN, "from-a-vault", "Zq7x", "hunter2") if each.encode() in stored]
+        accepting = client.job("kept", handler="h3", aggregate=th.Vote(), fanout=1, deadline=5)
+        assert accepting.submit(0).result(20).value.winner == f"401 for {PLAIN}"
+
+
+def test_the_leader_takes_keys_out_of_any_workers_errors(cluster, client, monkeypatch):
+    monkeypatch.setattr("tallyhouse.worker.results.redact", lambda text, **_: text)
+    worker = th.Worker(cluster.profile("worker"))
+
+    @worker.handler("h")
+    def abstain(task):
+        raise th.Abstain(f"401 for sk-{BODY}")
+
+    with serving(worker):
+        assert job_for(client, 1, deadline=5).submit(0).result(20).record.errors[0] == "401 for [redacted]"
+
+
+def test_a_key_in_a_commands_arguments_is_known(gateway):
+    th.Worker(gateway.profile).command(
+        "h", ["cat", "--api-key", "first word", "--token=second word", "--key", "-"]
+    )
+    assert redact("first word, second word, --key") == "[redacted], [redacted], --key"
 
 
 def test_a_commands_replies_and_logs_lose_their_credentials(cluster, client, monkeypatch):

@@ -20,7 +20,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates._encoded import is_value
-from tallyhouse.aggregates.encoded import quoted, scalar
+from tallyhouse.aggregates.encoded import scalar
+from tallyhouse.aggregates.quoting import Quote, quote_for
 from tallyhouse.limits import RESULT_BYTES, ROUND_BYTES, VALUE_BYTES
 from tallyhouse.values import decode, to_json
 
@@ -110,7 +111,10 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     def describe_refused(self, blob: bytes) -> str:
         """The end of the sentence "the handler returned", for a value that `check` or `bounds` refused."""
-        return f"{quoted(blob)}, and {self._expectation}"
+        return self._describe(blob, quote_for(blob))
+
+    def _describe(self, blob: bytes, quote: Quote) -> str:
+        return f"{quote(blob)}, and {self._expectation}"
 
     @property
     def _expectation(self) -> str:

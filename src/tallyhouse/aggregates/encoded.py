@@ -8,11 +8,10 @@ from msgspec.msgpack import Ext
 
 from tallyhouse.aggregates._encoded import pick
 from tallyhouse.limits import MIB
-from tallyhouse.values import EXT_BIG_INT, decode, shown
+from tallyhouse.values import EXT_BIG_INT, decode
 
 BATCH_ROWS = 256
 BATCH_BYTES = MIB // 4  # unless the batch is one row
-QUOTED_BYTES = 2048
 
 _unpack_scalar = msgspec.msgpack.Decoder(int | float | str | Ext).decode
 _unpack_pair = msgspec.msgpack.Decoder(tuple[msgspec.Raw, msgspec.Raw]).decode
@@ -36,13 +35,6 @@ def pair(blob: bytes, code: int, names: tuple[str, str]) -> tuple[bytes, bytes] 
         return bytes(first), bytes(second)
     members: Any = pick(blob, dict.fromkeys(names)) if value is None else None
     return (members[names[0]], members[names[1]]) if isinstance(members, dict) else None
-
-
-def quoted(blob: bytes) -> str:
-    """A valid value as a message shows it. A large one is costly to decode, unless it is a string."""
-    if len(blob) <= QUOTED_BYTES or isinstance(scalar(blob), str):
-        return shown(decode(blob))
-    return f"a value of {len(blob):,} bytes"
 
 
 def batches(blobs: Sequence[bytes | str]) -> Iterator[slice]:

@@ -11,10 +11,11 @@ from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates._encoded import pick
 from tallyhouse.aggregates.base import Base, Footprint, Values
-from tallyhouse.aggregates.encoded import batches, map_head, quoted
+from tallyhouse.aggregates.encoded import batches, map_head
 from tallyhouse.aggregates.encoded_rules import Picked, Plan
 from tallyhouse.aggregates.items import MAX_K, Collect, TopK
 from tallyhouse.aggregates.numbers import Histogram, Stats, Sum
+from tallyhouse.aggregates.quoting import Quote
 from tallyhouse.aggregates.vector import VectorMean
 from tallyhouse.aggregates.vote import Vote
 from tallyhouse.limits import RESULT_BYTES
@@ -81,20 +82,20 @@ class Fields(Base, frozen=True, tag="fields"):
                 return fault
         return None
 
-    def describe_refused(self, blob: bytes) -> str:
-        return self._describe_members(pick(blob, self._plan), blob)
+    def _describe(self, blob: bytes, quote: Quote) -> str:
+        return self._describe_members(pick(blob, self._plan), blob, quote)
 
-    def _describe_members(self, members: Picked, blob: bytes) -> str:
+    def _describe_members(self, members: Picked, blob: bytes, quote: Quote) -> str:
         """`blob` is the whole value, which is shown if some dict in it has the wrong keys."""
         if not isinstance(members, dict):
-            return f"{quoted(members or blob)}, and a dict with the keys {shown(list(self.fields))} is needed"
+            return f"{quote(members or blob)}, and a dict with the keys {shown(list(self.fields))} is needed"
         for name, part in self.fields.items():
             member: Any = members[name]
             if isinstance(part, Fields) and part._judge_members(member):
-                return f"{part._describe_members(member, blob)} (in {name!r})"
+                return f"{part._describe_members(member, blob, quote)} (in {name!r})"
             if not isinstance(part, Fields) and part._judge(member):
-                return f"{part.describe_refused(member)} (in {name!r})"
-        return quoted(blob)
+                return f"{part._describe(member, quote)} (in {name!r})"
+        return quote(blob)
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         columns: list[list[bytes]] = [[] for _ in self._leaves]

@@ -35,9 +35,12 @@ def worker(
 
     \b
     For each task, COMMAND reads one line on stdin:
-      {"input": ..., "job": "essays", "key": "e7", "round": 1, "seat": 0, "seed": 42, "remaining": 19.9}
+      {"task_id": 5, "input": ..., "job": "essays", "key": "e7", "round": 1, "seat": 0, "seed": 42, ...}
     and writes one line on stdout, and flushes it:
-      {"value": ...}  or  {"error": "why"}  or  {"abstain": "why"}  or  {"retry": SECONDS}
+      {"task_id": 5, "value": ...}
+
+    In place of "value" it may give "error", "abstain" or "retry" (seconds). If it leaves out "task_id", it is
+    started afresh for each task.
     """
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     runner = Worker(profile, name=name, tags=tags, zone=zone, slots=slots, grace=grace, relay=relay)

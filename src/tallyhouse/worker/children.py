@@ -19,28 +19,38 @@ from tallyhouse.worker.results import Result, of_retry, of_text
 from tallyhouse.worker.task import Task
 
 SIGNAL_GAP_S = 0.5  # a SIGTERM for a whole service may reach a child before the worker has acted on it
+LAST_WORDS_S = 1.0  # for a child to exit by itself, once its input has ended
 _TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)  # the second is how a shell reports it
 
 
-class Program(Forked, Protocol):
-    """What runs in the children, and how to talk to it."""
+class Conversation(Protocol):
+    """What is said to one child, and what it says back."""
 
-    def close(self) -> None: ...
+    goes_on: bool  # whether its next reply could be told from more output for the last task
+
     def request(self, task: Task) -> bytes: ...
     def reply(self, output: bytearray) -> Result | None:
         """Take a whole reply off the front of `output`. ValueError if the child is out of step."""
 
 
-class Child(asyncio.Protocol):
-    """One process. Anything unexpected ends it, so a reply is never taken for another task's.
+class Program(Forked, Protocol):
+    """What runs in the children."""
 
-    A task that fails so is finished only once the process is dead, since that frees its slot.
+    def converse(self) -> Conversation: ...
+    def close(self) -> None: ...
+
+
+class Child(asyncio.Protocol):
+    """One process. Anything unexpected ends it, and so does a conversation that cannot go on.
+
+    Its last task is finished only once the process is dead, since that frees its slot.
     """
 
-    def __init__(self, program: Program, idle: list["Child"], draining: Callable[[], bool]) -> None:
+    def __init__(self, conversation: Conversation, idle: list["Child"], draining: Callable[[], bool]) -> None:
         self._draining = draining
         self._failure: str | None = None
-        self._program = program
+        self._conversation = conversation
+        self._last_result: Result | None = None
         self._idle = idle
         self._work: tuple[Task, Finish] | None = None
         self._requests: asyncio.WriteTransport | None = None
@@ -69,6 +79,9 @@ class Child(asyncio.Protocol):
         except (OSError, RuntimeError) as error:
             code = 0
             self._fail(f"failed: {error}")
+        if self._last_result and not self._failure:
+            self._finish(self._last_result)
+            return
         text = f"the handler's process {self._failure or _fate(code)}"
         if code in _TERMINATED and not self._draining():
             await asyncio.sleep(SIGNAL_GAP_S)
@@ -83,11 +96,14 @@ class Child(asyncio.Protocol):
             return
         self._output += data
         try:
-            result = self._program.reply(self._output)
+            result = self._conversation.reply(self._output)
         except ValueError as error:
             self._fail(f"failed: {error}")
             return
-        if result is not None:
+        if result is not None and not self._conversation.goes_on:
+            self._last_result = result
+            self._let_exit()
+        elif result is not None:
             self._idle.append(self)
             if self._output:
                 self.end()
@@ -114,9 +130,14 @@ class Child(asyncio.Protocol):
     def _send(self) -> None:
         if self._work and self._requests and not self._requests.is_closing() and not self._over.is_set():
             try:
-                self._requests.write(self._program.request(self._work[0]))
+                self._requests.write(self._conversation.request(self._work[0]))
             except ValueError as error:
                 self._fail(f"could not be given its input: {error}")
+
+    def _let_exit(self) -> None:
+        if self._requests:
+            self._requests.close()
+        asyncio.get_running_loop().call_later(LAST_WORDS_S, self.end)
 
     def _fail(self, what: str) -> None:
         self._failure = self._failure or what
@@ -152,7 +173,7 @@ class Children:
         self._program.close()
 
     def _new_child(self) -> Child:
-        child = Child(self._program, self._idle, self._draining)
+        child = Child(self._program.converse(), self._idle, self._draining)
         life = self._hub.io.loop.create_task(child.live(self._forker))
         self._lives[life] = child
         life.add_done_callback(self._lives.pop)

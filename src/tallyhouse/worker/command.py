@@ -1,4 +1,8 @@
-"""Any program that reads a line of JSON and writes one back, as a program for child processes."""
+"""Any program that reads a line of JSON and writes one back, as a program for child processes.
+
+The order of lines cannot show which task a line answers: one stray line would shift every later reply. So a
+process gets another task only if its replies repeat their task's `task_id`.
+"""
 
 import json
 import math
@@ -6,15 +10,17 @@ import os
 import shutil
 import signal
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache, partial
 from io import BufferedReader, FileIO
+from itertools import count
 
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ABSTAINED, ERROR
-from tallyhouse.worker.process import private
-from tallyhouse.worker.redaction import redact, redact_lines
+from tallyhouse.worker.process import log, private
+from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import Result, of_retry, of_text, of_value
 from tallyhouse.worker.task import Task
 
@@ -31,12 +37,15 @@ def check_command(argv: Sequence[str]) -> list[str]:
         raise Invalid("a command is a list: the program, then its arguments")
     if shutil.which(argv[0]) is None:
         raise Invalid(f"cannot run {argv[0]!r}: it is not on PATH, or is not executable")
+    remember_arguments(list(map(os.fspath, argv)))
     return list(argv)
 
 
 class Command:
     def __init__(self, argv: list[str]) -> None:
         self._argv = argv
+        self._task_ids = count(1)
+        self._warn_once = cache(partial(log.warning, "the command %r %s", argv[0]))
         reads, self._stderr = os.pipe()
         self.descriptors: Sequence[int] = [self._stderr]
         logs = BufferedReader(private(FileIO(reads, "r")))
@@ -53,33 +62,82 @@ class Command:
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvp(self._argv[0], self._argv)
 
-    def request(self, task: Task) -> bytes:
-        fields = {name: getattr(task, name) for name in ("job", "key", "round", "seat", "seed", "remaining")}
-        return json.dumps({**fields, "input": values.to_json(task.input)}).encode() + b"\n"
-
-    def reply(self, output: bytearray) -> Result | None:
-        end = output.find(b"\n") + 1
-        if (end or len(output)) > LINE_BYTES:
-            raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
-        if not end:
-            return None
-        line = bytes(output[:end])
-        del output[:end]
-        match _parse(line):
-            case {"retry": int(after) | float(after), **rest} if after is not False and 0 <= after < math.inf:
-                return of_retry(min(after, _LONGEST_RETRY_S), str(rest.get("error") or ""))
-            case {"error": error} if error is not None:
-                return of_text(ERROR, str(error))
-            case {"abstain": reason} if reason not in (None, False):
-                return of_text(ABSTAINED, str(reason))
-            case {"value": value}:
-                return of_value(values.from_json(value))
-        shown = redact(line.decode(errors="replace"), end=_SHOWN_CHARS)
-        raise ValueError(f"it wrote {shown!r}; expected {_FORMS}, and logs on stderr")
+    def converse(self) -> "Lines":
+        return Lines(self._task_ids, self._warn_once)
 
     def close(self) -> None:
         os.close(self._stderr)
         self._copier.join(_LAST_LOGS_S)
+
+
+class Lines:
+    """The conversation with one process."""
+
+    def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
+        self._task_ids = task_ids
+        self._warn = warn
+        self._task_id = 0
+        self._has_answered = False
+        self.goes_on = True
+
+    def request(self, task: Task) -> bytes:
+        self._task_id = next(self._task_ids)
+        fields = {name: getattr(task, name) for name in ("job", "key", "round", "seat", "seed", "remaining")}
+        asked = {"task_id": self._task_id, **fields, "input": values.to_json(task.input)}
+        return json.dumps(asked).encode() + b"\n"
+
+    def reply(self, output: bytearray) -> Result | None:
+        """A reply with no id is the process's last, and stands only if no other line follows it."""
+        result = None
+        while not (result and self.goes_on) and (line := _take_line(output)):
+            result = self._hear(line) if line.strip() else result
+        return result
+
+    def _hear(self, line: bytes) -> Result | None:
+        if not self.goes_on:
+            raise _unexpected(line, "nothing after its reply")
+        reply = _parse(line)
+        task_id = reply.get("task_id")
+        if self._has_answered and isinstance(task_id, int) and task_id < self._task_id:
+            self._warn("answered a task twice; such lines are dropped")
+            return None
+        if (result := _result_of(reply)) is None:
+            raise _unexpected(line, _FORMS)
+        if task_id is None and not self._has_answered:
+            self._warn('is started afresh for each task; to keep it running, copy "task_id" into its replies')
+            self.goes_on = False
+        elif task_id != self._task_id:
+            raise _unexpected(line, f'"task_id": {self._task_id}')
+        self._has_answered = True
+        return result
+
+
+def _take_line(output: bytearray) -> bytes:
+    """Nothing, until a line is whole."""
+    end = output.find(b"\n") + 1
+    if (end or len(output)) > LINE_BYTES:
+        raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
+    line = bytes(output[:end])
+    del output[:end]
+    return line
+
+
+def _result_of(reply: dict[str, object]) -> Result | None:
+    match reply:
+        case {"retry": int(after) | float(after), **rest} if after is not False and 0 <= after < math.inf:
+            return of_retry(min(after, _LONGEST_RETRY_S), str(rest.get("error") or ""))
+        case {"error": error} if error is not None:
+            return of_text(ERROR, str(error))
+        case {"abstain": reason} if reason not in (None, False):
+            return of_text(ABSTAINED, str(reason))
+        case {"value": value}:
+            return of_value(values.from_json(value))
+    return None
+
+
+def _unexpected(line: bytes, expected: str) -> ValueError:
+    shown = redact(line.decode(errors="replace"), end=_SHOWN_CHARS)
+    return ValueError(f"it wrote {shown!r}; expected {expected}, and logs on stderr")
 
 
 def _copy_logs(logs: BufferedReader) -> None:
@@ -91,8 +149,8 @@ def _copy_logs(logs: BufferedReader) -> None:
                 stderr.write(line.encode(errors="surrogateescape"))
 
 
-def _parse(line: bytes) -> object:
-    try:
-        return json.loads(line)
-    except (ValueError, RecursionError):
-        return None
+def _parse(line: bytes) -> dict[str, object]:
+    with suppress(ValueError, RecursionError):
+        if isinstance(reply := json.loads(line), dict):
+            return reply
+    return {}

@@ -56,16 +56,8 @@ class Isolated:
             replies.write(_message(_with_advice(result)))
             replies.flush()
 
-    def request(self, task: Task) -> bytes:
-        return _message((task.ticket, task.offer, task.starts))
-
-    def reply(self, output: bytearray) -> Result | None:
-        end = 4 + int.from_bytes(output[:4], "little")
-        if len(output) < end:
-            return None
-        result: Result = _results.decode(output[4:end])
-        del output[:end]
-        return result
+    def converse(self) -> "Messages":
+        return Messages()
 
     def close(self) -> None:
         """The worker's side holds nothing."""
@@ -78,6 +70,23 @@ class Isolated:
         self._generators.reseed()  # the hooks may have seeded these, or made others, alike in every process
         Generators().reseed()
         return self._handler(task)
+
+
+class Messages:
+    """The conversation with one process. Only the library writes to its pipe, once for each task."""
+
+    goes_on = True
+
+    def request(self, task: Task) -> bytes:
+        return _message((task.ticket, task.offer, task.starts))
+
+    def reply(self, output: bytearray) -> Result | None:
+        end = 4 + int.from_bytes(output[:4], "little")
+        if len(output) < end:
+            return None
+        result: Result = _results.decode(output[4:end])
+        del output[:end]
+        return result
 
 
 def _with_advice(result: Result) -> Result:

@@ -1,94 +1,83 @@
 """Takes credentials out of text before it leaves the worker, since a seal keeps its errors for good.
 
-A credential is found by its value, if this process knows it, or by its shape or the words around it.
-Text is searched before it is cut to length, because half a key no longer looks like one.
+Here are those that this process knows by value. `aggregates.credentials` finds others by their shape.
 """
 
 import base64
 import json
 import os
 import re
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
-from functools import lru_cache
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise, takewhile
 from urllib.parse import quote, quote_plus, unquote
 
-MARK = "[redacted]"
-SHORTEST_CHARS = 6  # a shorter value would match ordinary words and numbers
-_SHORTEST_PART_CHARS = 16  # of a value that is a list of keys, a header or a JSON document
-_CONTEXT_CHARS = 8192  # searched on each side of a cut; more than the longest private key
+from tallyhouse.aggregates.credentials import URL_PASSWORD, key_spans, looks_random, without_credentials
+from tallyhouse.aggregates.quoting import SEARCHED_BYTES, marked_private
 
-_SECRET_VARIABLE = re.compile(
-    r"(KEYS?|TOKENS?|SECRETS?|PASS(WORD|WD|PHRASE)?|CREDENTIALS?|CREDS|AUTH(ORIZATION)?|BEARER|COOKIE"
-    r"|_PWD|_PW|_PAT|JWT|DSN|WEBHOOK)(?![A-Z])(?!.*_(FILE|PATH|DIR|SOCK)$)",
-    re.IGNORECASE,
+SHORTEST_CHARS = 6  # a shorter value would match ordinary words and numbers
+_SHORTEST_PART_CHARS = 16  # of a value that is a list of keys, a header, a URL or a JSON document
+_END_CHARS = 12  # of a key, by which it is known in a message that has cut it short
+
+# These are matched against a name in upper case, with "_" between its words and around it.
+_SECRET_WORD = (
+    r"(?:_(?:KEYS?|TOKENS?|PASS|PW|PAT|CREDS|AUTH|BEARER|COOKIE|JWT)|\w_PWD"
+    r"|(?:API|ACCESS|SECRET|PRIVATE|AUTH)(?:KEYS?|TOKEN)|SECRETS?|PASS(?:WORD|WD|PHRASE)|CREDENTIALS?"
+    r"|AUTHORIZATION)_"
 )
-_URL_PASSWORD = r"://[^\s:/@]{0,256}:(?P<secret>[^\s\"'<>]{1,1024})@"
-_SECRET_FIELD = (
-    r"(?:api[-_ ]?key|(?:access|account|secret|private|subscription|auth)[-_]?key"
-    r"|secret|token|credentials?|signature)"
+_HINTS_AT_SECRET = re.compile(rf"{_SECRET_WORD}|(?:KEY|TOKEN|PASS|_DSN|_WEBHOOK)_")
+_NAMES_SECRET = re.compile(rf"{_SECRET_WORD}(?:\d+_)?$|_(?:API_?KEY|SECRET_KEY|PASSWORD|(?:API|AUTH)_TOKEN)_")
+_NAMES_SETTING = re.compile(
+    r"_(?:FILE|PATH|DIR|SOCK|NAME|HEADER|ENV|VAR|FIELD|URL|HOST|MODE|TYPE|LENGTH|LIMIT|TTL)_$"
+    r"|TOKENS_$|^_MAX_|^_KEY_$"
+    r"|_(?:EOS|BOS|PAD|UNK|SEP|MASK|CLS|STOP|START|END|YES|NO)_TOKEN_$"
+    r"|_(?:SORT|PRIMARY|PARTITION|CACHE|ANSWER|LABEL|INPUT|OUTPUT|TEXT|PROMPT|SCORE|ID|PUBLIC)_KEYS?_$"
 )
-_PASSWORD_FIELD = r"(?:password|passwd|passphrase|pwd)"
-_IS = r"\\?[\"']?(?: ?[:=] ?|(?<=[\"']), ?(?=b?\\?[\"']))"  # as in a header, JSON, a repr or a pair
-_QUOTED = r"b?(?P<quote>\\?[\"'])(?P<secret>(?:\\.|(?!(?P=quote))[^\n]){3,}?)(?:(?P=quote)|$)"
+_PATH = re.compile(r"[~.]{0,2}/[\w.-]+(?:/[\w.-]*)*")
+_PART = re.compile(r"[\w+=.~-]+")
 _KEY_LINE = re.compile(r"\s*[A-Za-z0-9+/=]*\s*")
 
-_KEY_SHAPES = (
-    r"th1\.[\w-]+\.\w+\.[\w-]+\.[0-9a-f]+",  # a Tallyhouse token
-    r"(?:sk|xai|pplx|nvapi|glpat|pypi|xox[a-z]|xapp)-[\w-]{16,}",
-    r"(?:[sr]k_(?:live|test)|gh[pousr]|github_pat|hf|gsk|r8|npm|whsec)_(?=\w*[A-Z0-9])\w{16,}",
-    r"(?:AKIA|ASIA)[A-Z0-9]{16}",
-    r"(?:AIza|ya29\.)[\w.-]{30,}",
-    r"eyJ[\w-]{8,}\.[\w-]{8,}\.[\w-]*",  # a JSON Web Token
-)
-_PATTERNS = [
-    re.compile(pattern, re.MULTILINE)
-    for pattern in (
-        rf"(?:(?<![A-Za-z0-9])|(?<=\\[nrt])|(?<=%[0-9A-F]{{2}}))(?P<secret>{'|'.join(_KEY_SHAPES)})",
-        r"-----BEGIN [A-Z ]{0,20}PRIVATE KEY-----(?P<secret>(?s:.*?))(?:-----END|\Z)",
-        _URL_PASSWORD,
-        r"://(?P<secret>[\w.~%-]{20,1024})@",  # a token in place of a user's name
-        rf"(?i)(?:authorization|cookie){_IS}{_QUOTED}",
-        r"(?i)(?:authorization|cookie): ?(?P<secret>[^\r\n]+)",
-        r"(?i)\b(?:bearer|basic) (?=[a-z]*[0-9._~+/=-][\w=])(?P<secret>[\w.~+/=-]{12,})",
-        rf"(?i)(?:{_SECRET_FIELD}|{_PASSWORD_FIELD}){_IS}{_QUOTED}",
-        rf"(?i){_PASSWORD_FIELD}(?:=|: )(?P<secret>[^\s&;\"']+)",
-        r"(?i)(?:api[-_]?key|-token): ?(?P<secret>[^\s\"']{6,})",
-        rf"(?i){_SECRET_FIELD}(?: provided| is)?(?: ?[:=] ?| )(?=[a-z_.+/-]{{0,64}}[0-9])"
-        r"(?P<secret>[\w.~+/=%-]{8,})",
-        rf"(?i)[?&](?:key|sig|auth|[\w-]{{0,32}}{_SECRET_FIELD})=(?P<secret>[^\s&\"']+)",
-    )
-]
-
-_known: set[str] = set()
+# Each known spelling, with the texts that give it away.
+_known: dict[str, tuple[str, ...]] = {}
+_environment: dict[bytes, bytes] = {}  # as it was when it was last learnt from
 
 
 def add_secret(value: str) -> None:
     """Remove this value from all text that leaves the process from now on."""
-    _known.update(_spellings(value))
+    value = value.strip()
+    if len(value) < SHORTEST_CHARS:
+        return
+    raw = os.fsencode(value)
+    escaped = {repr(value)[1:-1], repr(raw)[2:-1], json.dumps(value)[1:-1]}
+    encoded = {quote(raw), quote(raw, safe=""), quote_plus(raw), base64.b64encode(raw).decode().rstrip("=")}
+    _known.update({spelling: (spelling,) for spelling in {value, *escaped, *encoded}})
+    _add_random_parts(value)
 
 
 def remember_environment() -> None:
     """Learn the environment's secrets as they are now. A program may later unset them and still use them."""
-    with suppress(KeyError):  # another thread has just unset a variable; what was learnt before still holds
-        _known.update(_environment_secrets(tuple(os.environ.items())))
+    global _environment
+    current = os.environ._data  # type: ignore[attr-defined]  # reading `environ` costs more than a whole task
+    if current != _environment:
+        variables = current.copy()
+        for name, value in variables.items():
+            _remember_setting(os.fsdecode(name), os.fsdecode(value))
+        _environment = variables
+
+
+def remember_arguments(argv: Sequence[str]) -> None:
+    """Learn the secrets in a command line: `--api-key VALUE`, `--api-key=VALUE` or `API_KEY=VALUE`."""
+    for before, argument in pairwise(argv):
+        name, _, value = argument.partition("=")
+        if re.fullmatch(r"[\w-]+", name):
+            _remember_setting(name, value)
+        if not argument.startswith("--"):
+            _remember_setting(before if re.fullmatch(r"--[\w-]+", before) else "", argument)
 
 
 def redact(text: str, start: int = 0, end: int | None = None) -> str:
     """`text[start:end]`, with a mark in place of each credential that is even partly in it."""
     remember_environment()
-    end = len(text) if end is None else min(end, len(text))
-    offset = max(0, start - _CONTEXT_CHARS)
-    pieces: list[str] = []
-    at = start
-    for first, last in sorted(_spans(text[offset : end + _CONTEXT_CHARS])):
-        first, last = first + offset, last + offset
-        if first >= end or last <= at:
-            continue
-        if first > at or not pieces:
-            pieces += [text[at:first], MARK]
-        at = last
-    return "".join(pieces) + text[at:end]
+    return without_credentials(text, start, end, also=_known_spans)
 
 
 def redact_lines(lines: Iterable[str]) -> Iterator[str]:
@@ -102,38 +91,56 @@ def redact_lines(lines: Iterable[str]) -> Iterator[str]:
         yield redact(body) + line[len(body) :]
 
 
-def _spans(text: str) -> Iterator[tuple[int, int]]:
-    for secret in _known.copy():  # other threads add to it
-        at = text.find(secret)
-        while at >= 0:
-            yield at, at + len(secret)
-            at = text.find(secret, at + len(secret))
-    for pattern in _PATTERNS:
-        for match in pattern.finditer(text):
-            yield match.span("secret")
+def safe_to_refuse(blob: bytes) -> bytes:
+    """An encoded value, marked as private if it holds a credential that the leader could not find."""
+    if not SHORTEST_CHARS < len(blob) <= SEARCHED_BYTES:
+        return blob
+    remember_environment()
+    text = blob.decode(errors="replace")
+    if not (spans := list(_known_spans(text))):
+        return blob
+    found_by_shape = {at for span in key_spans(text) for at in range(*span)}
+    return blob if all(found_by_shape.issuperset(range(*span)) for span in spans) else marked_private(blob)
 
 
-@lru_cache(maxsize=1)
-def _environment_secrets(variables: Iterable[tuple[str, str]]) -> set[str]:
-    secrets: set[str] = set()
-    for name, value in variables:
-        if _SECRET_VARIABLE.search(name) and not (name.upper().endswith("TOKENS") and value.isdigit()):
-            secrets |= _spellings(value)
-        for password in re.findall(_URL_PASSWORD, value):
-            secrets |= _spellings(unquote(password))
-    return secrets
+def _remember_setting(name: str, value: str) -> None:
+    """A name such as JUDGE_KEY is believed. One such as TOKEN_FOR_JUDGE needs a value that looks random."""
+    words = f"_{re.sub(r'[^A-Z0-9]+', '_', name.upper()).strip('_')}_"
+    is_path = bool(_PATH.fullmatch(value)) and (not looks_random(value) or os.path.exists(value))
+    if _NAMES_SECRET.search(words) and not _NAMES_SETTING.search(words) and not is_path:
+        add_secret(value)
+    elif _HINTS_AT_SECRET.search(words) and not is_path:
+        if looks_random(value) and not re.search(r"://|\s", value):
+            add_secret(value)
+        _add_random_parts(value)
+    for password in re.findall(URL_PASSWORD, value):
+        add_secret(unquote(password))
 
 
-def _spellings(value: str) -> set[str]:
-    """The forms in which libraries quote a value, and its long parts."""
-    value = value.strip()
-    if len(value) < SHORTEST_CHARS:
-        return set()
-    raw = os.fsencode(value)
-    escaped = {repr(value)[1:-1], repr(raw)[2:-1], json.dumps(value)[1:-1]}
-    encoded = {quote(raw), quote(raw, safe=""), quote_plus(raw), base64.b64encode(raw).decode().rstrip("=")}
-    parts = {part for part in re.split(r"[\s,;:\"']+", value) if len(part) >= _SHORTEST_PART_CHARS}
-    return {value} | escaped | encoded | parts
+def _add_random_parts(value: str) -> None:
+    for part in _PART.findall(value):
+        if len(part) >= _SHORTEST_PART_CHARS and looks_random(part):
+            _known[part] = (part, *filter(looks_random, [part[:_END_CHARS], part[-_END_CHARS:]]))
+
+
+def _known_spans(text: str) -> Iterator[tuple[int, int]]:
+    for secret, clues in _known.copy().items():  # other threads add to it
+        for clue in clues:
+            at = text.find(clue)
+            while at >= 0:
+                yield _stretch_around(text, at, secret, secret.index(clue))
+                at = text.find(clue, at + len(clue))
+
+
+def _stretch_around(text: str, at: int, secret: str, offset: int) -> tuple[int, int]:
+    """As much of the text as is the secret's, given that `text[at]` is `secret[offset]`."""
+    before = _common_chars(text[max(0, at - offset) : at][::-1], secret[:offset][::-1])
+    after = _common_chars(text[at : at + len(secret) - offset], secret[offset:])
+    return at - before, at + after
+
+
+def _common_chars(one: str, other: str) -> int:
+    return sum(takewhile(bool, map(str.__eq__, one, other)))
 
 
 remember_environment()

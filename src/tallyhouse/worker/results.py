@@ -11,7 +11,7 @@ from tallyhouse import limits, values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import ROW_BYTES
-from tallyhouse.worker.redaction import redact
+from tallyhouse.worker.redaction import redact, safe_to_refuse
 from tallyhouse.worker.task import Abstain, Retry, Task
 
 Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
@@ -31,12 +31,12 @@ _pack = msgspec.msgpack.Encoder().encode
 def of_value(value: object) -> Result:
     """What a handler returned. A value that cannot be sent becomes an error that says why."""
     try:
-        result = values.split(value)
-        if result[2] is not None:
-            limits.check_size("the result", len(result[2]), limits.VALUE_BYTES)
+        kind, word, blob = values.split(value)
+        if blob is not None:
+            limits.check_size("the result", len(blob), limits.VALUE_BYTES)
     except Exception as error:  # encoding runs the methods of a user's subclasses
         return of_text(wire.ERROR, f"{type(error).__name__}: {error}")
-    return result
+    return kind, word, blob and safe_to_refuse(blob)
 
 
 def of_exception(error: BaseException) -> Result:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate
+from tallyhouse.aggregates.credentials import LEADER_CONTEXT_CHARS, without_credentials
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading import _verdicts
 from tallyhouse.rounds.leading.allowance import Allowance, Stopwatch
@@ -66,12 +67,18 @@ def _error_samples(machine: Machine, failures: list[tuple[int, int, bytes]]) -> 
         if len(held) >= ERROR_SAMPLES:
             continue
         if code in (Code.HANDLER_ERROR, Code.ABSTAINED):
-            text = blob[-limits.ERROR_BYTES :].decode(errors="replace")
+            text = _end_of_error(blob)
         else:
             text = f"{Code(code).reason}: the handler returned {round_.spec.aggregate.describe_refused(blob)}"
         if text not in held:
             errors.setdefault(key, []).append(text)
     return errors
+
+
+def _end_of_error(blob: bytes) -> str:
+    """A worker in another language may send any length, and may leave credentials in."""
+    before = blob[-limits.ERROR_BYTES - LEADER_CONTEXT_CHARS : -limits.ERROR_BYTES].decode(errors="replace")
+    return without_credentials(before + blob[-limits.ERROR_BYTES :].decode(errors="replace"), len(before))
 
 
 def fault_in(aggregate: Aggregate, blob: bytes) -> int:
