@@ -90,6 +90,29 @@ def test_a_vote_closes_once_the_missing_seats_cannot_change_it():
     assert [seal.closed_by for seal in bench.seals] == ["decided"]
 
 
+@pytest.mark.parametrize(
+    ("settings", "waits"), [({}, True), ({"close": "quorum"}, False), ({"every": 0.04}, False)]
+)
+def test_a_vote_that_is_its_inputs_only_chance_waits_for_seats_that_could_turn_it(settings, waits):
+    bench = asked(aggregate=Vote(), **settings)
+    bench.send(1, range(5), "yes")
+    bench.send(1, range(5, 8), "no")
+    assert bool(bench.seals) != waits
+    bench.send(1, [8], "yes")
+    assert [(seal.fresh, seal.closed_by) for seal in bench.seals] == [(9 if waits else 8, "quorum")]
+
+
+def test_a_close_vote_waits_only_for_owed_seats_and_only_until_its_deadline():
+    lost, slow = asked(aggregate=Vote()), asked(aggregate=Vote())
+    for bench in lost, slow:
+        bench.send(1, range(5), "yes")
+        bench.send(1, range(5, 8), "no")
+    lost.lose(1, [9])
+    assert [(seal.closed_by, seal.owed) for seal in lost.seals] == [("quorum", 1)]
+    slow.run(2)
+    assert [(seal.closed_by, seal.status) for seal in slow.seals] == [("deadline", "complete")]
+
+
 def test_closing_a_job_lets_its_open_round_seal_with_what_it_confirmed():
     bench = asked()
     assert bench.send(1, range(5)) == [1] * 5

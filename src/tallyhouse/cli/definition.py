@@ -25,7 +25,7 @@ _HELP = {
     "late": "Which rounds late work may join.",
     "late_window": "Seconds past its round's deadline that late work is taken.",
     "late_share": "Late work in a round, as a share of the fan-out.",
-    "close": "What closes a round.",
+    "close": "What closes a round. auto is its quorum, but a vote with no period also waits for its winner.",
     "grace": "Seconds that a round stays open once it has its quorum.",
     "keep": "Seconds to keep seals. Default: until the job is deleted.",
     "keep_contributors": "Seconds to keep contributor lists.",

@@ -25,7 +25,7 @@ class Settings(TypedDict, total=False):
     late: Literal["auto", "carry", "refuse"]
     late_window: float
     late_share: float
-    close: Literal["quorum", "deadline", "decided"]
+    close: Literal["auto", "quorum", "deadline", "decided"]
     grace: float
     keep: float | None
     keep_contributors: float

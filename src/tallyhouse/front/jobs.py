@@ -31,7 +31,7 @@ class Jobs:
         for _ in range(TRIES):
             job: Listing = await self._router.leader(CATALOG, call, Listing, since)
             if info := await self._reach(job, call, since):
-                if call.spec is not None and call.spec not in (job.spec, info.spec):
+                if call.spec is not None and not call.spec.attaches_to(job.spec, info.spec):
                     raise Conflict(
                         f"job {call.name!r} exists with another definition: "
                         f"{info.spec.differences(call.spec)}. Change it, or use another name"

@@ -6,6 +6,7 @@ from functools import lru_cache
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Aggregate
@@ -13,6 +14,7 @@ from tallyhouse.errors import Invalid
 
 DAY = 86_400.0
 ANY_VERSION = "*"
+UNDECIDED = ""  # in place of a version that the leader has yet to choose
 
 
 class Need(Struct, frozen=True, array_like=True):
@@ -41,7 +43,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     late: Literal["auto", "carry", "refuse"] = "auto"
     late_window: float = 30.0  # past the origin's deadline
     late_share: float = 1.0  # of the fan-out, for each round
-    close: Literal["quorum", "deadline", "decided"] = "quorum"
+    close: Literal["auto", "quorum", "deadline", "decided"] = "auto"
     grace: float = 0.0  # how long a round stays open once it has its quorum
     keep: float | None = None  # seals; None keeps them until the job is deleted
     keep_contributors: float = DAY
@@ -82,6 +84,30 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     def quorum_count(self, base: int) -> int:
         return max(self.floor_count, share_of(self.quorum, base))
+
+    @property
+    def waits_for_winner(self) -> bool:
+        """Whether a round with its quorum stays open while its owed seats could change a vote's winner."""
+        return self.close == "auto" and self.every is None and self.aggregate.votes
+
+    def attaches_to(self, first: "JobSpec", current: "JobSpec") -> bool:
+        """Whether a driver with this definition may use a job that began as `first`.
+
+        The first definition attaches after an update too, unless it would get other judges than it names.
+        """
+        if self._describes(current):
+            return True
+        has_version = self.version in (None, current.version)
+        has_tags = self.need.tags in ((), current.need.tags)
+        return self._describes(first) and has_version and has_tags
+
+    def _describes(self, stored: "JobSpec") -> bool:
+        """A job keeps `close="quorum"`, which was once the default, when a driver names no rule."""
+        rules = self.close, stored.close
+        same_rule = rules == ("auto", "quorum") or (
+            rules == ("quorum", "auto") and not stored.waits_for_winner
+        )
+        return (replace(self, close=stored.close) if same_rule else self) == stored
 
     def differences(self, other: "JobSpec") -> str:
         pairs = ((name, getattr(self, name), getattr(other, name)) for name in self.__struct_fields__)

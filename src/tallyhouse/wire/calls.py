@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
-from tallyhouse.model.job import JobSpec
+from tallyhouse.model.job import UNDECIDED, JobSpec
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
 
@@ -45,6 +45,7 @@ class Submit(JobCall, kw_only=True, omit_defaults=True):
     request: bytes  # unique, and the same in each retry
     key: str | None = None
     after: int | None = None  # for a new key: Conflict unless this is the job's highest round so far
+    version: str | None = UNDECIDED  # of the workers that must answer it
     retry: bool = False  # also ask again if the key's latest round was short,
     instead_of: int = 0  # or if it is this one
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor

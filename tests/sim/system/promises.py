@@ -120,6 +120,8 @@ def late_work(seen):
             same = len(asked) == 1 and origin.key is seal.key is None and origin.version == seal.version
             if work.origin > number or spec.late == "refuse" or (spec.late == "auto" and not same):
                 yield f"{work} joined round {number} against the policy {spec.late}"
+            if origin.version != seal.version:
+                yield f"{work} of version {origin.version} joined round {number} of version {seal.version}"
             sent_at = seen.sent[work].at
             if sent_at > due + spec.late_window + SLACK_S and seen.calm(due - seal.deadline, sent_at):
                 yield f"{work} was too old for round {number}"
@@ -141,12 +143,19 @@ def _is_just(seen, work, reason, at, counted):
     return {
         "too_old": True,  # its time is held to promise 7
         "late_refused": spec.late == "refuse",
-        "other_question": spec.late == "auto",
+        "other_question": spec.late == "auto" or (spec.late == "carry" and _changed_version(seen, work)),
         "late_share": spec.late != "refuse",
         "job_closed": at > plan.ended_at,
         "seat_taken": plan.deleted or any(other.seat == work.seat for other in rivals),
         "second_seat": plan.deleted or any(other.worker == work.worker for other in rivals),
     }.get(reason, False)  # fmt: skip
+
+
+def _changed_version(seen, work):
+    """Whether a round after its origin used another version, or may have and cannot be read."""
+    plan, version = seen.jobs[work.job], seen.workers[work.worker].version
+    later = [seen.seal(job, n).version for job, n in seen.seals if job == work.job and n > work.origin]
+    return plan.spec.version is None and (plan.deleted or any(other != version for other in later))
 
 
 def _is_readable(seen, job, number):

@@ -1,4 +1,4 @@
-"""A running count of a round's votes, for a job that closes a round once it is decided."""
+"""A running count of a round's votes, for a job whose rounds close by whether the winner is decided."""
 
 from collections import Counter
 from collections.abc import Generator

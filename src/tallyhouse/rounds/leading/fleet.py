@@ -1,12 +1,15 @@
 """The workers behind all of a leader's gateways, and which version of them a round should use."""
 
 import random
+from collections import Counter
 
-from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY
 from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.setbacks import Setbacks
+from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import UNDECIDED, Job
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import Supply, round_key
 
 
@@ -15,6 +18,7 @@ class Fleet:
 
     def __init__(self, machine: Machine, sessions: Sessions, rng: random.Random) -> None:
         self._machine, self._sessions, self._rng = machine, sessions, rng
+        self.setbacks = Setbacks(machine.jobs)
         self._totals: dict[Need, Supply] = {}
         self._versions: dict[Need, list[Need]] | None = None
 
@@ -52,13 +56,18 @@ class Fleet:
     def choices(self, job: Job, spec: JobSpec) -> list[Need]:
         """What the workers of the job's next round may have, the best first.
 
-        A job that names no version takes one with enough workers. It keeps to its last round's while that
-        has room, so that late work can join, and is otherwise spread over versions by their free workers.
+        An input may be bound to a version. Otherwise a job that names none keeps to its last round's while
+        that has room, so that late work can join, and is spread over sound versions by their free workers.
         """
+        if (bound := _bound_version(job, 0)) != UNDECIDED:
+            return [spec.need.at(bound)]
+        return self.free_choices(job, spec)
+
+    def free_choices(self, job: Job, spec: JobSpec) -> list[Need]:
+        """As `choices`, for a round whose input is bound to no version."""
         needs = self._needs_of(spec)
         if len(needs) <= 1:
             return needs or [spec.need.at(UNDECIDED)]
-        enough = min(spec.fanout, max(self.total(need).able for need in needs))
         last = self._machine.rounds.get(round_key(job.id, job.opened))
 
         def merit(need: Need) -> tuple[bool, float]:
@@ -66,7 +75,35 @@ class Fleet:
             stays = last is not None and last.version == need.version and free >= spec.fanout
             return stays, self._rng.random() ** (1 / (free + 1))
 
-        return sorted((need for need in needs if self.total(need).able >= enough), key=merit, reverse=True)
+        return sorted(self.sound(job, spec), key=merit, reverse=True)
+
+    def sound(self, job: Job, spec: JobSpec) -> list[Need]:
+        """The versions with enough workers, of those that reach the floor and are not failing the job."""
+        able = {need: self.total(need).able for need in self._needs_of(spec)}
+        viable = [need for need in able if able[need] >= spec.floor_count] or list(able)
+        working = self.setbacks.least_failing(job.id, viable, self._machine.clock)
+        enough = min(spec.fanout, max((able[need] for need in working), default=0))
+        return [need for need in working if able[need] >= enough]
+
+    def is_sure_choice(self, job: Job, version: str | None) -> bool:
+        """Whether `choices` suits an input for this version that is not yet in the job's queue."""
+        if version == UNDECIDED or job.spec.version is not None:
+            return True
+        return [need.version for need in self.free_choices(job, job.spec)] == [version]
+
+    def while_fitting(self, opens: list[Open]) -> list[Open]:
+        """`choices` goes by the head of a job's queue, so an input for another version waits to get there."""
+        fitting: list[Open] = []
+        places: Counter[int] = Counter()
+        stopped: set[int] = set()
+        for opening in opens:
+            job = self._machine.jobs[opening.job]
+            if _bound_version(job, places[job.id]) != _bound_version(job, 0):
+                stopped.add(job.id)
+            if job.id not in stopped:
+                fitting.append(opening)
+                places[job.id] += 1
+        return fitting
 
     def _needs_of(self, spec: JobSpec) -> list[Need]:
         if spec.version is not None:
@@ -77,3 +114,8 @@ class Fleet:
                 if need.version != ANY_VERSION:
                     self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
         return self._versions.get(spec.need, [])
+
+
+def _bound_version(job: Job, place: int) -> str | None:
+    """Of the input at this place in its queue. The job's own version overrides any."""
+    return job.queue[place].version if job.spec.version is None and place < len(job.queue) else UNDECIDED

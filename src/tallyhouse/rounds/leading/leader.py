@@ -283,7 +283,7 @@ class Leader:
             self._start_periodic(job, entry)
         if self._admission.has_jobs or self._commands:
             self._admission.begin(self._tending.demand())
-            entry.opens += self._admission.open_queued(clock)
+            entry.opens += self.fleet.while_fitting(self._admission.open_queued(clock))
 
     def _start_periodic(self, job: Job, entry: Entry) -> None:
         clock = entry.clock
@@ -327,7 +327,8 @@ class Leader:
             if not isinstance(command, CheckedSubmit):
                 changed.add(command.job)
             elif command.call.job not in changed and (job := self._machine.jobs.get(command.call.job)):
-                command.opening = self._admission.open_at_once(job, entry.clock)
+                may_open = self.fleet.is_sure_choice(job, command.call.version)
+                command.opening = self._admission.open_at_once(job, entry.clock) if may_open else None
             entry.commands.append(command)
             pending.replies.append(reply)
             size += len((command.call if isinstance(command, CheckedSubmit) else command).input or b"")

@@ -16,14 +16,25 @@ from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import Sealed, job_of
 
 
+def seats_that_may_vote(open_round: OpenRound, labels: Labels) -> int | None:
+    """The seats against which its votes must be decided, or None if no count of them could close it now."""
+    spec, fresh = open_round.round.spec, labels.fresh.bit_count()
+    if spec.close == "decided" and fresh >= spec.floor_count:
+        return spec.fanout - fresh
+    if spec.waits_for_winner and labels.owed and fresh >= quorum_of(open_round, labels):
+        return labels.owed.bit_count()
+    return None
+
+
 def why_close(open_round: OpenRound, labels: Labels, clock: float, is_decided: bool) -> ClosedBy | None:
+    """`is_decided` says that `seats_that_may_vote` could change no winner."""
     round_ = open_round.round
     spec = round_.spec
     if clock >= round_.due:
         return "deadline"
     if spec.close == "deadline":
         return None
-    if is_decided:
+    if spec.close == "decided" and is_decided:
         return "decided"
     if labels.fresh.bit_count() < quorum_of(open_round, labels):
         return "exhausted" if labels.fresh | labels.failed == open_round.seats.seats else None
@@ -31,7 +42,9 @@ def why_close(open_round: OpenRound, labels: Labels, clock: float, is_decided: b
         return None if labels.owed else "quorum"
     if open_round.quorum_at is None:
         open_round.quorum_at = clock
-    return "quorum" if clock >= open_round.quorum_at + spec.grace or not labels.owed else None
+    may_turn = spec.waits_for_winner and not is_decided
+    waits = may_turn or clock < open_round.quorum_at + spec.grace
+    return None if waits and labels.owed else "quorum"
 
 
 def quorum_of(open_round: OpenRound, labels: Labels) -> int:

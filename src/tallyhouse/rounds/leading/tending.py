@@ -123,6 +123,7 @@ class Tending:
         if open_round.need.version == UNDECIDED and is_in_time:
             offers.decide_version(open_round)
         labels = offers.labels(open_round)
+        self._fleet.setbacks.note(round_, labels, clock)
         wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
         needs_workers = labels.waiting or open_round.seats.lacking_workers(labels) or wanted_again
         if needs_workers and self._returners.introduce(open_round, self._machine.sheets[round_.key]):
@@ -159,7 +160,7 @@ class Tending:
             if tries
             else labels
         )
-        is_decided = self._is_decided(open_round, labels, entry)
+        is_decided = self._is_decided(open_round, hoped, entry)
         if is_decided is None:
             self._rounds.look_again(open_round, clock)
             return False
@@ -181,13 +182,13 @@ class Tending:
 
     def _is_decided(self, open_round: OpenRound, labels: Labels, entry: Entry) -> bool | None:
         """Whether its job closes rounds so, and its votes are. None if the count needs another step."""
-        round_, fresh = open_round.round, labels.fresh.bit_count()
-        spec, key = round_.spec, round_.key
-        if spec.close != "decided" or fresh < spec.floor_count or entry.clock >= round_.due:
+        round_, key = open_round.round, open_round.round.key
+        missing = sealing.seats_that_may_vote(open_round, labels)
+        if missing is None or entry.clock >= round_.due:
             return False
         if key not in self._ballots:
             self._ballots[key] = Ballots(round_, self._machine.sheets[key])
-        return self._ballots[key].are_decided(entry.runs, spec.fanout - fresh, self._allowance)
+        return self._ballots[key].are_decided(entry.runs, missing, self._allowance)
 
     def _has_room(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
         """Whether this entry may work on its seal. If not, it goes ahead of those that had a turn."""

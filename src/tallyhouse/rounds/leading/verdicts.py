@@ -9,6 +9,7 @@ from typing import NamedTuple
 from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.aggregates.credentials import LEADER_CONTEXT_CHARS, without_credentials
+from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading import _verdicts
 from tallyhouse.rounds.leading.allowance import Allowance, Stopwatch
@@ -97,8 +98,10 @@ def destination(machine: Machine, origin: Round) -> int:
     if job.sealed == job.opened:
         return Code.JOB_CLOSED if job.ended else Code.WAIT
     target = machine.open[round_key(job.id, job.sealed + 1)]
-    if spec.late == "auto" and target.version == UNDECIDED:
+    if target.version == UNDECIDED:
         return Code.WAIT
+    if target.version not in (origin.version, ANY_VERSION) or target.spec.need.tags != spec.need.tags:
+        return Code.OTHER_QUESTION
     if spec.late == "auto" and target.question != origin.question:
         return Code.OTHER_QUESTION
     return job.sealed + 1

@@ -8,11 +8,11 @@ from msgspec import Struct
 
 from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
+from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.outcome import Code
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
-UNDECIDED = ""  # the version of a round that opened with no worker live, until its seats are dealt
 
 
 class Queued(Struct, array_like=True):
@@ -21,6 +21,7 @@ class Queued(Struct, array_like=True):
     label: bytes  # what a repeated submit is recognised by: its key, or else its request id
     request: bytes = b""  # of the submit that queued it
     input_hash: bytes = b""  # see model.question
+    version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
 
 
 class Job(Struct, array_like=True):
