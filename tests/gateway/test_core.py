@@ -6,7 +6,8 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import Overloaded, ProtocolError, Unauthorized
 from tallyhouse.gateway import connections, rebalancer
-from tallyhouse.gateway.roster import REST_S, STRIKES, ZONES
+from tallyhouse.gateway.benching import REST_S, STRIKES
+from tallyhouse.gateway.roster import ZONES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import bitmaps

@@ -114,7 +114,7 @@ class Bench:
         return records.recall(origin, detail, ledger, self.rows(origin, seats, worker=worker)[0])
 
     def _report(self, **fields):
-        workers, need = self.workers, self.spec.need
+        workers, need = self.workers, self.spec.need.untimed
         supply = Supply(workers, workers, workers, room=tuple(workers * depth for depth in ROOM_DEPTHS))
         fields["supply"] = [(need, supply), (need.at(self.spec.version), supply)]
         fields["rounds"], self._changed = list(self._changed.values()), {}

@@ -67,6 +67,18 @@ def test_an_input_does_not_wait_for_slots_that_hung_tasks_hold():
     assert [counts(seal) for seal in bench.seals] == [{"running": 3}, {"waiting": 3}]
 
 
+def test_an_input_does_not_wait_for_the_deadline_of_a_task_that_is_finished():
+    bench = Bench(deadline=1)
+    bench.job(2, deadline=60)
+    workers = bench.hire("abc", work_s=0, slots=1)
+    bench.submit(job=2)
+    for worker in workers:
+        worker.work_s = None
+    bench.submit(2)
+    bench.run(2.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}, {"running": 3}, {"waiting": 3}]
+
+
 def test_a_waiting_seat_moves_to_a_gateway_that_has_an_idle_worker():
     bench = Bench(input=0, every=1, fanout=1, floor=1.0)
     [hung] = bench.hire("a", slots=1)

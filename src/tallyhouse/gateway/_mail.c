@@ -15,7 +15,7 @@ static PyObject *post(PyObject *module, PyObject *args) {
     REQUIRE(COUNT(workers, uint64_t) == connections && COUNT(boxes, Box) == connections);
     REQUIRE(COUNT(watched, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
     REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result));
-    BUFFER(table); BUFFER(data); BUFFER(redeemed);
+    BUFFER(table); BUFFER(data); BUFFER(good);
     for (size_t at = 0; at < COUNT(results, Result); at++) {
         Result result = AT(results, Result, at);
         uint32_t outcome = AT(outcomes, uint32_t, at);
@@ -23,13 +23,13 @@ static PyObject *post(PyObject *module, PyObject *args) {
         REQUIRE(result.connection < connections);
         if (AT(workers, uint64_t, connection) != result.worker) continue;
         if (AT(watched, int32_t, connection) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
-            append(&redeemed, &connection, sizeof connection);
+            append(&good, &at, sizeof at);
         if (outcome >= WAIT) continue;
         AT(unanswered, int32_t, connection) -= outcome != CANCELLED;
         Outcome row = {result.origin >> 32, result.origin, result.seat, outcome};
         put_in_box(&table, &data, connection, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection), row);
     }
-    return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(redeemed));
+    return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(good));
 }
 
 static PyObject *collect(PyObject *module, PyObject *args) {

@@ -18,7 +18,7 @@ def post(
 ) -> tuple[bytes, bytes, bytes]:
     """Puts final outcomes in the boxes of the workers that are still here, and counts `unanswered` down.
 
-    Returns frames for the boxes that were full, then the watched connections whose result did not fail.
+    Returns frames for the boxes that were full, then the rows of watched workers' results that did not fail.
     """
 
 def collect(connections: Column, boxes: Column, filled: Column, /) -> tuple[bytes, bytes]:

@@ -21,12 +21,12 @@ from tallyhouse.gateway import _holds
 from tallyhouse.gateway.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.fairness import Rank
-from tallyhouse.model.job import DAY
+from tallyhouse.model.job import DAY, Need
 from tallyhouse.model.outcome import BLAMELESS
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import FillSeats, RoundSeats, Terms
+from tallyhouse.wire.mesh import FillSeats, RoundSeats, Terms, job_of
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
@@ -47,6 +47,7 @@ class Assignment:
     key: int
     changed: "dict[int, Assignment]"  # its shard's rounds that are due a report
     terms: Terms | None = None
+    need: Need | None = None  # from its terms, which are dropped at its seal
     zero: float = 0.0  # when the shard's clock began, on ours
     forget_at: float = 0.0  # unless it is known to be open
     due: float = math.inf  # on our clock
@@ -60,7 +61,7 @@ class Assignment:
     returned: Bitmap = 0
     withdrawn: Bitmap = 0
     zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
-    blamed: dict[int, int] = field(default_factory=dict)  # workers that failed seats, and their pardons then
+    blamed: dict[int, int] = field(default_factory=dict)  # for `Benching.strike_failures`
     offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
     gives: list[tuple[float, int]] = field(default_factory=list)  # when tasks were sent, and their first hold
     loose: list[int] = field(default_factory=list)  # connections of workers whose holds have no LIVE lease
@@ -148,7 +149,8 @@ class SeatAssignments:
             round_.offered &= ~bitmaps.unpack(order.void)
             round_.note_change()
         if terms := order.terms:
-            round_.may_close_at = zero + terms.hold
+            round_.need, round_.may_close_at = terms.need, zero + terms.hold
+            self._roster.benching.note_job(job_of(order.key), terms.need, zero + terms.expires)
             round_.note_deadline(zero + terms.start, zero + terms.due)
         if order.answered:
             round_.add_answerers(np.frombuffer(order.answered, "<i8"))
@@ -217,9 +219,8 @@ class SeatAssignments:
         blameless = {who for who, outcome in named if outcome in BLAMELESS}
         for round_, worker, _ in self._end_holds(rows):
             connection = self._roster.connection_of.get(worker)
-            if connection and (round_.key, worker) not in blameless:
-                round_.blamed[worker] = int(self._roster.pardons[connection])
-                self._roster.watched[connection] = 1
+            if connection and round_.need and (round_.key, worker) not in blameless:
+                round_.blamed[connection] = self._roster.benching.note_failure(round_.need, connection)
 
     def note_leases(self, leases: set[int], closing_by: float = math.inf) -> None:
         """These leases' workers have changed. Rounds that should not close by then are passed over."""
@@ -252,14 +253,6 @@ class SeatAssignments:
         rows = true_at(bitmaps.contains(seats, round_.seats))
         rows = rows[self._leases.is_open(round_.leases.take(rows))]
         return connections_of(round_.leases[rows]), round_.seats[rows]
-
-    def culprits(self, round_: Assignment) -> Column:
-        """The connections of workers that failed a seat in it, and have given no good result since."""
-        roster = self._roster
-        here = ((roster.connection_of.get(worker, 0), pardons) for worker, pardons in round_.blamed.items())
-        return np.array(
-            [number for number, pardons in here if number and roster.pardons[number] == pardons], int
-        )
 
     def stop_awaiting_slots(self, round_: Assignment, seats: Bitmap, now: float) -> None:
         """It has sealed, so no input need wait for these seats' workers, unless they have a later task."""
@@ -305,6 +298,7 @@ class SeatAssignments:
         # A worker that has let its seat go, or has a new connection, still counts as seated.
         connections = map(roster.connection_of.get, round_.workers[rows].tolist()) if rows else ()
         round_.loose = [connection for connection in connections if connection]
+        able = roster.unbenched(leases.able, round_.need)
         return RoundSeats(
             key=round_.key,
             fills=round_.fills,
@@ -314,7 +308,7 @@ class SeatAssignments:
             offered=bitmaps.pack(round_.offered),
             returned=bitmaps.pack(round_.returned),
             withdrawn=bitmaps.pack(round_.withdrawn),
-            seated=_holds.count_able(round_.leases, round_.loose, leases.live, leases.able),
+            seated=_holds.count_able(round_.leases, round_.loose, leases.live, able),
             zones={zone: bitmaps.pack(seats) for zone, seats in round_.zones.items()},
         )
 

@@ -45,6 +45,7 @@ class Dispatch:
         self._arrived: list[Assignment] = []  # not yet tried
         self._queue: list[Assignment] = []  # tried, and still waiting; in order of rank
         self._tried = np.zeros(len(roster.worker), bool)  # free workers that no round in the queue can use
+        self._bench_reviews = 0  # that `_tried` takes account of
         self._available = np.zeros(0, bool)
         self._unfinished = False  # the last dispatch left some free workers untried
         self._next = -math.inf
@@ -77,7 +78,11 @@ class Dispatch:
         if not self._queue and now < self.wake_at:
             return
         roster, top = self._roster, slice(self._roster.top)
-        self._available = roster.able(now) & roster.free(top)
+        roster.review_benching(now)
+        if self._bench_reviews != roster.benching.reviews:
+            self._tried[roster.benching.changed_since(self._bench_reviews)] = False
+            self._bench_reviews = roster.benching.reviews
+        self._available = roster.able() & roster.free(top)
         self._available[[connection for connection in backlogged if connection < roster.top]] = False
         self._tried[top] &= self._available
         self._unfinished = bool(self._queue) and bool((self._available & ~self._tried[top]).any())
@@ -95,13 +100,15 @@ class Dispatch:
     def tidy(self, now: float) -> None:
         """Drop the rounds that have sealed, or need no worker, while none has come free."""
         self._queue = [round_ for round_ in self._queue if _keeps_waiting(round_, now)]
+        self._roster.benching.tidy(now)
 
     @property
     def _is_spent(self) -> bool:
         return self._frames >= FRAMES or self._bytes >= SENT_BYTES
 
     def _serve_queue(self, now: float) -> None:
-        freed = self._available & ~self._tried[: self._roster.top]
+        roster = self._roster
+        freed = self._available & ~self._tried[: roster.top]
         unmet: set[Need] = set()  # by any worker that has come free
         still_waiting, served = [], 0
         for round_ in self._queue:
@@ -111,7 +118,7 @@ class Dispatch:
             if not _keeps_waiting(round_, now):
                 continue
             need = _terms(round_).need
-            if need not in unmet and (freed & self._roster.matches(need)).any():
+            if need not in unmet and roster.unbenched(freed & roster.matches(need), need).any():
                 self._offer([round_], now)
                 freed &= self._available
             else:
@@ -136,7 +143,7 @@ class Dispatch:
                     bisect.insort(self._queue, round_, key=_rank)
 
     def _offer(self, stack: list[Assignment], now: float) -> None:
-        roster, need = self._roster, _terms(stack[0]).need
+        roster, need = self._roster, _terms(stack[0]).need.untimed
         turns = roster.next_in_ring(need, self._available)
         given, furthest = [], -1
         for index, round_ in enumerate(stack):
@@ -152,8 +159,9 @@ class Dispatch:
         """The places in `turns` of the first workers that are free, and have had no seat in this round."""
         affordable = max(1, (SENT_BYTES - self._bytes) // max(1, len(_terms(round_).input)) + 1)
         wanted = min(round_.waiting.bit_count(), affordable)
+        available = self._roster.unbenched(self._available, _terms(round_).need)
         for some in turns[: wanted + 16], turns:
-            fit = self._available[some]
+            fit = available[some]
             if len(round_.workers):
                 fit &= ~np.isin(self._roster.worker[some].view("i8"), round_.workers)
             places = true_at(fit)[:wanted]
@@ -175,8 +183,9 @@ class Dispatch:
         round_.add_holds(workers, self._leases.of_connection[connections], seats)
         round_.offered_late |= now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
         round_.note_change()
-        roster.give(connections, round_.zero + terms.due, now)
-        self._available[connections] = roster.free(connections) & (roster.rests_until[connections] <= now)
+        roster.give(connections, terms.need, round_.zero + terms.due, now)
+        roster.review_benching(now)  # a probe is one task
+        self._available[connections] = roster.free(connections)
         self._shares.served(_rank(round_))
         self._bytes += len(connections) * len(terms.input)
         given = np.empty(len(connections), GIVEN)
@@ -236,10 +245,10 @@ def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:
     filling: dict[Need, list[Assignment]] = {}
     for round_ in sorted(rounds, key=_rank):
         terms = _terms(round_)
-        stack = filling.get(terms.need, [])
+        stack = filling.get(terms.need.untimed, [])
         input_bytes = len(terms.input) + sum(len(_terms(other).input) for other in stack)
         if not stack or len(stack) == STACK or input_bytes > STACK_BYTES:
-            stack = filling[terms.need] = []
+            stack = filling[terms.need.untimed] = []
             stacks.append(stack)
         stack.append(round_)
     return stacks

@@ -46,7 +46,7 @@ class _Closed(NamedTuple):
 class Changes(NamedTuple):
     regained: set[int]  # the leases whose seats may have begun to be owed
     lost: set[int]  # or ceased to be
-    leases: set[int]  # those with any change, such as from LIVE to UNSURE, or in `Roster.able`
+    leases: set[int]  # those with any change, such as from LIVE to UNSURE, in `Roster.able`, or on the bench
 
 
 class Leases:
@@ -63,6 +63,7 @@ class Leases:
         self._lapses: list[tuple[float, int]] = []  # a heap of when each will be LOST
         self._just_closed: list[int] = []
         self._excused: list[int] = []  # those of them that this gateway closed
+        self._bench_reviews = 0  # that the last review took account of
         # As of the last review, by connection.
         self._able = np.zeros(size, bool)
         self.live = np.full(size, -1)  # its lease, if that is LIVE
@@ -129,8 +130,12 @@ class Leases:
         roster, top = self._roster, slice(self._roster.top)
         self.graces.expire(now)
         live = np.where(roster.live[top] & ~roster.unsure[top], self.of_connection[top], -1)
-        able = roster.able(now)
+        able = roster.able()
         changed = true_at((live != self.live[top]) | (able != self._able[top]))
+        roster.review_benching(now)
+        if self._bench_reviews != roster.benching.reviews:
+            changed = np.union1d(changed, roster.benching.changed_since(self._bench_reviews))
+            self._bench_reviews = roster.benching.reviews
         ended = self._time_closed_leases(now)
         if not len(changed) and not ended:
             return None

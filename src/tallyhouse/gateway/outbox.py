@@ -55,14 +55,15 @@ class Outbox:
 
     def answer(self, rows: Column, outcomes: Column) -> None:
         """Outcomes that are not final are passed over."""
-        roster = self._roster
-        table, data, redeemed = _mail.post(
-            rows, outcomes, roster.worker, roster.watched, roster.unanswered, self._boxes, self._filled
+        roster, benching = self._roster, self._roster.benching
+        table, data, good = _mail.post(
+            rows, outcomes, roster.worker, benching.watched, roster.unanswered, self._boxes, self._filled
         )
         if table:
             self.writes.append(Spans(table, data))
-        if redeemed:
-            roster.forgive(np.frombuffer(redeemed, np.intp))
+        if good:
+            rows = rows[np.frombuffer(good, np.intp)]
+            benching.note_good_results(rows["connection"], rows["key"] >> 32)
 
     def cancel(self, connections: Column, key: int, seats: Column) -> None:
         rows = np.empty(len(connections), RESULT)

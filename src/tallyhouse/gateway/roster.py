@@ -8,15 +8,13 @@ import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid
+from tallyhouse.gateway.benching import Benching
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need, check_name
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import BENCHED, NO_ANSWER, LiveWorkers
+from tallyhouse.wire.mesh import BENCHED, LiveWorkers
 from tallyhouse.wire.worker import Hello
 
-STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
-REST_TURNS = 10  # a benched worker gets one task in about this many of its turns,
-REST_S = 2.0, 45.0  # but no more and no less often than this
 RESUME_S = 0.5  # from its first frame, in which a worker that reconnects sends the results that it has
 ZONES = 200
 _GOLDEN = (math.sqrt(5) - 1) / 2
@@ -55,16 +53,9 @@ class Roster:
         self.capacity = np.zeros(size, "u2")
         self.given = np.zeros(size, "i8")  # tasks, counting those that it brought
         self.done = np.zeros(size, "u2")  # modulo 65,536
-        self.busy_until = np.zeros(size)  # the last deadline among its tasks
+        self.busy_until = np.zeros(size)  # the last deadline among its tasks since it was last idle
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
-        self.strikes = np.zeros(size, "i4")
-        self.watched = np.zeros(size, "i4")  # not 0 if it has a strike, or a failure that may become one
-        self.pardons = np.zeros(size, "i8")  # counts its good results while it was watched
-        self.rests_until = np.zeros(size)
-        self._struck = np.zeros(size)
-        self._stuck = np.zeros(size, bool)
-        self._rest = np.zeros(size)
-        self.causes: dict[int, str] = {}  # of each benched worker's last strike
+        self.benching = Benching(size)
         self._place = np.zeros(size)
         self._zone_places = [0.0]
         self._ring: Column | None = None
@@ -87,8 +78,7 @@ class Roster:
         self.capacity[connection], self.wants_keys[connection] = hello.slots, hello.keys
         self.given[connection], self.done[connection] = hello.busy, 0
         self.busy_until[connection] = now + CAP_S  # until it says which tasks it has brought
-        for column in self.leaving, self.moving, self.strikes, self.watched, self.rests_until:
-            column[connection] = 0
+        self.leaving[connection] = self.moving[connection] = False
         self._last_pool += 1
         self._pool[connection] = self._pools.setdefault(Kind.of(hello), self._last_pool)
         for handler, version in hello.handlers:
@@ -102,8 +92,8 @@ class Roster:
             if not self.versions[handler]:
                 del self.versions[handler]
         del self.connection_of[int(self.worker[connection])]
-        self.causes.pop(connection, None)
-        for column in self.worker, self.ready, self.live, self.unsure, self._stuck, self.unanswered:
+        self.benching.leave(connection)
+        for column in self.worker, self.ready, self.live, self.unsure, self.unanswered:
             column[connection] = 0
 
     def time_resumptions(self, now: float) -> None:
@@ -118,17 +108,24 @@ class Roster:
         free: Column = self.capacity[connections].view("i2") > self.busy_slots(connections)
         return free
 
-    def able(self, now: float) -> Column:
-        """Who could take a seat once free, up to `top`. A benched worker can only when a probe is due."""
+    def able(self) -> Column:
+        """Who could take a seat once free, unless benched for its round; up to `top`."""
         top = slice(self.top)
         able: Column = self.live[top] & ~(self.leaving[top] | self.unsure[top])
-        if self.causes:
-            probed = (self.rests_until[top] <= now) & self.free(top)
-            able &= (self.strikes[top] < STRIKES) | probed
         return able
 
+    def review_benching(self, now: float) -> None:
+        if self.benching.needs_review:
+            self.benching.review(self.free(slice(self.top)), now)
+
+    def unbenched(self, workers: Column, need: Need | None) -> Column:
+        """Takes from a mask, up to `top`, those benched for the need's rounds, or with None for any."""
+        benched = self.benching.sitting_out(need, self.top)
+        return workers if benched is None else workers & ~benched
+
     def matches(self, need: Need) -> Column:
-        """Who meets the need, up to `top`."""
+        """Who meets the need, benched or not, up to `top`."""
+        need = need.untimed
         if need not in self._matches:
             matches = self._matches[need] = np.zeros(len(self.worker), bool)
             matches[[connection for connection, hello in self.hellos.items() if meets(hello, need)]] = True
@@ -152,34 +149,12 @@ class Roster:
     def pass_turn(self, need: Need, last: int) -> None:
         self._cursors[need] = float(self._place[last])
 
-    def give(self, connections: Column, due: float, now: float) -> None:
+    def give(self, connections: Column, need: Need, due: float, now: float) -> None:
         """Count one more task for each of these workers."""
-        # Rounds stop missing a few hung workers, so each further task of one that is still busy is a strike.
-        if self._stuck[: self.top].any():
-            hung = self._stuck[connections] & (self.busy_slots(connections) != 0)
-            self.strike(connections[hung], NO_ANSWER, now)
+        are_busy = self.busy_slots(connections) != 0
+        self.benching.note_tasks(need, connections, are_busy, now)
         self.given[connections] += 1
-        self.busy_until[connections] = np.maximum(self.busy_until[connections], due)
-        if self.causes:
-            benched = connections[self.strikes[connections] >= STRIKES]
-            self.rests_until[benched] = now + self._rest[benched]
-
-    def strike(self, connections: Column, cause: str, now: float) -> None:
-        self.strikes[connections] += 1
-        self.watched[connections] = 1
-        self._stuck[connections] = cause == NO_ANSWER
-        self._struck[connections[self.strikes[connections] == 1]] = now
-        benched = connections[self.strikes[connections] == STRIKES]
-        self._rest[benched] = np.clip((now - self._struck[benched]) / (STRIKES - 1) * REST_TURNS, *REST_S)
-        self.rests_until[benched] = now + self._rest[benched]
-        self.causes.update(dict.fromkeys(benched.tolist(), cause))
-
-    def forgive(self, connections: Column) -> None:
-        self.strikes[connections] = self.watched[connections] = self._stuck[connections] = 0
-        self.pardons[connections] += 1
-        if self.causes:
-            self.rests_until[connections] = 0
-            self.causes = {number: cause for number, cause in self.causes.items() if self.strikes[number]}
+        self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
 
     def census(self, moving: list[int], counters: dict[str, float], now: float) -> LiveWorkers:
         top = slice(self.top)
@@ -189,7 +164,8 @@ class Roster:
             for which in (live, suspect)
         )
         zones = {zone: (up, down) for zone, up, down in zip(self.zones, *counts, strict=True) if up or down}
-        benched = [(self.hellos[number].name, cause) for number, cause in self.causes.items() if live[number]]
+        causes = self.benching.causes
+        benched = [(self.hellos[number].name, cause) for number, cause in causes.items() if live[number]]
         present = set(np.unique(self._pool[top][self.worker[top] != 0]).tolist())
         self._pools = {kind: number for kind, number in self._pools.items() if number in present}
         numbers, populations = np.unique(self._pool[top][live], return_counts=True)

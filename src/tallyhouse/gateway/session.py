@@ -27,7 +27,6 @@ from tallyhouse.wire.batches import Batch
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LEAD_BEAT_S,
-    NO_ANSWER,
     TICK_S,
     TICK_SLACK_S,
     Report,
@@ -108,7 +107,7 @@ class ShardSession:
         if self.tick is not None:
             self.last_tick = self.tick
         if update.needs is not None:
-            self.needs = update.needs
+            self.needs = list(dict.fromkeys(need.untimed for need in update.needs))
         if update.outcomes:
             self.results.settle(update.outcomes)
         if update.grant:
@@ -207,8 +206,9 @@ class ShardSession:
             connections, seats = self.assignments.holders(round_, bitmaps.unpack(sealed.cancel))
             self._outbox.cancel(connections, sealed.key, seats)
             self._roster.busy_until[connections] = now  # a task that cannot stop is not worth waiting for
-        if sealed.overdue and not round_.offered_late:
+        benching, need = self._roster.benching, round_.need
+        if need and sealed.overdue and not round_.offered_late:
             connections, _ = self.assignments.holders(round_, bitmaps.unpack(sealed.overdue))
-            self._roster.strike(connections, NO_ANSWER, now)
-        if sealed.failure and round_.blamed:
-            self._roster.strike(self.assignments.culprits(round_), sealed.failure, now)
+            benching.strike_overdue(need, connections, now)
+        if need and sealed.failure and round_.blamed:
+            benching.strike_failures(need, round_.blamed, sealed.failure, now)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.gateway.leases import Leases
@@ -22,12 +23,17 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
     free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
     has_slot = free_slots > 0
     room = np.maximum(np.minimum(free_slots, DEEPEST), roster.busy_until[top] < now)
-    live, able = roster.live[top], roster.able(now)
+    live, able = roster.live[top], roster.able()
     unsure = roster.unsure[top] | (roster.moving[top] & live)
 
     def count(need: Need) -> Supply:
+        deadlines = roster.benching.deadlines(need)
+        by_deadline = tuple((deadline, count_within(need.within(deadline))) for deadline in deadlines)
+        return replace(count_within(need), by_deadline=by_deadline)
+
+    def count_within(need: Need) -> Supply:
         matches = roster.matches(need)
-        matching_able, matching_live = matches & able, matches & live
+        matching_able, matching_live = roster.unbenched(matches & able, need), matches & live
         workers_by_room = np.bincount(room[matching_able], minlength=DEEPEST + 1)
         reconnecting = sum(workers for kind, workers in leases.reconnecting.items() if meets(kind, need))
         return Supply(
@@ -45,7 +51,8 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
         supplies[need] = {need: whole}
         versions = _versions(roster, leases, need.handler) if need.version == ANY_VERSION else []
         for version in versions:
-            supplies[need][need.at(version)] = whole if len(versions) == 1 else count(need.at(version))
+            is_whole = len(versions) == 1 and not roster.benching.needs_review
+            supplies[need][need.at(version)] = whole if is_whole else count(need.at(version))
     roster.forget_needs_but({need for by_version in supplies.values() for need in by_version})
     return supplies
 

@@ -23,9 +23,18 @@ class Need(Struct, frozen=True, array_like=True):
     handler: str
     version: str | None
     tags: tuple[str, ...]
+    deadline: float = math.inf  # it must not be benched for missing one this long, or longer
+
+    @property
+    def untimed(self) -> "Need":
+        """Needs that differ only in their deadlines are met by the same workers, and share their slots."""
+        return Need(self.handler, self.version, self.tags)
 
     def at(self, version: str | None) -> "Need":
-        return Need(self.handler, version, self.tags)
+        return Need(self.handler, version, self.tags, self.deadline)
+
+    def within(self, deadline: float) -> "Need":
+        return Need(self.handler, self.version, self.tags, deadline)
 
 
 class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -69,7 +78,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def need(self) -> Need:
         """What the workers of any of its rounds have. A round's own need may name a version."""
-        return Need(self.handler, self.version or ANY_VERSION, tuple(sorted(set(self.needs))))
+        return Need(self.handler, self.version or ANY_VERSION, tuple(sorted(set(self.needs))), self.deadline)
 
     @property
     def worker_needs(self) -> str:

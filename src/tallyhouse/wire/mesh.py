@@ -141,7 +141,7 @@ class RoundSeats(Struct, array_like=True, gc=False):
 
 
 class Supply(Struct, array_like=True, frozen=True, gc=False):
-    """A gateway's workers that meet one need."""
+    """A gateway's workers that meet one untimed need."""
 
     live: int = 0
     able: int = 0  # the live ones that could take a seat once free: not draining, and not benched
@@ -151,6 +151,14 @@ class Supply(Struct, array_like=True, frozen=True, gc=False):
     # tasks past their deadlines counts as having one slot, since no round should wait to start for those.
     room: tuple[int, ...] = (0,) * len(ROOM_DEPTHS)
     given: int = 0  # tasks that the live ones have had, from any shard
+    # For each deadline that some are benched for missing, the shortest first: the supply up to that deadline.
+    by_deadline: "tuple[tuple[float, Supply], ...]" = ()
+
+    def within(self, deadline: float) -> "Supply":
+        for missed, supply in self.by_deadline:
+            if deadline <= missed:
+                return supply
+        return self
 
 
 class Report(Notice):

@@ -82,9 +82,7 @@ class Admission:
         spec = job.spec
         if job.id in self._places or spec.every is not None or not may_start(job) or job.room <= 0:
             return
-        if spec.need not in self._lines:
-            self._lines[spec.need] = _Line()
-        self._join(self._lines[spec.need], job)
+        self._join(self._lines.setdefault(spec.need.untimed, _Line()), job)
 
     def withdraw(self, job_id: int) -> None:
         """For a job whose definition or state has changed. Review it afterwards."""
@@ -92,7 +90,12 @@ class Admission:
         self._restored.discard(job_id)
 
     def begin(self, demand: dict[Need, Demand]) -> None:
-        self._demand, self._opened = demand, 0
+        self._demand, self._opened = {}, 0
+        for need, part in demand.items():
+            whole = self._demand.setdefault(need.untimed, Demand())
+            whole.rounds += part.rounds
+            whole.untried += part.untried
+            whole.blocked += part.blocked
 
     def open_queued(self, clock: float) -> list[Open]:
         for job in [self._jobs[job_id] for job_id in self._restored]:
@@ -113,7 +116,7 @@ class Admission:
     def open_at_once(self, job: Job, clock: float) -> Open | None:
         """For a round that can open in the entry that submits it."""
         spec = job.spec
-        if spec.every is not None or job.state != "running" or spec.need in self._lines:
+        if spec.every is not None or job.state != "running" or spec.need.untimed in self._lines:
             return None
         return None if self._fleet.lacks_floor(job) else self._open(job, _Line(), clock)
 
@@ -153,7 +156,7 @@ class Admission:
         if self._overload.holds_back(job.spec):
             return None
         for need in self._fleet.choices(job, job.spec):
-            supply, demand = self._fleet.total(need), self._demand.setdefault(need, Demand())
+            supply, demand = self._fleet.total(need), self._demand.setdefault(need.untimed, Demand())
             seats = min(job.spec.fanout, supply.able)
             if _may_open(job, seats, supply, demand, line):
                 demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats

@@ -50,7 +50,7 @@ class Fleet:
 
     def is_uncounted(self, spec: JobSpec) -> bool:
         """Whether some gateway has yet to say how many workers it has for a new job."""
-        need = spec.need
+        need = spec.need.untimed
         return any(need not in session.supply for session in self._sessions)
 
     def choices(self, job: Job, spec: JobSpec) -> list[Need]:
@@ -113,7 +113,7 @@ class Fleet:
             for need in dict.fromkeys(need for session in self._sessions for need in session.supply):
                 if need.version != ANY_VERSION:
                     self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
-        return self._versions.get(spec.need, [])
+        return [need.within(spec.deadline) for need in self._versions.get(spec.need.untimed, [])]
 
 
 def _bound_version(job: Job, place: int) -> str | None:

@@ -41,7 +41,7 @@ class Session:
     is_prompt: bool = True
     has_told_all: bool = False  # of the seats that it had when the session began
     opened_at: float | None = None  # since when it has been taking workers
-    supply: dict[Need, Supply] = field(default_factory=dict)
+    supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
     unread_inputs: list[tuple[int, int]] = field(default_factory=list)  # an update's serial, and bytes
@@ -87,7 +87,7 @@ class Session:
             self.granted = 0
         self.zones = report.zones or self.zones
         for need, supply in report.supply:
-            self.promised.pop(need, None)
+            self.promised = {other: seats for other, seats in self.promised.items() if other.untimed != need}
             self.supply[need] = supply
         for need in report.dropped:
             del self.supply[need]
@@ -108,7 +108,7 @@ class Session:
 
     def offers(self, need: Need) -> Supply:
         """The workers of a gateway that is closing are on their way to others."""
-        supply = self.supply.get(need, NO_SUPPLY)
+        supply = self.supply.get(need.untimed, NO_SUPPLY).within(need.deadline)
         return (
             supply if self.opened_at is not None else Supply(supply.live, unsure=supply.able + supply.unsure)
         )
@@ -116,7 +116,8 @@ class Session:
     def idle_workers(self, need: Need) -> int:
         """How many seats of one round it could give out at once, as far as the leader can tell."""
         supply = self.offers(need)
-        idle = max(0, min(supply.free, supply.room[-1] - self.promised.get(need, 0)))
+        promised = sum(seats for other, seats in self.promised.items() if other.untimed == need.untimed)
+        idle = max(0, min(supply.free, supply.room[-1] - promised))
         return math.ceil(idle * self.trust) if self.is_prompt else 0
 
     def can_take_input(self, size: int) -> bool:

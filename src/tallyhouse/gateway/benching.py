@@ -1,0 +1,192 @@
+"""Promise 4: a worker is benched only for work like that which it let down.
+
+Strikes are kept apart for each handler and version, and each has a **reach**: the longest deadline of the
+rounds in which it counts. A missed deadline reaches as far as that deadline, and a failure reaches any. A
+worker is benched for the rounds that STRIKES of its strikes reach, until it gives a good result for that
+handler and version. Meanwhile it gets only a probe now and then.
+
+Dispatch, the supply and each round's report all read the standings of the last `review`, and so agree.
+"""
+
+import math
+
+import numpy as np
+
+from tallyhouse.model.job import Need
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import NO_ANSWER
+
+STRIKES = 4  # seats missed in a row, where others answered, before a worker is benched
+REST_TURNS = 10  # a benched worker gets one task in about this many of its turns,
+REST_S = 2.0, 45.0  # but no more and no less often than this
+REACHES = 8  # that are told apart for one handler and version, since the supply is counted for each
+
+Work = tuple[str, str | None]  # a handler and its version
+
+
+class _Card:
+    """The strikes for one handler and version, as columns indexed by connection number."""
+
+    def __init__(self, size: int) -> None:
+        self.watched = np.zeros(size, bool)  # it has a strike, or a failure that may become one
+        self.watched_since = np.zeros(size, "i8")  # the serial of the watch, which a good result ends
+        self.reaches = np.zeros((size, STRIKES))  # of its furthest strikes, the least first; 0 for none
+        self.missed = np.zeros(size)  # the longest deadline that it has missed since it last answered
+        self.first_struck = np.zeros(size)
+        self.rest_s = np.zeros(size)
+        self.rests_until = np.zeros(size)
+        self.causes: dict[int, str] = {}  # of the strike that benched each worker
+        self.sits_out = np.zeros(size)  # rounds with deadlines up to this, as of the last review
+        self.deadlines: list[float] = []  # the values in that column, but for 0
+
+    def strike(self, connections: Column, reach: float, cause: str, now: float) -> None:
+        reaches = self.reaches[connections]
+        self.first_struck[connections[reaches[:, -1] == 0]] = now
+        was_benched = reaches[:, 0] > 0
+        reaches[:, 0] = np.maximum(reaches[:, 0], reach)
+        reaches.sort(axis=1)
+        self.reaches[connections] = reaches
+        self.missed[connections] = np.maximum(self.missed[connections], reach) if cause == NO_ANSWER else 0
+        benched = connections[(reaches[:, 0] > 0) & ~was_benched]
+        turn_s = (now - self.first_struck[benched]) / (STRIKES - 1)
+        self.rest_s[benched] = np.clip(turn_s * REST_TURNS, *REST_S)
+        self.rests_until[benched] = now + self.rest_s[benched]
+        self.causes.update(dict.fromkeys(benched.tolist(), cause))
+
+    def clear(self, connections: Column) -> None:
+        for column in self.watched, self.watched_since, self.reaches, self.missed:
+            column[connections] = 0
+        if self.causes:
+            for connection in connections.tolist():
+                self.causes.pop(connection, None)
+
+    def review(self, free: Column, now: float) -> Column:
+        """Returns the connections whose standing has changed."""
+        top = slice(len(free))
+        is_due_a_probe = free & (self.rests_until[top] <= now)
+        sits_out = _coarsen(np.where(is_due_a_probe, 0.0, self.reaches[top, 0]))
+        changed = true_at(sits_out != self.sits_out[top])
+        if len(changed):
+            self.sits_out[top] = sits_out
+            self.deadlines = np.unique(sits_out[sits_out > 0]).tolist()
+        return changed
+
+
+class Benching:
+    """With no strikes it has no cards, and each call returns at once."""
+
+    def __init__(self, size: int) -> None:
+        self.watched = np.zeros(size, "i4")  # on how many cards. Only their good results need be told.
+        self.reviews = 0  # that have changed a standing
+        self._changed_in = np.zeros(size, "i8")  # by connection: the last of those that changed its own
+        self._cards: dict[Work, _Card] = {}
+        self._watches = 0
+        self._jobs: dict[tuple[int, Work], float] = {}  # until when a job's results may be for that work
+
+    @property
+    def causes(self) -> dict[int, str]:
+        """Why each worker is benched, of those that are for any work."""
+        return {number: cause for card in self._cards.values() for number, cause in card.causes.items()}
+
+    def sitting_out(self, need: Need | None, top: int) -> Column | None:
+        """Who is benched for the need's rounds, or with None for any. None if nobody is."""
+        if need is None:
+            columns = [card.sits_out[:top] > 0 for card in self._cards.values() if card.deadlines]
+            return np.logical_or.reduce(columns) if columns else None
+        card = self._cards.get(_work(need))
+        if card and card.deadlines and need.deadline <= card.deadlines[-1]:
+            return card.sits_out[:top] >= need.deadline
+        return None
+
+    def deadlines(self, need: Need) -> list[float]:
+        """Those that some workers are benched for missing, the shortest first."""
+        card = self._cards.get(_work(need))
+        return [deadline for deadline in card.deadlines if deadline < math.inf] if card else []
+
+    def changed_since(self, reviews: int) -> Column:
+        return true_at(self._changed_in > reviews)
+
+    @property
+    def needs_review(self) -> bool:
+        return any(card.causes or card.deadlines for card in self._cards.values())
+
+    def review(self, free: Column, now: float) -> None:
+        """`free` says who has a free slot, without which a worker that is due a probe still sits out."""
+        for card in self._cards.values():
+            if (card.causes or card.deadlines) and len(changed := card.review(free, now)):
+                self.reviews += 1
+                self._changed_in[changed] = self.reviews
+
+    def note_job(self, job: int, need: Need, expires: float) -> None:
+        """A result names only its job, and may come long after its round is forgotten."""
+        self._jobs[job, _work(need)] = max(expires, self._jobs.get((job, _work(need)), expires))
+
+    def note_tasks(self, need: Need, connections: Column, are_busy: Column, now: float) -> None:
+        """Rounds stop missing a few hung workers, so a further task for one still busy is a strike."""
+        card = self._cards.get(_work(need))
+        if card is None:
+            return
+        hung = connections[are_busy & (card.missed[connections] >= need.deadline)]
+        if len(hung):
+            card.strike(hung, need.deadline, NO_ANSWER, now)
+        probed = connections[card.reaches[connections, 0] >= need.deadline]
+        card.rests_until[probed] = now + card.rest_s[probed]
+
+    def note_failure(self, need: Need, connection: int) -> int:
+        """It becomes a strike at the seal, if others could answer. Returns what `strike_failures` needs."""
+        return int(self._watch(need, np.array([connection])).watched_since[connection])
+
+    def strike_failures(self, need: Need, watches: dict[int, int], cause: str, now: float) -> None:
+        """By connection, what `note_failure` returned. Those with a good result since are let off."""
+        if card := self._cards.get(_work(need)):
+            culprits = [number for number, watch in watches.items() if card.watched_since[number] == watch]
+            card.strike(np.array(culprits, int), math.inf, cause, now)
+
+    def strike_overdue(self, need: Need, connections: Column, now: float) -> None:
+        if len(connections):
+            self._watch(need, connections).strike(connections, need.deadline, NO_ANSWER, now)
+
+    def note_good_results(self, connections: Column, jobs: Column) -> None:
+        results = list(zip(connections.tolist(), jobs.tolist(), strict=True))
+        for work, card in self._cards.items():
+            if redeemed := {connection for connection, job in results if (job, work) in self._jobs}:
+                self._clear(card, np.array(sorted(redeemed)))
+
+    def leave(self, connection: int) -> None:
+        if self.watched[connection]:
+            for card in self._cards.values():
+                self._clear(card, np.array([connection]))
+
+    def tidy(self, now: float) -> None:
+        self._jobs = {key: expires for key, expires in self._jobs.items() if expires > now}
+        self._cards = {
+            work: card for work, card in self._cards.items() if card.deadlines or card.watched.any()
+        }
+
+    def _watch(self, need: Need, connections: Column) -> _Card:
+        if _work(need) not in self._cards:
+            self._cards[_work(need)] = _Card(len(self.watched))
+        card = self._cards[_work(need)]
+        new = connections[~card.watched[connections]]
+        self._watches += 1
+        card.watched[new], card.watched_since[new] = True, self._watches
+        self.watched[new] += 1
+        return card
+
+    def _clear(self, card: _Card, connections: Column) -> None:
+        self.watched[connections] -= card.watched[connections]
+        card.clear(connections)
+
+
+def _work(need: Need) -> Work:
+    return need.handler, need.version
+
+
+def _coarsen(reaches: Column) -> Column:
+    """Round them down to REACHES values besides 0. That benches nobody for more than it has earned."""
+    values = np.unique(reaches[reaches > 0])
+    if len(values) <= REACHES:
+        return reaches
+    kept = np.concatenate(([0.0], values[np.linspace(0, len(values) - 1, REACHES).astype(int)]))
+    rounded: Column = kept[np.searchsorted(kept, reaches, "right") - 1]
+    return rounded

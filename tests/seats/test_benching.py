@@ -1,0 +1,130 @@
+"""A worker is benched only for work like that which it let down, and is a candidate for any other."""
+
+import numpy as np
+import pytest
+
+from tallyhouse.gateway.benching import REACHES, STRIKES, Benching
+from tallyhouse.model.job import Need
+from tallyhouse.wire.frames import PROTOCOL
+from tallyhouse.wire.worker import Hello
+from tests.seats.bench import FAIL, Bench, Worker
+
+HANDLERS = [("h", "1"), ("h", "2"), ("other", "1")]
+
+
+def hire(bench, nodes, work_s):
+    for node in nodes:
+        name = f"w{len(bench.workers) + 1}"
+        hello = Hello(protocol=PROTOCOL, token="", name=name, handlers=HANDLERS, slots=8)
+        bench.workers.append(Worker(bench, name, work_s, 1, hello))
+        bench.workers[-1].connect(node)
+    bench.run(0.05)
+    return bench.workers[-len(nodes) :]
+
+
+def benched(bench):
+    return dict(pair for node in bench.nodes.values() for pair in node.gateway.census(bench.now).benched)
+
+
+def ask(bench, job, seconds=0.6):
+    before = len(bench.seals)
+    bench.submit(job=job)
+    bench.run(seconds)
+    [seal] = bench.seals[before:]
+    return seal
+
+
+def with_slow_workers_benched(**second_job):
+    """Job 1 has a deadline of 0.5 s, which the workers of one gateway and one of another cannot meet."""
+    bench = Bench(version="1", fanout=6, deadline=0.5, late="refuse")
+    bench.job(2, **{"version": "1", "fanout": 6} | second_job)
+    hire(bench, "aab", 0)
+    slow = hire(bench, "bcc", 1)
+    for _ in range(STRIKES):
+        ask(bench, 1)
+    assert benched(bench) == {worker.name: "no_answer" for worker in slow}
+    return bench
+
+
+def with_a_failing_worker_benched(**second_job):
+    bench = Bench(version="1", fanout=4)
+    bench.job(2, **{"version": "1", "fanout": 4} | second_job)
+    *_, failing = hire(bench, "abcc", 0)
+    failing.value = FAIL
+    for _ in range(STRIKES):
+        ask(bench, 1, 0.1)
+    assert benched(bench) == {failing.name: "handler_error"}
+    return bench, failing
+
+
+@pytest.mark.parametrize("deadline", [0.51, 30])
+def test_a_missed_deadline_does_not_count_in_a_round_with_a_longer_one(deadline):
+    bench = with_slow_workers_benched(deadline=deadline)
+    seal = ask(bench, 2, 1.2)
+    assert (seal.fresh, seal.status) == ((6, "complete") if deadline > 1 else (3, "partial"))
+    assert not seal.unoffered
+
+
+@pytest.mark.parametrize("deadline", [0.4, 0.5])
+def test_it_counts_in_any_job_s_round_whose_deadline_is_no_longer(deadline):
+    seal = ask(with_slow_workers_benched(deadline=deadline), 2, 0.1)
+    assert (seal.fresh, seal.unoffered, seal.status) == (3, 3, "complete")
+
+
+def test_it_does_not_count_for_another_handler():
+    seal = ask(with_slow_workers_benched(handler="other", deadline=0.5), 2)
+    assert (seal.fresh, seal.unoffered, seal.status) == (3, 0, "partial")
+
+
+def test_a_seat_waits_for_a_busy_worker_that_is_benched_for_other_work():
+    bench = with_slow_workers_benched(deadline=30)
+    bench.job(3, handler="other", version="1", fanout=6, deadline=30, priority=5)
+    bench.submit(8, job=3)
+    bench.submit(job=2)
+    bench.run(3)
+    assert [(seal.fresh, seal.unoffered) for seal in bench.seals[STRIKES:]] == [(6, 0)] * 9
+
+
+def test_a_holder_that_is_benched_meanwhile_is_still_not_taken_for_a_spare_worker():
+    bench = Bench(version="1", fanout=4, deadline=0.5)
+    bench.job(2, version="1", fanout=5, deadline=30)
+    hire(bench, "abc", 0)
+    hire(bench, "c", 20)
+    bench.submit(job=2)
+    for _ in range(STRIKES):
+        ask(bench, 1)
+    assert benched(bench) and bench.labels(job=2) == {"fresh": 3, "running": 1, "unoffered": 1}
+
+
+@pytest.mark.parametrize("other", [{"handler": "other"}, {"version": "2"}])
+def test_failures_count_only_against_their_handler_and_version(other):
+    bench, failing = with_a_failing_worker_benched(**other)
+    failing.value = 1
+    assert ask(bench, 2, 0.1).fresh == 4
+    assert ask(bench, 1, 0.1).unoffered == 1, "good work of another kind does not end the benching"
+
+
+def test_failures_count_in_any_job_with_that_handler_and_version():
+    bench, failing = with_a_failing_worker_benched(deadline=3600)
+    failing.value = 1
+    assert ask(bench, 2, 0.1).unoffered == 1
+    bench.run(10)
+    assert (ask(bench, 2, 0.1).fresh, benched(bench)) == (4, {})
+
+
+def test_short_misses_do_not_add_up_to_a_benching_for_a_long_deadline():
+    benching, need, first = Benching(2), Need("h", None, ()), np.array([0])
+    for deadline in 1, 30, 1, 30, 5, 30:
+        benching.strike_overdue(need.within(deadline), first, 0)
+    benching.review(np.ones(2, bool), 0)
+    assert benching.sitting_out(need.within(5), 2).tolist() == [True, False]
+    assert benching.sitting_out(need.within(6), 2) is None
+
+
+def test_many_unlike_deadlines_are_counted_as_few_and_bench_nobody_for_longer_ones():
+    benching, need = Benching(100), Need("h", None, ())
+    for connection in [*range(100)] * STRIKES:
+        benching.strike_overdue(need.within(connection + 1), np.array([connection]), 0)
+    benching.review(np.ones(100, bool), 0)
+    assert len(benching.deadlines(need)) == REACHES and benching.sitting_out(need.within(1), 100).all()
+    assert not any(benching.sitting_out(need.within(short + 1), 100)[:short].any() for short in range(100))
