@@ -261,6 +261,7 @@ class SealedRound:
             one.work.seat
             for one in self.assignments
             if (one.started and not one.second)
+            or one.declined
             or self._may_be_gone(one.work.worker)
             or self._was_cut_off(one)
         )
@@ -268,7 +269,7 @@ class SealedRound:
     @cached_property
     def _surely_spare(self):
         """Matching, unbenched workers that the cluster knew and might not call gone, with no seat here."""
-        seated = {one.work.worker for one in self.assignments if one.started}
+        seated = {one.work.worker for one in self.assignments if one.started or one.declined}
         return [
             worker
             for worker in self._matching()

@@ -158,7 +158,9 @@ def live_count(seen):
     for _, at, node, count, age in seen.counts if seen.steady_clocks else ():
         since = at - LIVE_S
         if count is None:
-            if seen.calm(since, at) and node not in seen.troubled(since, at):
+            # What a gateway reads after one wait may be as old as that, and it is reported through the next.
+            is_too_far_behind = any(2 * trouble.wait_s > LIVE_S for trouble in seen.troubles(since, at))
+            if seen.calm(since, at) and node not in seen.troubled(since, at) and not is_too_far_behind:
                 yield f"a node had no count: {node} at {at:.3f}; {story.of_faults(seen, since, at)[0]}"
             continue
         most = [who for who, times in seen.heard.items() if bisect(times, since) < bisect(times, at)]

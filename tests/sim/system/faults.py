@@ -46,6 +46,7 @@ class Faults(RelayFaults):
             names = [name for name in dir(self) if name.startswith("fault_") and "relay" not in name]
             kinds = self.random.sample(names, self.random.randint(2, len(names)))
             kinds = [name.removeprefix("fault_") for name in kinds] + ["mid_seal"] * self.random.randint(0, 2)
+            kinds += self.world.workload.faults * (1 + len(kinds) // 8)
         if self.world.relays:
             more = self._some(relay_faults.KINDS)
             kinds += more * max(1, len(kinds) // 2 // len(more))
@@ -61,9 +62,9 @@ class Faults(RelayFaults):
             node = self.random.choice(nodes)
             self._images[node].append(node.image())
 
-    def _lasting(self, node, undo, tail_s=0.3, seconds=None, cut=(), harm="loss", overload=False):
+    def _lasting(self, node, undo, tail_s=0.3, seconds=None, harm="loss", **details):
         """Undo a fault after a while. The node counts as troubled until it is whole again."""
-        span = Trouble(node and node.name, "cut" if cut else harm, self.clock.now, cut=cut, overload=overload)
+        span = Trouble(node and node.name, harm, self.clock.now, **details)
         self.seen.trouble.append(span)
         self.active += 1
 
@@ -80,7 +81,7 @@ class Faults(RelayFaults):
             self.clock.after(LOOK_S, look)
 
         seconds = self._duration() if seconds is None else seconds
-        self.world.note(f"    {span.harm} {span.node} for {seconds:.3f} {cut or ''}")
+        self.world.note(f"    {span.harm} {span.node} for {seconds:.3f} {span.cut or ''}")
         self.clock.after(seconds, end)
 
     def _duration(self):
@@ -96,7 +97,9 @@ class Faults(RelayFaults):
     def _block(self, node, pairs, seconds=None):
         self.network.block(pairs)
         seconds = seconds or self._duration()
-        self._lasting(node, lambda: self.network.unblock(pairs), NETWORK_TAIL_S, seconds, tuple(pairs))
+        self._lasting(
+            node, lambda: self.network.unblock(pairs), NETWORK_TAIL_S, seconds, "cut", cut=tuple(pairs)
+        )
 
     def fault_kill(self, node):
         node.kill(parts := self.random.choice([node.parts, REPLICA]))
@@ -105,6 +108,24 @@ class Faults(RelayFaults):
     def fault_kill_gateway(self, node):
         node.kill([part for part in node.parts if part[0] == "gateway"])
         self._lasting(node, node.start)
+
+    def fault_rolling_restart(self, _):
+        """Each node in turn is killed, once the last is whole again."""
+        waiting, step_s = self.random.sample(self.world.nodes, 3), self.random.choice([0.6, 1.4, 1.4])
+
+        def look():
+            if all(node.whole for node in self.world.nodes):
+                node = waiting.pop()
+                node.kill(node.parts)
+                self._lasting(node, node.start, seconds=0.05)
+            self.clock.after(step_s, look if waiting else self._finished)
+
+        if not self.active:
+            self.active += 1
+            look()
+
+    def _finished(self):
+        self.active -= 1
 
     def fault_reboot(self, node):
         node.lose_power()
@@ -164,7 +185,7 @@ class Faults(RelayFaults):
             self.world.note(f"    {parts} wait up to {wait_s}")
             for one in nodes:
                 self._starve(partial(one.hold_up, parts), wait_s, seconds)
-                self._lasting(one, lambda: None, seconds=seconds, harm="lag", overload=True)
+                self._lasting(one, lambda: None, seconds=seconds, harm="lag", overload=True, wait_s=wait_s)
 
     def _starve(self, pause, wait_s, seconds):
         if seconds > 0:
@@ -371,13 +392,39 @@ class Faults(RelayFaults):
         self._lasting(node, lambda: None, seconds=seconds, harm="replica")
 
     def fault_worker_deaths(self, _):
-        self._replace_workers(lambda worker: worker.die(resets=self.random.random() < 0.5))
+        self._replace_workers(self._some(self.world.workers), self._kill_worker)
+
+    def _kill_worker(self, worker):
+        worker.die(resets=self.random.random() < 0.5)
 
     def fault_workers_leave(self, _):
-        self._replace_workers(lambda worker: worker.leave())
+        self._replace_workers(self._some(self.world.workers), lambda worker: worker.leave())
 
-    def _replace_workers(self, end):
-        for worker in self._some(self.world.workers):
+    def fault_hand_back(self, _):
+        """A worker hands a seat back. The next worker to take it dies, and then the leader does."""
+        worker = self.random.choice(self.world.workers)
+
+        def declined(work):
+            worker.on_decline = None
+            if not self.world.closing:
+                self.active += 1
+                self.clock.after(self.random.uniform(0.1, 0.5), kill_holders, work)
+
+        def kill_holders(work):
+            tasks = self.seen.assignments[work.job, work.origin]
+            names = {task.work.worker for task in tasks if task.started and task.work.seat == work.seat}
+            self._replace_workers([one for one in self.world.workers if one.name in names], self._kill_worker)
+            self.clock.after(self.random.uniform(0.3, 1.5), kill_leader)
+
+        def kill_leader():
+            self._finished()
+            for node in [node for node in self.world.nodes if node.leads(1)]:
+                self._crash(node)
+
+        worker.on_decline = declined
+
+    def _replace_workers(self, workers, end):
+        for worker in workers:
             self.world.workers.remove(worker)
             end(worker)
             self.clock.after(self._duration(), self.world.add_worker)

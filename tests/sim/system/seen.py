@@ -38,6 +38,7 @@ class Assignment:
     issued_at: float
     started: bool = False  # it arrived, and the worker took it
     second: bool = False  # it arrived, and the worker already had another seat in the round
+    declined: bool = False  # it arrived, and the worker handed it back of its own accord
     finished_at: float = math.inf  # its handler returned
     dropped_at: float = math.inf  # it was declined, cancelled, or lost with its connection
     expired_at: float = math.inf  # the worker gave it up, as a result would have been too old
@@ -74,6 +75,7 @@ class Trouble:
     undone_at: float = math.inf
     cut: tuple = ()  # pairs of a sending and a receiving node
     overload: bool = False  # it takes away capacity: CPU, or the speed of a disk or the network
+    wait_s: float = 0.0  # the longest for which a starved process does not run
 
 
 @dataclass

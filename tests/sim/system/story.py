@@ -27,6 +27,7 @@ def of_task(seen, task):
         moments[f"was told {told}"] = at
     parts = [f"seat {work.seat} left {task.node} for {work.worker} at {task.issued_at:.3f}"]
     parts += ["started" if task.started else "never started", *["a second seat"] * task.second]
+    parts += ["handed back"] * task.declined
     return ", ".join(parts + [f"{what} at {at:.3f}" for what, at in moments.items() if at < math.inf])
 
 

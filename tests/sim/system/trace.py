@@ -1,10 +1,9 @@
 """Prints every message about one round's seats as it is sent, until a reader has the seal.
 
-It knows no message by name. On workers' and relays' connections it looks for the round's tickets, and between
-gateways and replicas for any record that has the round's key.
+On workers' and relays' connections it looks for the round's tickets. Between gateways and replicas it looks
+for any record that has the round's key.
 """
 
-import re
 import struct
 from collections import defaultdict
 from contextlib import contextmanager
@@ -21,6 +20,17 @@ from tests.sim.system.seams import here
 
 BITMAP_BYTES = 2  # no simulated round has more seats than these hold
 ALWAYS_SHOWN = "HELLO", "WELCOME", "REJECT", "MOVE", "DRAIN", "LINK", "JOIN", "LEAVE"
+# The frames whose rows hold tickets: the size of a row, and where in it the ticket is.
+ROWS = {
+    "TASKS": (worker.TICKET_BYTES, 0),
+    "NUMBERS": (worker.ROW_BYTES, 0),
+    "VALUES": (worker.ROW_BYTES, 0),
+    "OUTCOMES": (16, 0),
+    "OFFERS": (relay.TASK.size, 4),
+    "ROWS": (relay.SENT.size, 0),
+    "ANSWERS": (relay.ANSWER.size, 2),
+}
+ROW_KINDS = {worker.HELD: "held", worker.RELEASED: "released", worker.ERROR: "error"}
 FRAMES = {}  # a frame's type is the first constant that has its number
 for _name, _value in [*vars(worker).items(), *vars(relay).items()]:
     if _name.isupper() and isinstance(_value, int):
@@ -43,7 +53,6 @@ def tracing(world, job, number):
 class Trace:
     def __init__(self, world, job, number):
         self._world, self._round, self._key = world, (job, number), round_key(job, number)
-        self._ticket = re.compile(re.escape(struct.pack("<II", job, number)) + rb"(.)\0\0\0", re.DOTALL)
         self._splitters = defaultdict(lambda: Splitter(1 << 30))
 
     def entry(self, node, entry):
@@ -59,12 +68,31 @@ class Trace:
         if not end.splits:  # a link between nodes
             return
         route = f"{end.process.machine.name} -> {end.peer.process.machine.name}"
-        for kind, _, payload in self._splitters[end].feed(data):
-            name, seats = FRAMES.get(kind, kind), [ord(seat) for seat in self._ticket.findall(payload)]
+        for kind, count, payload in self._splitters[end].feed(data):
+            name = FRAMES.get(kind, kind)
+            seats = ", ".join(self._seats(name, count, payload)) if name in ROWS else ""
             if seats:
                 self._note(f"{route}: {name}, seats {seats}")
             elif name in ALWAYS_SHOWN:
                 self._note(f"{route}: {name}")
+
+    def _seats(self, name, count, payload):
+        size, offset = ROWS[name]
+        if name == "VALUES":
+            payload = msgspec.msgpack.decode(payload)[0]
+        elif name == "OFFERS":  # its rows come last
+            payload = payload[len(payload) % size :]
+        elif name in ("TASKS", "ROWS"):
+            payload = payload[: count * size]
+        for at in range(offset, len(payload), size):
+            job, origin, seat = struct.unpack_from("<III", payload, at)
+            if (job, origin) == self._round:
+                kind = (
+                    ROW_KINDS.get(worker.ROW.unpack_from(payload, at)[1])
+                    if size >= worker.ROW_BYTES
+                    else None
+                )
+                yield f"{seat} ({kind})" if kind else str(seat)
 
     def notice(self, link, message):
         if found := list(self._mentions(message)):

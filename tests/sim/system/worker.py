@@ -20,6 +20,7 @@ from tests.sim.system.workloads import answer
 SLOW_S = 1.5, 4.5  # what a task takes a worker of the slow minority
 FAST_S = 1.0  # and, at most, any other worker
 RESENT_BYTES = 10_000  # a larger result is resent only by the core
+UPLOAD_S = 0.025  # a write that takes longer to leave is worth noting
 LEAVE_S = 0.1  # from a worker's polite notice until it exits
 
 
@@ -52,6 +53,7 @@ class Worker(Machine):
         self.random = random = self.process.random
         self.seen, self.clock = world.seen, world.clock
         self.awaited = set()  # work that it has sent, or sent again, and not heard of since
+        self.on_decline = None  # while this is set, it hands back each task that comes
         self.end = self.visit = self._timer = None
         self._timer_at, self._knocked_at = math.inf, 0.0
         self._answers, self._finished, self._held, self._extra = {}, {}, set(), []
@@ -227,11 +229,16 @@ class Worker(Machine):
         for assignment in assignments:
             work = assignment.work
             assignment.second = any(other[:2] == work[:2] and other != work for other in self._held)
-            if started and self._work(started[0].ticket) == work:
+            task = started.pop(0) if started and self._work(started[0].ticket) == work else None
+            if task and not self.on_decline:
                 self._held.add(work)
-                self._start(started.pop(0), assignment)
-            else:
-                assignment.dropped_at = self.clock.now
+                self._start(task, assignment)
+                continue
+            assignment.dropped_at = self.clock.now
+            if task:
+                assignment.declined = True
+                self.core.release(task, Code.CANCELLED, self.process.time())
+                self.on_decline(work)
 
     def _start(self, task, assignment):
         work, offer = assignment.work, task.offer
@@ -321,7 +328,7 @@ class Worker(Machine):
             if self.random.random() < self.world.resends:
                 self.resend(2)
             self.end.write(data + self._extra_frames(HEADER.unpack_from(data)[2]))
-            if self.end.sent_by > self.clock.now + wire.BEAT_S / 10:
+            if self.end.sent_by > self.clock.now + UPLOAD_S:
                 self.seen.uploads[self.name].append(Span(self.clock.now, self.end.sent_by))
         self._follow()
 

@@ -39,6 +39,7 @@ class Workload(NamedTuple):
     broken_share: float = 0.0  # of the workers, whose first handler always fails
     value_bytes: tuple = ()  # of each collected value, if they are large
     uplinks_bytes_per_s: tuple = (None,)  # of a worker that has no relay
+    faults: tuple = ()  # that it has more often than others do
     first_job: tuple = ()  # (field, choices) in which the first job differs from the others
 
 
@@ -89,10 +90,11 @@ WORKLOADS = {
         share=8,
         jobs=(2,),
         slots=(1,),
-        deadlines_s=(10.0, 12.0),
+        deadlines_s=(10.0, 18.0),
         flaws=(0, 0, 0.3),
         most_rounds=2,
         fanout_shares=(0.01, 0.25, 0.5, 1.0, 1.0),
+        faults=("rolling_restart", "hand_back"),
         skills=TWO_HANDLERS,
     ),
     "bulky": LONG._replace(
@@ -102,6 +104,7 @@ WORKLOADS = {
         periods_s=(None,),
         value_bytes=(10, 3_000, 60_000, 60_000, 180_000),
         uplinks_bytes_per_s=(None, 100_000, 100_000),
+        faults=("sent_away", "kill_gateway"),
     ),
 }
 
