@@ -11,7 +11,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
-from tests.worker.hosts import eventually, job_for, script, serving
+from tests.worker.hosts import eventually, job_for, running, script, serving
 from tests.worker.scripted import outcomes, tasks
 
 
@@ -43,8 +43,9 @@ def test_workers_with_hung_threads_are_passed_over_until_those_return(cluster, c
         assert everyone.submit(0).result(20).value == 6
 
 
+@pytest.mark.parametrize("last", ["worker.run()", "asyncio.run(worker.serve())"])
 @pytest.mark.parametrize("ending", ["cancelled", "timed out"])
-def test_a_thread_that_an_async_handler_left_behind_keeps_its_slot(gateway, profile, tmp_path, ending):
+def test_a_thread_that_an_async_handler_left_keeps_its_slot(gateway, profile, tmp_path, ending, last):
     body = f"""
         def block():
             print("blocked", flush=True)
@@ -55,7 +56,7 @@ def test_a_thread_that_an_async_handler_left_behind_keeps_its_slot(gateway, prof
         async def handler(task):
             await asyncio.wait_for(asyncio.to_thread(block), task.input)
     """
-    with script(profile, body, "slots=1") as process:
+    with script(profile, body, "slots=1", last=last) as process:
         gateway.accept()
         gateway.send(tasks(1, input=0.5 if ending == "timed out" else None))
         assert process.stdout.readline() == "blocked\n"
@@ -269,3 +270,47 @@ def test_a_fork_while_another_thread_writes_does_not_hang(gateway, profile):
     with script(profile, body):
         gateway.accept()
         assert gateway.ask(1)[1] == 5
+
+
+SPAWNING = """
+import asyncio, multiprocessing, sys, threading, tallyhouse as th
+worker = th.Worker({profile!r}, grace=1)
+
+@worker.handler("h")
+def handler(task):
+    child = multiprocessing.get_context({method!r}).Process(target=sys.exit, args=[7])
+    child.start()
+    child.join()
+    return child.exitcode
+
+def main():
+    worker.run()
+
+spawn = multiprocessing.get_context('spawn')
+{last}
+"""
+
+
+@pytest.mark.parametrize(
+    ("method", "last"),
+    [
+        ("spawn", "worker.run()"),
+        ("forkserver", "worker.run()"),
+        ("spawn", "asyncio.run(worker.serve())"),
+        ("spawn", "threading.Thread(target=worker.run).start(); threading.Event().wait(0.2)"),
+        (
+            "spawn",
+            "if __name__ == '__main__': spawn.Process(target=main).start()",
+        ),
+    ],
+)
+def test_a_child_that_imports_the_script_is_no_worker(cluster, client, tmp_path, method, last):
+    source = SPAWNING.format(profile=str(cluster.profile("worker")), method=method, last=last)
+    (tmp_path / "judge.py").write_text(source)
+    with running(sys.executable, tmp_path / "judge.py") as process:
+        try:
+            assert job_for(client, 1, deadline=30).submit(0).result(40).value == 7
+            assert client.live(handler="h").count == 1
+        finally:
+            for child in psutil.Process(process.pid).children(recursive=True):
+                child.kill()

@@ -97,14 +97,27 @@ FILE = """
     import tempfile
     def connect():
         global data
-        data = tempfile.TemporaryFile(buffering=0)
-        data.write(bytes(range(256)))
+        with tempfile.NamedTemporaryFile(buffering=0) as file:
+            file.write(bytes(range(256)))
+            data = open(file.name, "rb", buffering=0)
     def ask(task):
         data.seek(task.input)
         time.sleep(0.01)
         return data.read(1)[0]
 """
+DATABASE = """
+    import sqlite3, tempfile
+    folder = tempfile.TemporaryDirectory(dir=os.path.dirname(sys.argv[1]))
+    def connect():
+        global database
+        database = sqlite3.connect(f"{folder.name}/data", isolation_level=None)
+        database.execute("create table if not exists seen (number)")
+    def ask(task):
+        return database.execute("insert into seen values (?) returning number", [task.input]).fetchall()[0][0]
+"""
 IN_HOOK, AT_IMPORT = "worker.on_start(connect)", "connect()"
+PER_PROCESS = "worker.on_start(connect, per_process=True)"
+TWO_WAY = {"socket": SOCKET, "asyncio": STREAMS, "pipes": PROGRAM, "database": DATABASE}
 
 
 def isolated(cluster, body, where, opened):
@@ -117,9 +130,7 @@ def isolated(cluster, body, where, opened):
     [
         pytest.param(HTTP, HttpModel, IN_HOOK, id="http"),
         pytest.param(HTTP, HttpModel, AT_IMPORT, id="http at import"),
-        pytest.param(SOCKET, LineModel, IN_HOOK, id="socket"),
-        pytest.param(STREAMS, LineModel, IN_HOOK, id="asyncio"),
-        pytest.param(PROGRAM, LineModel, IN_HOOK, id="pipes"),
+        *(pytest.param(body, LineModel, PER_PROCESS, id=name) for name, body in TWO_WAY.items()),
         pytest.param(FILE, LineModel, IN_HOOK, id="file"),
     ],
 )
@@ -128,8 +139,18 @@ def test_each_item_gets_its_own_answer(cluster, client, body, kind, opened):
         assert [seal.value for seal in ask_all(client)] == list(range(ITEMS))
 
 
-def test_a_connection_that_cannot_be_opened_again_fails_and_says_what_to_do(cluster, client):
-    with model(LineModel) as where, isolated(cluster, SOCKET, where, AT_IMPORT):
+@pytest.mark.parametrize("name", TWO_WAY)
+def test_a_hook_that_leaves_open_what_cannot_be_shared_is_refused_at_the_start(cluster, name):
+    with model(LineModel) as where, isolated(cluster, TWO_WAY[name], where, IN_HOOK) as process:
+        error = process.communicate(timeout=20)[1]
+    assert process.returncode == 1
+    assert "Invalid: the on_start hook connect left open" in error
+    assert "@worker.on_start(per_process=True)" in error
+
+
+@pytest.mark.parametrize("name", ["socket", "pipes", "database"])
+def test_the_use_of_what_was_cut_fails_and_says_what_to_do(cluster, client, name):
+    with model(LineModel) as where, isolated(cluster, TWO_WAY[name], where, AT_IMPORT):
         seal = job_for(client, 1, deadline=5).submit(1).result(20)
     assert seal.status == "short"
     assert "@worker.on_start(per_process=True)" in seal.record.errors[0]
@@ -166,7 +187,7 @@ def test_no_two_tasks_draw_alike(cluster, client, per_process):
     assert [len(set(stream)) for stream in draws] == [ITEMS] * 9
 
 
-def test_only_the_hooks_that_need_it_run_again_and_a_failure_costs_one_task(gateway, profile):
+def test_only_the_hooks_that_ask_for_it_run_again_and_a_failure_costs_one_task(gateway, profile):
     body = """
         import socket
         ran, failures, parent = [], [OSError("the model is down")], os.getpid()
@@ -177,7 +198,7 @@ def test_only_the_hooks_that_need_it_run_again_and_a_failure_costs_one_task(gate
             ran.append("download")
             globals().update(a=socket.socketpair())
 
-        @worker.on_start
+        @worker.on_start(per_process=True)
         def connect():
             if os.getpid() != parent and failures:
                 raise failures.pop()
@@ -186,13 +207,97 @@ def test_only_the_hooks_that_need_it_run_again_and_a_failure_costs_one_task(gate
 
         worker.handler("h", isolate=True)(lambda task: ran)
     """
-    with script(profile, body) as process:
+    with script(profile, body):
         gateway.accept()
         assert b"the model is down" in gateway.ask(1)[1]
         for origin in 2, 3:
             assert values.decode(gateway.ask(origin)[1]) == ["load", "download", "connect", "connect"]
-        process.terminate()
-        assert "hook connect left a connection open" in process.communicate(timeout=10)[1]
+
+
+@pytest.mark.parametrize("opened", [IN_HOOK, AT_IMPORT])
+@pytest.mark.parametrize("mode", ["w", "w+", "r+", "a+"])
+def test_no_line_of_a_shared_log_is_lost_or_repeated(cluster, client, tmp_path, mode, opened):
+    """Nothing is flushed, the hook also connects, and one task crashes its process."""
+    (tmp_path / "log").touch()
+    body = f"""
+    import http.client
+    def connect():
+        global link, log
+        link = http.client.HTTPConnection(*WHERE)
+        link.connect()
+        log = open({str(tmp_path / "log")!r}, {mode!r})
+        print("header", file=log)
+    def ask(task):
+        if task.input == 30:
+            os._exit(1)
+        time.sleep(0.01)
+        print(task.input, file=log)
+        return 1
+"""
+    with model(HttpModel) as where, isolated(cluster, body, where, opened):
+        assert sum(seal.fresh for seal in ask_all(client)) == ITEMS - 1
+    header, *lines = (tmp_path / "log").read_text().splitlines()
+    assert (header, sorted(map(int, lines))) == ("header", [*range(30), *range(31, ITEMS)])
+
+
+def test_a_file_that_a_handler_keeps_open_is_flushed(gateway, profile, tmp_path):
+    body = f"""
+        @worker.handler("h", isolate=True)
+        def note(task):
+            global log
+            log = None  # the next file gets the same descriptor
+            log = open({str(tmp_path / "log")!r}, "a")
+            return log.write(task.input)
+    """
+    with script(profile, body):
+        gateway.accept()
+        for origin, text in enumerate(["a", "ab", "abc"], 1):
+            gateway.ask(origin, text[-1])
+            assert (tmp_path / "log").read_text() == text
+
+
+@pytest.mark.parametrize(
+    ("opening", "use"),
+    [
+        ("open(path, 'w+')", "file.seek(0)"),
+        ("open(path, 'w+b')", "file.read()"),
+        ("open(path, 'wb', 0)", "file.seek(1)"),
+        ("open(path, 'a+')", "file.truncate(0)"),
+        ("gzip.open(path, 'wt')", "file.write('a')"),
+    ],
+)
+def test_what_would_spoil_a_shared_file_fails_and_says_what_to_do(gateway, profile, tmp_path, opening, use):
+    body = f"""
+        import gzip
+        path = {str(tmp_path / "file")!r}
+        file = {opening}
+        worker.handler("h", isolate=True)(lambda task: {use})
+    """
+    with script(profile, body):
+        gateway.accept()
+        assert b"@worker.on_start(per_process=True)" in gateway.ask(1)[1]
+
+
+def test_a_hook_may_make_queues_and_shared_memory(gateway, profile):
+    body = """
+        import multiprocessing
+
+        @worker.on_start
+        def start():
+            global queue, total
+            queue, total = multiprocessing.SimpleQueue(), multiprocessing.Value("i")
+
+        @worker.handler("h", isolate=True)
+        def add(task):
+            total.value += 5
+            queue.put("queued")
+
+        worker.on_outcome(lambda _: print(queue.get(), total.value, flush=True))
+    """
+    with script(profile, body) as process:
+        gateway.accept()
+        gateway.ask(1)
+        assert [process.stdout.readline() for _ in range(2)][1] == "queued 5\n"
 
 
 def test_logs_queues_and_datagrams_still_reach_the_parent(gateway, profile, tmp_path):
@@ -217,7 +322,7 @@ def test_logs_queues_and_datagrams_still_reach_the_parent(gateway, profile, tmp_
         gateway.accept()
         assert gateway.ask(1)[1] == 4
         assert [process.stdout.readline() for _ in range(2)] == ["counted 1 None\n", "None queued b'sent'\n"]
-    assert (tmp_path / "log").read_text() == "child unflushed "
+    assert (tmp_path / "log").read_text() == "unflushed child "
 
 
 def test_a_fork_that_returns_from_the_handler_does_not_answer_the_next_task(gateway, profile):

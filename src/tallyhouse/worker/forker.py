@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NoReturn, Protocol
 
-from tallyhouse.worker import inherited
+from tallyhouse.worker import inherited, shared_files
 from tallyhouse.worker.process import flush_output, private
 
 _NUMBER = struct.Struct("<i")
@@ -37,6 +37,7 @@ class Forker:
     """Safe to call from any thread. It kills its children when it is closed, or when the worker dies."""
 
     def __init__(self, program: Forked) -> None:
+        shared_files.flush_before_fork()
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._socket = private(ours)
         self._lock = threading.Lock()
@@ -101,9 +102,9 @@ def _serve(link: socket.socket, program: Forked) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.unfreeze()  # frozen objects cannot be searched
-    inherited.cut_connections(keep={link.fileno(), *program.descriptors})
-    inherited.reset_buffers()
-    inherited.reopen_files()
+    shared_files.forget_buffers()
+    inherited.cut_the_unshareable(keep={link.fileno(), *program.descriptors})
+    inherited.separate_readers()
     program.prepare()
     children: set[int] = set()
     with suppress(ConnectionError):

@@ -1,10 +1,10 @@
-"""A worker's start-up hooks, and which of them each isolated process must run for itself."""
+"""A worker's start-up hooks. Each runs once, and again in each isolated process only if it asks to."""
 
 import inspect
 from collections.abc import Callable
 
+from tallyhouse.errors import Invalid
 from tallyhouse.worker import inherited
-from tallyhouse.worker.process import log
 
 Hook = Callable[[], object]
 
@@ -17,32 +17,27 @@ async def call_hook(hook: Hook) -> None:
 class StartHooks:
     def __init__(self) -> None:
         self._hooks: list[tuple[Hook, bool | None]] = []
-        self.per_process: list[Hook] = []  # known once they have run
+
+    @property
+    def per_process(self) -> list[Hook]:
+        return [hook for hook, per_process in self._hooks if per_process]
 
     def add(self, hook: Hook, per_process: bool | None) -> None:
         self._hooks.append((hook, per_process))
 
     async def run(self, isolating: bool) -> None:
-        """What a hook loads is shared with isolated processes, but a connection that it opens cannot be."""
-        self.per_process = []
         for hook, per_process in self._hooks:
-            if per_process is None and isolating:
-                per_process = await _run_and_watch(hook)
-            else:
-                await call_hook(hook)
-            if per_process:
-                self.per_process.append(hook)
+            await (_call_and_check if isolating and per_process is None else call_hook)(hook)
 
 
-async def _run_and_watch(hook: Hook) -> bool:
-    """Whether it left a connection open."""
-    before = inherited.connections()
+async def _call_and_check(hook: Hook) -> None:
+    """Only its author knows whether the handlers need what it left open, and whether it can run twice."""
+    before = inherited.unshareable()
     await call_hook(hook)
-    if inherited.connections() <= before:
-        return False
-    log.warning(
-        "the on_start hook %s left a connection open, so each isolated process will run it again to get its "
-        "own; choose for yourself with @worker.on_start(per_process=True) or False",
-        getattr(hook, "__name__", type(hook).__name__),
-    )
-    return True
+    if left_open := {name for inode, name in inherited.unshareable().items() if inode not in before}:
+        raise Invalid(
+            f"the on_start hook {getattr(hook, '__name__', type(hook).__name__)} left open "
+            f"{' and '.join(sorted(left_open))}, which isolated handlers cannot share. If they use it, "
+            "open it in a hook of its own with @worker.on_start(per_process=True), which each process runs "
+            "again. If they do not, say per_process=False"
+        )

@@ -1,13 +1,14 @@
-"""Undoes the sharing that comes with a fork.
+"""The descriptors that a handler's process inherits.
 
 A forked process has a copy of its parent's memory, but the very same sockets, pipes and file positions. Two
-processes that read one connection get each other's replies. So in a handler's process:
+processes that read one connection get each other's replies. So only what goes one way is passed on:
 
-- every inherited connection reads as closed by its peer, and a client with a pool opens a new one;
-- every inherited file has a position of its own, and every datagram socket is a new one;
-- the standard streams, files open only for writing and `multiprocessing` queues still take what is written.
+- a file that is open only for reading has a position of its own;
+- a file that is open for writing, a standard stream or a `multiprocessing` queue is shared, to write to;
+- a datagram socket is a new one with the same peer, so that replies come to the process that asked.
 
-Descriptors are replaced, not closed, since the objects that hold their numbers are still about.
+Everything else is cut: any use of it raises an error. Descriptors are replaced, not closed, since the objects
+that hold their numbers are still about.
 """
 
 import fcntl
@@ -18,15 +19,16 @@ import stat
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection
-from io import BufferedWriter
+from io import FileIO
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import TypeVar
 
 from tallyhouse.worker.process import private_descriptors
 
 T = TypeVar("T")
 
-_DESCRIPTORS = "/proc/self/fd"
+DESCRIPTORS = "/proc/self/fd"
 _STANDARD = (0, 1, 2)
 
 
@@ -35,50 +37,67 @@ def instances(kind: type[T]) -> list[T]:
     return [each for each in gc.get_objects() if issubclass(type(each), kind)]
 
 
-def connections() -> set[int]:
-    """The inodes of the program's pipes and connected stream sockets, without the library's own."""
-    found = {number: status.st_ino for number, status in _descriptors() if _is_connection(number, status)}
-    return set(found.values()) - {found.get(number) for number in private_descriptors()}
+def unshareable() -> dict[int, str]:
+    """What the program has open that a handler would find cut, with a name for each, by inode."""
+    usable = {*private_descriptors(), *_queue_ends(), *_reconnecting(), *_file_objects()}
+    descriptors = dict(_descriptors())
+    exempt = {status.st_ino for number, status in descriptors.items() if number in usable} | _mapped_files()
+    found = {}
+    for number, status in descriptors.items():
+        with suppress(OSError):  # another thread has closed it, or it is a socket with no peer
+            if status.st_ino not in exempt and (name := _two_way(number, status)):
+                found[status.st_ino] = name
+    return found
 
 
-def cut_connections(keep: Collection[int]) -> None:
+def cut_the_unshareable(keep: Collection[int]) -> None:
     """Call this in a forked process that has no other threads."""
-    queues = {end.fileno() for end in instances(Connection) if not end.closed and not end.readable}
-    shared = [
-        number
-        for number, status in _descriptors()
-        if number not in keep and number not in queues and _is_stream(number, status)
-    ]
-    closed, peer = socket.socketpair()
-    peer.close()
-    with closed:
-        for number in shared:
-            _replace(number, closed.fileno())
+    kept = {*keep, *_queue_ends(), *_file_objects()}
+    shared = [(number, status) for number, status in _descriptors() if number not in kept]
+    with socket.socket() as unconnected:  # a pool takes it for a connection that its server has closed
+        for number, status in shared:
+            if _is_stream(number, status):
+                _replace(number, unconnected.fileno())
+            elif _is_file(number, status, os.O_RDWR):  # a database's, most likely
+                _cut_file(number)
     for connection in instances(HTTPConnection):  # it has no pool, but connects again once it is closed
         with suppress(Exception):
             connection.close()
 
 
-def reset_buffers() -> None:
-    """Forget what the parent has yet to write, and any lock that one of its threads held as it wrote."""
-    for writer in instances(BufferedWriter):
-        with suppress(OSError, ValueError):  # it is closed
-            BufferedWriter.__init__(writer, writer.raw)
-
-
-def reopen_files() -> None:
-    """Give this process its own position in each file that it can read, and its own datagram sockets."""
+def separate_readers() -> None:
+    """Give this process its own position in each read-only file, and its own datagram sockets."""
     for number, status in list(_descriptors()):
-        if stat.S_ISREG(status.st_mode):
-            _reopen_file(number)
+        if _is_file(number, status, os.O_RDONLY):
+            _separate_file(number)
         elif _is_datagram(number, status):
-            _reopen_datagram(number)
+            _separate_datagram(number)
+
+
+@contextmanager
+def diverted(number: int) -> Iterator[None]:
+    """Meanwhile, what is written to that descriptor goes nowhere."""
+    saved = os.dup(number)
+    try:
+        with open(os.devnull, "wb") as nowhere:
+            _replace(number, nowhere.fileno())
+        yield
+    finally:
+        _replace(number, saved)
+        os.close(saved)
+
+
+def is_regular(file: FileIO) -> bool:
+    try:
+        return stat.S_ISREG(os.fstat(file.fileno()).st_mode)
+    except (OSError, ValueError):  # it is closed
+        return False
 
 
 def _descriptors() -> Iterator[tuple[int, os.stat_result]]:
     """All that are open, but for the standard streams and copies of them."""
     standard = set()
-    for number in sorted(map(int, os.listdir(_DESCRIPTORS))):
+    for number in sorted(map(int, os.listdir(DESCRIPTORS))):
         try:
             status = os.fstat(number)
         except OSError:  # the listing's own, or closed since
@@ -89,19 +108,46 @@ def _descriptors() -> Iterator[tuple[int, os.stat_result]]:
             yield number, status
 
 
+def _queue_ends() -> list[int]:
+    return [end.fileno() for end in instances(Connection) if not end.closed and not end.readable]
+
+
+def _reconnecting() -> list[int]:
+    """The sockets of `http.client`, and so of `urllib3` and `requests`."""
+    return [sock.fileno() for each in instances(HTTPConnection) if (sock := getattr(each, "sock", None))]
+
+
+def _file_objects() -> list[int]:
+    """`shared_files` sees to it that these go only one way."""
+    return [file.fileno() for file in instances(FileIO) if is_regular(file)]
+
+
+def _mapped_files() -> set[int]:
+    """The inodes of shared memory and the like, which need no descriptor once they are mapped."""
+    return {int(line.split()[4]) for line in Path("/proc/self/maps").read_bytes().splitlines()}
+
+
+def _two_way(number: int, status: os.stat_result) -> str | None:
+    if _is_file(number, status, os.O_RDWR):
+        return f"the file {os.readlink(f'{DESCRIPTORS}/{number}')}"
+    if stat.S_ISFIFO(status.st_mode):
+        return "a pipe"
+    if stat.S_ISSOCK(status.st_mode) and not _is_datagram(number, status):
+        with _borrowed(number) as sock:
+            return f"a connection to {sock.getpeername() or 'a local socket'}"
+    return None
+
+
+def _is_file(number: int, status: os.stat_result, access: int) -> bool:
+    if not stat.S_ISREG(status.st_mode):
+        return False
+    return fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_PATH) == access
+
+
 def _is_stream(number: int, status: os.stat_result) -> bool:
     """A descriptor with no file type is an event loop's, such as an epoll."""
     kind = stat.S_IFMT(status.st_mode)
     return kind in (stat.S_IFIFO, stat.S_IFSOCK, 0) and not _is_datagram(number, status)
-
-
-def _is_connection(number: int, status: os.stat_result) -> bool:
-    if not stat.S_ISSOCK(status.st_mode):
-        return stat.S_ISFIFO(status.st_mode)
-    with suppress(OSError), _borrowed(number) as sock:
-        sock.getpeername()
-        return not _is_datagram(number, status)
-    return False
 
 
 def _is_datagram(number: int, status: os.stat_result) -> bool:
@@ -121,22 +167,25 @@ def _borrowed(number: int) -> Iterator[socket.socket]:
         sock.detach()
 
 
-def _reopen_file(number: int) -> None:
-    flags = fcntl.fcntl(number, fcntl.F_GETFL)
-    if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_PATH:
-        return
+def _cut_file(number: int) -> None:
+    unusable = os.open(os.devnull, os.O_PATH)
+    _replace(number, unusable)
+    os.close(unusable)
+
+
+def _separate_file(number: int) -> None:
     try:
-        own = os.open(f"{_DESCRIPTORS}/{number}", flags & (os.O_ACCMODE | os.O_APPEND | os.O_SYNC))
+        own = os.open(f"{DESCRIPTORS}/{number}", os.O_RDONLY)
     except OSError:  # the program has given up the right to open it: reading must fail, not go astray
-        own = os.open(os.devnull, os.O_PATH)
-    else:
-        with suppress(OSError):  # some files of the kernel's have no position
-            os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
+        _cut_file(number)
+        return
+    with suppress(OSError):  # some files of the kernel's have no position
+        os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
     _replace(number, own)
     os.close(own)
 
 
-def _reopen_datagram(number: int) -> None:
+def _separate_datagram(number: int) -> None:
     with _borrowed(number) as shared, socket.socket(shared.family, socket.SOCK_DGRAM) as own:
         with suppress(OSError):  # it may have no peer
             own.connect(shared.getpeername())

@@ -9,7 +9,7 @@ from io import BufferedReader, BufferedWriter, FileIO
 import msgspec
 
 from tallyhouse.wire.worker import ERROR, Offer
-from tallyhouse.worker import inherited
+from tallyhouse.worker import inherited, shared_files
 from tallyhouse.worker.calls import Handler, call_plain
 from tallyhouse.worker.hooks import Hook, call_hook
 from tallyhouse.worker.process import flush_output, ignore_sigterm, private
@@ -19,11 +19,8 @@ from tallyhouse.worker.task import Task
 
 _tasks = msgspec.msgpack.Decoder(tuple[bytes, Offer, float])
 _results = msgspec.msgpack.Decoder(Result)
-_CUT_CONNECTION = re.compile(rb"Broken ?pipe|EOF", re.IGNORECASE)
-_ADVICE = (
-    "An isolated handler cannot use a connection that was opened in another process: "
-    "open it in an @worker.on_start(per_process=True) hook."
-)
+_CUT = re.compile(rb"Broken pipe|endpoint is not connected|Bad file descriptor|disk I/O error")
+_ADVICE = f"If the handler used a connection or a database that the worker had opened, {shared_files.ADVICE}."
 
 
 class Isolated:
@@ -38,12 +35,14 @@ class Isolated:
     def prepare(self) -> None:
         """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
         self._generators = Generators()
+        shared_files.allow_only_writing()
+        self._files = shared_files.Flusher()
         self._inherited = gc.get_objects()  # kept, or a finalizer here might delete the worker's own files
         gc.freeze()
 
     def main(self, reads: int, writes: int) -> None:
         ignore_sigterm()  # a service manager may send it to every process; the worker decides when this ends
-        inherited.reopen_files()
+        inherited.separate_readers()
         self._generators.reseed()
         self._runner = asyncio.Runner()
         requests = BufferedReader(private(FileIO(reads, "r")))
@@ -52,6 +51,10 @@ class Isolated:
             task = Task(*_tasks.decode(requests.read(size)))
             handler = self._start_and_handle if self._hooks else self._handler
             result = call_plain(handler, self._runner.run, task)
+            try:
+                self._files.flush()
+            except OSError as error:
+                result = of_text(ERROR, f"what the handler wrote to a file could not be saved: {error}")
             flush_output()
             replies.write(_message(_with_advice(result)))
             replies.flush()
@@ -91,7 +94,7 @@ class Messages:
 
 def _with_advice(result: Result) -> Result:
     kind, _, text = result
-    if kind == ERROR and text and _CUT_CONNECTION.search(text):
+    if kind == ERROR and text and _CUT.search(text):
         return of_text(ERROR, f"{text.decode()}\n{_ADVICE}")
     return result
 

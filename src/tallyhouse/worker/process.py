@@ -50,6 +50,19 @@ def private_descriptors() -> list[int]:
     return numbers
 
 
+def is_imported_by_child() -> bool:
+    """Whether `multiprocessing` is running the main script again, to start a child with spawn or forkserver.
+
+    That child has other work, and must not become a worker. `multiprocessing` guards itself by the same flag.
+    """
+    if importing := getattr(multiprocessing.current_process(), "_inheriting", False):
+        log.warning(
+            "a child process is running the worker's script again, and will not serve; put run() or serve(), "
+            'and all else that must happen once, under `if __name__ == "__main__":`'
+        )
+    return importing
+
+
 def flush_output() -> None:
     for stream in (sys.stdout, sys.stderr):
         with suppress(OSError, ValueError, AttributeError):

@@ -12,6 +12,8 @@ from functools import partial
 from math import inf
 from typing import Any, TypeVar, overload
 
+import uvloop
+
 from tallyhouse import blocking, limits
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import Invalid
@@ -19,14 +21,14 @@ from tallyhouse.model.job import check_name
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import redaction
-from tallyhouse.worker.abandoned import WatchfulLoop
+from tallyhouse.worker.abandoned import watch_executor_calls
 from tallyhouse.worker.calls import Handler, is_async
 from tallyhouse.worker.children import Children, Program
 from tallyhouse.worker.command import Command, check_command
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.isolated import Isolated
-from tallyhouse.worker.process import log, on_sigterm
+from tallyhouse.worker.process import is_imported_by_child, log, on_sigterm
 from tallyhouse.worker.runners import Coroutines, Runner, Threads, current_task
 from tallyhouse.worker.session import Session
 from tallyhouse.worker.slots import Runners
@@ -123,8 +125,8 @@ class Worker:
     ) -> object:
         """Run `hook`, async or plain, before the worker connects and before isolated handlers are forked.
 
-        With `per_process`, each isolated process runs it again. By default it does so if the hook left a
-        connection open, since processes cannot share one.
+        With `per_process=True`, each isolated process runs it again. A hook that leaves open what those
+        processes cannot share, such as a connection, must say True or False, or the worker does not start.
         """
         if hook is None:
             return partial(self.on_start, per_process=per_process)
@@ -144,17 +146,21 @@ class Worker:
 
     def run(self) -> None:
         """Serve until drained. After SIGTERM, no stuck handler keeps the process past the grace."""
+        if is_imported_by_child():
+            return
         if blocking.running_loop():
             raise Invalid(
                 "run() cannot be used where an event loop is running, as in a notebook; use "
                 "`await worker.serve()`, or serve in the background with "
                 "threading.Thread(target=worker.run, daemon=True).start()"
             )
-        with on_sigterm(self.drain, self.grace), asyncio.Runner(loop_factory=WatchfulLoop) as runner:
+        with on_sigterm(self.drain, self.grace), asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
             runner.run(self.serve())
 
     def serve(self) -> Coroutine[Any, Any, None]:
         """Serve until drained. Cancelling it sends the results in hand, gives up other seats, and closes."""
+        if is_imported_by_child():
+            return asyncio.sleep(0)
         serving = self._serve()
         if self._hub is None:  # noted now, since its task may be kept from ever starting
             self._loop, self._serving = blocking.running_loop(), weakref.ref(serving)
@@ -169,6 +175,7 @@ class Worker:
         with on_sigterm(self.drain, self.grace), Hub.shared() as hub, ExitStack() as cleanup:
             self._loop, self._hub = hub.app.loop, hub
             cleanup.callback(self._forget)
+            watch_executor_calls(self._loop)
             starting = _in_start_hook.set(True)
             try:
                 await self._start_hooks.run(self._isolating)

@@ -1,0 +1,110 @@
+"""Files that a worker and its handlers' processes all write to. No write is lost, and none is repeated.
+
+They share one position, so each write goes after the last. That holds only while nobody moves the position,
+and while no two processes have the same bytes in a buffer.
+"""
+
+import os
+from _io import _IOBase  # `io.IOBase` is abstract, which makes a search for it slow
+from bz2 import BZ2File
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from gzip import GzipFile
+from io import BufferedRandom, BufferedWriter, FileIO, TextIOWrapper
+from lzma import LZMAFile
+from typing import NoReturn
+from weakref import WeakSet
+
+from tallyhouse.errors import Invalid
+from tallyhouse.worker.inherited import DESCRIPTORS, diverted, instances, is_regular
+
+ADVICE = "open it in the handler, or in an @worker.on_start(per_process=True) hook"
+
+Writer = BufferedWriter | BufferedRandom | TextIOWrapper
+
+_COMPRESSED = (GzipFile, BZ2File, LZMAFile)
+
+
+def flush_before_fork() -> None:
+    """So that what the worker has written comes first. A pipe is left out, since it may be full."""
+    for writer, file in _writers():
+        if is_regular(file):
+            with suppress(OSError, ValueError):  # the worker meets this again when it closes the file
+                writer.flush()
+
+
+def forget_buffers() -> None:
+    """In a fork: drop what the parent has yet to write, and any lock that one of its threads held."""
+    writers = _writers()
+    for writer, file in writers:
+        with suppress(OSError, ValueError):  # the program has closed the descriptor beneath it
+            if isinstance(writer, BufferedWriter):
+                BufferedWriter.__init__(writer, file)
+            elif isinstance(writer, BufferedRandom):
+                BufferedRandom.__init__(writer, file)
+    for writer, file in writers:
+        with suppress(OSError, ValueError), diverted(file.fileno()):
+            writer.flush()
+
+
+def allow_only_writing() -> None:
+    """In a fork: make whatever else could be done to a shared file an error."""
+    for stream in instances(_IOBase):
+        if isinstance(stream, FileIO) and is_regular(stream) and stream.writable():
+            refuse = partial(_refuse, f"an isolated handler can only write on to the file {stream.name!r}")
+            vars(stream).update(dict.fromkeys(["read", "readall", "readinto", "truncate"], refuse))
+            vars(stream)["seek"] = partial(_seek, stream.seek, refuse)
+        elif isinstance(_beneath_text(stream), _COMPRESSED):
+            with suppress(ValueError):  # it is closed
+                if stream.writable():
+                    vars(stream)["write"] = partial(_refuse, "processes cannot share a compressed file")
+
+
+class Flusher:
+    """Flushes every file after each task, since a handler's process ends by being killed."""
+
+    def __init__(self) -> None:
+        """Make it before the heap is frozen. Later searches then see only the process's own objects."""
+        self._writers = WeakSet(writer for writer, file in _writers() if is_regular(file))
+        self._count = 0  # of those that were open after the last task
+        self._descriptors: list[str] = []
+
+    def flush(self) -> None:
+        """A search is costly, so it is made only if a file may have been opened."""
+        descriptors = os.listdir(DESCRIPTORS)
+        still_open = WeakSet(filter(_file_under, self._writers))
+        if descriptors != self._descriptors or len(still_open) < self._count:
+            still_open.update(writer for writer, file in _writers() if is_regular(file))
+        self._writers, self._count, self._descriptors = still_open, len(still_open), descriptors
+        for writer in still_open:
+            with suppress(ValueError):  # another thread has just closed it
+                writer.flush()
+
+
+def _writers() -> list[tuple[Writer, FileIO]]:
+    """Each open buffer that is written straight to a descriptor, with the file beneath it."""
+    buffers = [each for each in instances(_IOBase) if isinstance(each, Writer)]
+    return [(writer, file) for writer in buffers if (file := _file_under(writer))]
+
+
+def _file_under(writer: Writer) -> FileIO | None:
+    with suppress(ValueError):  # it is detached
+        buffer = _beneath_text(writer)
+        file = buffer.raw if isinstance(buffer, BufferedWriter | BufferedRandom) else buffer
+        if isinstance(file, FileIO) and not file.closed and file.writable():
+            return file
+    return None
+
+
+def _beneath_text(stream: object) -> object:
+    return stream.buffer if isinstance(stream, TextIOWrapper) else stream
+
+
+def _seek(seek: Callable[[int, int], int], refuse: Callable[[], int], offset: int, whence: int = 0) -> int:
+    """Buffers and log handlers ask where the position or the end is, which moves no write astray."""
+    return seek(0, whence) if offset == 0 and whence != os.SEEK_SET else refuse()
+
+
+def _refuse(why: str, *_: object) -> NoReturn:
+    raise Invalid(f"{why}, which the worker opened for writing; {ADVICE}")
