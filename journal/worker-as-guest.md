@@ -9,9 +9,9 @@ that hung three of six one-slot workers left them taking seats that they could n
 unchanged, and an old node understands it. One table in `slots.py` covers all of a worker's handlers, where each had its own
 threads before. Starting a spare thread was not built, because `slots` is often a limit on memory or on a paid API.
 
-An async handler can also leave a thread behind, by timing out `asyncio.to_thread`. Only the loop sees that call, so `run()`
-uses a loop that notes it. Counting every thread that a handler starts was rejected: a background thread started on first
-use would take a slot for good. Under `serve()` the loop is the program's, and such threads are not counted.
+An async handler can also leave a thread behind, by timing out `asyncio.to_thread`. Only the loop sees that call, so the worker
+wraps that loop's `run_in_executor`. Counting every thread that a handler starts was rejected: a background thread started on first
+use would take a slot for good. At first only `run()` did this, with a loop of its own, so `slots` was no bound under `serve()`.
 
 `Retry` waits on the worker, with its seat. Handing the seat back would spend one of its attempts, and the next worker
 usually has the same rate limit.
@@ -42,9 +42,10 @@ programs that make a quick one from a hook. So a call is refused only once it ha
 which is before a round of the usual 2 s goes short. For the same reason `run()` in a notebook raises, and does not move
 to a thread unasked: its handlers might use objects that belong to the notebook's loop.
 
-## Credentials in errors
+## A child that imports the script
 
-Redacting on the nodes was rejected, since only the worker knows its environment, and the text would already have crossed the
-network. Redacting whatever looks random was rejected too, since that takes request ids and hashes, which are what people need
-from an error. Known values and known shapes are replaced, and `add_secret` covers the rest. The text is searched before it is
-cut to length, with 8,192 characters on each side of the cut, so a 10 MB message stays cheap and no half of a key survives.
+`multiprocessing` with `spawn` runs the main script again in the child. A script that ended in a bare `worker.run()` made that
+child a second worker, and the handler waited for it for ever. Raising, as `multiprocessing` does for its own calls, would fail
+every such handler, and a pool would start new children without end. So `run()` and `serve()` log the advice and return, and the
+child goes on to its work. The test is whether the import is under way at the call. Asking whether the process is a child, or
+whether the `Worker` was made during the import, would also stop a program that starts its workers with `spawn` on purpose.
