@@ -19,7 +19,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tallyhouse.cli.inputs import read_inputs
-from tallyhouse.cli.tables import Dialect, table_records
+from tallyhouse.cli.tables import Dialect, Hints, table_records
 from tallyhouse.config.profile import load_profile
 from tallyhouse.errors import Invalid
 
@@ -67,6 +67,12 @@ FORMS = [
     ("a.csv", CSV.encode("cp1252"), {"encoding": "cp1252"}),
     ("a.csv", f" text , id ,,\n{CELL},007,,\n,,,\n plain ,8\n", {}),
     ("a.csv", f"text;id\n{CELL};007\n plain ;8\n", {"delimiter": ";"}),
+    ("a.csv", f"text;id\n{CELL};007\n plain ;8\n".encode("utf-8-sig"), {}),
+    ("a.csv", f"text|id\n{CELL}|007\n plain |8\n", {}),
+    ("a.csv", f"text\tid\r\n{CELL}\t007\r\n plain \t8\r\n".encode("utf-16"), {}),
+    ("a.txt", f"text\tid\r\n{CELL}\t007\r\n plain \t8\r\n".encode("utf-16"), {}),
+    ("a.tsv", CSV, {}),
+    ("stdin", CSV, {}),
     ("a.csv", f"sep=;\ntext;id\n{CELL};007\n plain ;8\n", {}),
     ("a.csv", f"{CELL},007\n plain ,8\n", {"columns": "text,id"}),
     ("a.tsv", f"text\tid\n{CELL}\t007\n plain \t8\n", {}),
@@ -103,19 +109,17 @@ cells = st.text(st.sampled_from('a ,;|\t"\r\n\\é\u2028\x85'), max_size=5)
     st.lists(st.tuples(cells, cells), min_size=1, max_size=4),
     st.sampled_from(",;\t|"),
     st.sampled_from(["b", "b, c", "b;c", "b|c"]),
-    st.sampled_from([None, "\t"]),
+    st.sampled_from(",\t"),
 )
 def test_whatever_wrote_a_table_its_cells_are_read_unchanged_or_refused(rows, written_with, name, named_for):
     rows = [("x" + first, second) for first, second in rows]
     file = io.StringIO(newline="")
     csv.writer(file, delimiter=written_with).writerows([("a", name), *rows])
     wanted = [{"a": first, name: second} for first, second in rows]
-    told = table_records(file.getvalue(), Dialect(written_with, quotes=True))
-    assert [record for _, record in told] == wanted
-    if (named_for == "\t") != (written_with == "\t"):
-        return
+    told = table_records(file.getvalue(), Dialect(written_with, quotes=True, header=True), Hints())
+    assert [record.value for record in told] == wanted
     try:
-        untold = table_records(file.getvalue(), Dialect(named_for))
+        untold = table_records(file.getvalue(), Dialect(header=True), Hints(named_for))
     except Invalid:
         return
     assert untold == told
@@ -130,12 +134,17 @@ def test_whatever_wrote_a_table_its_cells_are_read_unchanged_or_refused(rows, wr
             {},
             [{"id": "1", "last, first, middle": "Doe, J, Q"}],
         ),
-        ("a.tsv", "a, b\nc, d\n", {}, [{"a, b": "c, d"}]),
+        ("a.tsv", "a, b\nc, d\n", {"delimiter": "\t", "header": True}, [{"a, b": "c, d"}]),
         ("a.csv", "id,a;b;c\n1,x\n", {}, [{"id": "1", "a;b;c": "x"}]),
         ("a.csv", "id, code\n1,    return\n", {}, [{"id": "1", "code": "    return"}]),
         ("a.csv", ",text\n0,a\n", {}, [{"": "0", "text": "a"}]),
-        ("a.csv", 't\n"a, b"\n""\nt\ne; f\n', {}, [{"t": "a, b"}, {"t": ""}, {"t": "t"}, {"t": "e; f"}]),
-        ("a.csv", "$bytes\nAAE=\n", {}, [{"$bytes": "AAE="}]),
+        (
+            "a.csv",
+            't\n"a, b"\n""\nt\ne; f\n',
+            {"header": True},
+            [{"t": "a, b"}, {"t": ""}, {"t": "t"}, {"t": "e; f"}],
+        ),
+        ("a.csv", "$bytes\nAAE=\n", {"header": True}, [{"$bytes": "AAE="}]),
         ("a.tsv", 'q\ta\n"Hi," he said\t1\n"open\t2\n', {"input_field": "q"}, ['"Hi," he said', '"open']),
         ("a.tsv", 'q\ta\n"Hi"\t1\n', {"input_field": "q", "quotes": False}, ['"Hi"']),
         ("a.tsv", 'q\ta\n"Hi"\t1\n', {"input_field": "q", "quotes": True}, ["Hi"]),
@@ -174,11 +183,11 @@ REFUSED = [
     ("a.csv", "Essays, \n" + CSV, r"line 2: .*\['text', 'id'\] do not fit the header on line 1"),
     ("a.csv", "Essays\nid;text\n1;a\n", r"most lines have a ';', but the first \('Essays'\)"),
     ("a.csv", "# Exported today\n# By hand\n" + CSV, "above the header"),
-    ("a.csv", "id;text\n1;a\n", "split by ';': 'id;text'. Give --delimiter ';'"),
+    ("a.csv", "id;text\n1;a\n2;b;c\n", r"line 3: its 3 cells \['2', 'b', 'c'\]"),
     ("a.csv", "id;score, mean\n1;3,5\n", "--delimiter ';'"),
-    ("a.csv", "id\ttext\n1\ta, b\n", "--delimiter tab"),
+    ("a.csv", "id\tlast, first\n1\ta, b\n", "--delimiter tab"),
     ("a.csv", "id,text\n1,a,b\n", r"line 2: its 3 cells \['1', 'a', 'b'\]"),
-    ("a.csv", 'id, text\n1, "a, b"\n', "line 2: its 3 cells"),
+    ("a.csv", 'id, text\n1, "a, b"\n2,    return\n', "line 2: its 3 cells"),
     ("a.csv", "id,text\n1\n", "line 2: its 1 cell "),
     ("a.csv", 'id,text\n1,"open\n2,b\n', 'line 2: a quoted cell is not closed .*1,"open'),
     ("a.csv", "id,id\n1,2\n", "two columns named 'id'"),
@@ -203,7 +212,7 @@ REFUSED = [
     ("a.jsonl", '{"id": 1}\n{"id": 2, "text": "%s"}' % ("x" * 2**20), "line 2: .*the limit is 1,048,576"),
     ("a.json", '[\n{"id": 1},\n{"id": 2,}\n]', "line 3, column 10: .*found '}"),
     ("a.json", '[{"id": 1}, {"id": 1}]', "item 2: key '1' is also on item 1"),
-    ("a.json", '{"id": 1, "data": [{"id": 1}]}', "--records 'data'"),
+    ("a.json", '{"id": 1, "data": [{"id": 1}]}', "--records data "),
     ("a.json", '{"id": {"0": 1, "1": 2}}', 'orient="records"'),
     ("a.jsonl.gz", gzip.compress(JSONL.encode())[:-9], "cannot unpack it as .gz"),
     ("a.jsonl.zst", zstandard.compress(JSONL.encode())[:-9], "cut short"),
@@ -221,5 +230,6 @@ def test_what_cannot_be_read_safely_is_refused_with_its_place_and_value(read, na
 
 def test_parquet_without_its_library_says_what_to_install(read, monkeypatch):
     monkeypatch.setitem(sys.modules, "pyarrow", None)
+    monkeypatch.delitem(sys.modules, "tallyhouse.cli.parquet", raising=False)
     with pytest.raises(Invalid, match=r"pip install 'tallyhouse\[parquet\]'"):
         read("a.parquet", b"")

@@ -10,11 +10,16 @@ from typing import Any, NamedTuple, TypeVar
 import click
 
 from tallyhouse import values
-from tallyhouse.cli.formats import FORMATS, Layout, json_values, read_records, unpacked
+from tallyhouse.cli.archives import unpacked
+from tallyhouse.cli.formats import FORMATS, Layout, read_records
+from tallyhouse.cli.json_files import json_values
 from tallyhouse.cli.tables import Dialect
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
+from tallyhouse.text import counted
+
+COLUMNS_SHOWN = 30
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -38,16 +43,17 @@ def file_options(command: F) -> F:
         click.option(
             "--input", "input_field", metavar="FIELD", help="Send only this field. Default: the record."
         ),
-        click.option("--format", type=click.Choice(FORMATS), help="Default: the file's extension, or jsonl."),
+        click.option("--format", type=click.Choice(FORMATS), help="Default: the file's extension."),
         click.option("--encoding", metavar="NAME", help="Default: UTF-8, or UTF-16 with a byte-order mark."),
         click.option(
-            "--records", "records_field", metavar="FIELD", help="The field of a JSON object that lists them."
+            "--records", "records_field", metavar="PATH", help="Where JSON holds them, such as data.test."
         ),
         click.option(
-            "--delimiter", metavar="CHAR", callback=_delimiter, help="Default: a comma, or for TSV `tab`."
+            "--delimiter", metavar="CHAR", callback=_delimiter, help="Or `tab`. Default: the one that fits."
         ),
         click.option("--quotes/--no-quotes", default=None, help="Whether quotes wrap a table's cells."),
         click.option("--columns", metavar="A,B,C", help="The columns' names, for a table with no header."),
+        click.option("--header", is_flag=True, help="A table's first row is its header, however it looks."),
     )
     for option in reversed(options):
         option(command)
@@ -73,26 +79,47 @@ def read_inputs(
     delimiter: str | None = None,
     quotes: bool | None = None,
     columns: str | None = None,
+    header: bool = False,
 ) -> list[Input]:
     """Without a key field an input's key is its hash, so that editing the file repeats nothing else."""
-    dialect = Dialect(delimiter, quotes, None if columns is None else columns.split(","))
+    dialect = Dialect(delimiter, quotes, None if columns is None else columns.split(","), header)
+    fields = [field for field in (key_field, input_field) if field]
     inputs: dict[str, Input] = {}
     copies: Counter[str] = Counter()
     with _naming(path):
-        format, records = read_records(path, Layout(format, encoding, records_field, dialect))
-        for place, record in records:
-            with _naming(place):
+        format, records = read_records(path, Layout(format, encoding, records_field, dialect, fields))
+        for place, record, name in records:
+            try:
                 value = record if input_field is None else _field(record, input_field)
                 if format in ("json", "jsonl"):
                     value = values.from_json(value)
                 data = encode_input(value)
-                key = _hashed(data, copies) if key_field is None else _key(_field(record, key_field))
+                if key_field is not None:
+                    key = _key(_field(record, key_field))
+                else:
+                    key = _hashed(data, copies) if name is None else _key(name)
                 if key in inputs:
                     raise Invalid(f"key {key!r} is also on {inputs[key].place}")
+            except ValueError as error:
+                raise Invalid(f"{place}: {error}") from None
             inputs[key] = Input(place, key, value)
         if not inputs:
             raise Invalid("it has no inputs")
+    if input_field is None:
+        _show_columns("field" if format in ("json", "jsonl") else "column", [each.value for each in records])
     return list(inputs.values())
+
+
+def _show_columns(noun: str, records: list[Any]) -> None:
+    """So that the user can see how the file was read before the first seal."""
+    names = list(dict.fromkeys(name for record in records if isinstance(record, dict) for name in record))
+    if names:
+        listed = ", ".join(map(values.shown, names[:COLUMNS_SHOWN])) + (
+            ", ..." if names[COLUMNS_SHOWN:] else ""
+        )
+        click.echo(
+            f"Read {counted(len(records), 'record')} with {counted(len(names), noun)}: {listed}.", err=True
+        )
 
 
 def json_lines(path: Path) -> Iterator[tuple[int, Any]]:

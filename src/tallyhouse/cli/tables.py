@@ -1,151 +1,206 @@
-"""Reads CSV and TSV text into records, with every cell exactly as the file has it.
+"""Reads CSV and TSV text into records.
 
-Nothing is guessed. The delimiter comes from an option, a `sep=` line or the file's name. Where the text fits
-another reading that would give other cells, it is refused with the option that settles the matter.
+A delimiter fits if it splits the header, and every row into as many cells. A file that one delimiter fits is
+read. A file that has no such reading, or two, is refused with the option that settles the matter.
 """
 
-import csv
-import io
 import re
-import sys
 from collections import Counter
-from collections.abc import Iterator
-from typing import Final, NamedTuple
+from collections.abc import Collection
+from contextlib import suppress
+from itertools import islice
+from typing import NamedTuple
 
+from tallyhouse.cli.headers import ROWS_WEIGHED, check_header, is_header, is_number
+from tallyhouse.cli.records import Record
+from tallyhouse.cli.rows import QUOTED_CELL, Row, first_line, is_blank, split_rows
 from tallyhouse.errors import Invalid
 from tallyhouse.text import counted
 from tallyhouse.values import shown
 
-Row = tuple[int, list[str]]  # the line that it starts on, and its cells
-Records = list[tuple[str, dict[str, str]]]  # each with its place in the file
-
-_OTHER_DELIMITERS = {";": "';'", "\t": "tab", "|": "'|'"}  # and how each is given as an option
+_DELIMITERS = {",": "','", "\t": "tab", ";": "';'", "|": "'|'"}  # and how each is given as an option
 _DECLARATION = re.compile(r'sep=([^"\r\n])(?=[\r\n])')  # a first line that spreadsheets write and obey
+_TOTAL = re.compile(r"(grand |sub)?totals?:?|sum|summe|gesamt", re.IGNORECASE)
+_SAMPLE_CHARS = 1 << 20
 
 
 class Dialect(NamedTuple):
-    """None stands for what the user has not said."""
+    """What the user has said about a table. None stands for what they have not."""
 
     delimiter: str | None = None
     quotes: bool | None = None
     columns: list[str] | None = None  # the names, for a file that has no header
+    header: bool = False  # the first row is the header, whatever it looks like
 
 
-def table_records(text: str, dialect: Dialect) -> Records:
+class Hints(NamedTuple):
+    """What else is known about it."""
+
+    usual_delimiter: str = ","  # for its extension
+    is_utf16: bool = False  # as a spreadsheet saves text with tabs
+    fields: Collection[str] = ()  # that other options name
+
+
+class Reading(NamedTuple):
+    rows: list[Row]  # the header too
+    names: dict[int, str]  # by position
+
+
+def table_records(text: str, dialect: Dialect, hints: Hints) -> list[Record]:
     """Each row as a dict by the columns' names. Cells stay text, as only the handler knows their types."""
-    csv.field_size_limit(sys.maxsize)
     if declared := _DECLARATION.match(text):
         text, dialect = text[declared.end() :], dialect._replace(delimiter=dialect.delimiter or declared[1])
     if dialect.delimiter is None:
-        _check_commas(text)
-        dialect = dialect._replace(delimiter=",")
-    if dialect.quotes is None and dialect.delimiter == "\t":
-        return _tab_records(text, dialect)
-    return _records(text, dialect)
+        rows, names = _only_reading(text, dialect, hints)
+    else:
+        rows, names = _reading(text, dialect.delimiter, dialect, hints)
+    if rows and not (dialect.columns or dialect.header or set(hints.fields) & set(names.values())):
+        check_header(rows)
+    body = rows if dialect.columns and not dialect.header else rows[1:]
+    _check_names(names, body)
+    _check_no_totals(body)
+    return [Record(f"line {line}", {name: cells[at] for at, name in names.items()}) for line, cells in body]
 
 
-def _check_commas(text: str) -> None:
-    """Refuse a table that seems to have another delimiter, as it might pass for one with fewer columns."""
-    one_column = next(_widths(text, ","), 0) == 1
-    for other, option in _OTHER_DELIMITERS.items():
-        header = next(_widths(text, other), 1)
-        if header == 1 and not one_column:
-            continue
-        rows = list(_widths(text, other))[1:]
-        advice = f"Give --delimiter {option}, or --delimiter ',' if {other!r} is part of the cells"
-        if header > 1 and (one_column or set(rows) == {header}):
-            raise Invalid(f"its header seems to be split by {other!r}: {_first_line(text)}. {advice}")
-        if one_column and 2 * sum(width > 1 for width in rows) > len(rows):
+def has_delimiter(text: str) -> bool:
+    """Whether the first line may be a row of several cells."""
+    return any(delimiter in first_line(text) for delimiter in _DELIMITERS)
+
+
+def _only_reading(text: str, dialect: Dialect, hints: Hints) -> Reading:
+    usual = hints.usual_delimiter
+    splitting = [each for each in dict.fromkeys([usual, *_DELIMITERS]) if _splits_first_row(text, each)]
+    if not splitting or len(dialect.columns or "") == 1:
+        if dialect.columns is None:
+            _check_one_column(text, usual)
+        return _reading(text, usual, dialect, hints)
+    fitting, refusals = {}, []
+    for delimiter in splitting:
+        try:
+            fitting[delimiter] = _reading(text, delimiter, dialect, hints)
+        except Invalid as error:
+            refusals.append(error)
+        if delimiter == usual == "\t":
+            break  # a tab in the first row of a TSV file is no part of a name
+    if not fitting:
+        raise refusals[0]
+    rivals = list(fitting)
+    if usual not in splitting and rivals == [","] and ", " in first_line(text):
+        rivals.append(usual)  # it may be one column of phrases
+    if len(rivals) > 1:
+        options = " or ".join(f"--delimiter {_DELIMITERS[delimiter]}" for delimiter in rivals)
+        raise Invalid(
+            f"it can be split in more than one way, from {shown(first_line(text))} on. Give {options}"
+        )
+    return fitting[rivals[0]]
+
+
+def _splits_first_row(text: str, delimiter: str) -> bool:
+    """A cell after the first must have text, so that a line that merely ends in a semicolon is not split."""
+    return any(not is_blank(cells[1:]) for cells in _sample(text, delimiter, 1))
+
+
+def _sample(text: str, delimiter: str, count: int) -> list[list[str]]:
+    """The first rows, with quotes taken as text if they cannot be wrapping cells."""
+    if delimiter not in text:
+        return []
+    with suppress(Invalid):
+        return [row.cells for row in islice(split_rows(text[:_SAMPLE_CHARS], delimiter, True), count)]
+    unwrapped = re.sub(QUOTED_CELL, "text", text[:_SAMPLE_CHARS])
+    return [row.cells for row in islice(split_rows(unwrapped, delimiter, False), count)]
+
+
+def _check_one_column(text: str, usual: str) -> None:
+    """Refuse a title above a table with another delimiter, which would pass for the name of one column."""
+    for delimiter, option in _DELIMITERS.items():
+        rows = _sample(text, delimiter, ROWS_WEIGHED)[1:]
+        split = [cells for cells in rows if not is_blank(cells[1:])]
+        is_table = 2 * len(split) > len(rows) and (delimiter != "," or is_header(split[0], split[1:]))
+        if is_table and delimiter != usual:
             raise Invalid(
-                f"most lines have a {other!r}, but the first ({_first_line(text)}) has none. "
-                f"Remove what is above the header. {advice}"
+                f"most lines have a {delimiter!r}, but the first ({shown(first_line(text))}) has none. "
+                f"Remove what is above the header, or give --delimiter {_DELIMITERS[usual]} if it is one "
+                f"column and {option} is part of the cells"
             )
 
 
-def _widths(text: str, delimiter: str) -> Iterator[int]:
-    return (len(cells) for cells in csv.reader(io.StringIO(text, newline=""), delimiter=delimiter) if cells)
-
-
-def _first_line(text: str) -> str:
-    return shown(text.lstrip("\r\n").partition("\n")[0].rstrip("\r"))
-
-
-def _tab_records(text: str, dialect: Dialect) -> Records:
+def _reading(text: str, delimiter: str, dialect: Dialect, hints: Hints) -> Reading:
     """Some programs quote TSV cells as in CSV, and to others a quote is an ordinary character."""
+    if dialect.quotes is not None or delimiter != "\t" or '"' not in text:
+        return _fitted(list(split_rows(text, delimiter, dialect.quotes is not False)), dialect)
     readings, refusals = [], []
     for quotes in True, False:
         try:
-            readings.append(_records(text, dialect._replace(quotes=quotes)))
+            readings.append(_fitted(list(split_rows(text, delimiter, quotes)), dialect))
         except Invalid as error:
             refusals.append(error)
     if not readings:
         raise refusals[0]
-    for (place, quoted), (_, plain) in zip(readings[0], readings[-1], strict=False):
-        if quoted != plain:
-            cell = next(cell for cell in (*plain.values(), *plain) if cell.startswith('"'))
-            raise Invalid(
-                f"{place}: the cell {shown(cell)} starts with a quote, which TSV files use in two ways. Give "
-                "--quotes if they wrap cells, as in files from pandas and spreadsheets, "
-                "or --no-quotes to keep them"
-            )
+    if readings[0] != readings[-1]:
+        _check_quotes_wrap_cells(readings[-1].rows, hints)
     return readings[0]
 
 
-def _records(text: str, dialect: Dialect) -> Records:
-    rows = _rows(text, dialect)
-    if dialect.columns is None:
-        start, header = next((row for row in rows if not _is_blank(row[1])), (0, []))
-        source = f"the header on line {start}"
-    else:
-        header, source = dialect.columns, "--columns"
-    names = _names(header, source)
-    width = max(names, default=-1) + 1
-    records = []
-    for number, cells in rows:
-        if not cells or (len(names) > 1 and _is_blank(cells)):
-            continue
-        unnamed = [cell for at, cell in enumerate(cells) if at not in names]
-        if len(cells) < width or not _is_blank(unnamed):
-            raise Invalid(
-                f"line {number}: its {counted(len(cells), 'cell')} {shown(cells)} do not fit {source}, "
-                f"{shown(header)}. Each column needs a name, with nothing above the header; "
-                "check the quotes and --delimiter"
-            )
-        if cells == header and len(names) > 1:
-            raise Invalid(f"line {number}: the header {shown(header)} is repeated; remove it")
-        records.append((f"line {number}", {name: cells[at] for at, name in names.items()}))
-    return records
+def _check_quotes_wrap_cells(unquoted: list[Row], hints: Hints) -> None:
+    """They do where they are doubled inside a cell, wrap the whole header, or are where Excel puts them."""
+    opened = [(line, cell) for line, cells in unquoted for cell in cells if cell.startswith('"')]
+    insides = [cell[1:-1] for _, cell in opened]
+    if all(re.fullmatch(QUOTED_CELL, cell) for _, cell in opened) and (
+        any('""' in inside for inside in insides)
+        or (len(unquoted[0].cells) > 1 and all(cell.startswith('"') for cell in unquoted[0].cells))
+        or (hints.is_utf16 and all("," in inside or ";" in inside for inside in insides))
+    ):
+        return
+    line, cell = opened[0]
+    raise Invalid(
+        f"line {line}: the cell {shown(cell)} starts with a quote, which TSV files use in two ways. Give "
+        "--quotes if they wrap cells, as in files from pandas and spreadsheets, or --no-quotes to keep them"
+    )
 
 
-def _names(header: list[str], source: str) -> dict[int, str]:
-    """By position. Only the first column may go without a name, as the index that pandas and R write does."""
+def _fitted(rows: list[Row], dialect: Dialect) -> Reading:
+    """Only the first column may go without a name, as the index that pandas and R write does."""
+    if not rows:
+        return Reading([], {})
+    header = dialect.columns or rows[0].cells
     names = {at: name.strip() for at, name in enumerate(header) if at == 0 or name.strip()}
+    width = max(names) + 1
+    for line, cells in rows:
+        if len(cells) == len(names) == width:
+            continue
+        if len(cells) < width or not is_blank([cell for at, cell in enumerate(cells) if at not in names]):
+            source = "--columns" if dialect.columns else f"the header on line {rows[0].line}"
+            raise Invalid(
+                f"line {line}: its {counted(len(cells), 'cell')} {shown(cells)} do not fit {source}, "
+                f"{shown(header)}. Each column needs a name, with nothing above the header; "
+                "check the quotes and --delimiter, or give --columns if there is no header"
+            )
+    if any("\0" in name for name in header):
+        raise Invalid(f"its header has zero bytes, in {shown(header)}. If it is UTF-16, give --encoding")
+    return Reading(rows, names)
+
+
+def _check_names(names: dict[int, str], body: list[Row]) -> None:
     for name, count in Counter(names.values()).items():
         if count > 1:
             raise Invalid(
-                f"{source} has two columns named {shown(name)}. Rename one or, if the file has no header, "
+                f"it has two columns named {shown(name)}. Rename one or, if the file has no header, "
                 "give --columns"
             )
-        if "\0" in name:
-            raise Invalid(f"{source} has zero bytes, in {shown(name)}. If it is UTF-16, give --encoding")
-    return names
+    if len(names) > 1:
+        last = max(names)
+        for line, cells in body:
+            if names[last] in cells[last] and all(cells[at].strip() == name for at, name in names.items()):
+                raise Invalid(f"line {line}: the header {shown(cells)} is repeated; remove it")
 
 
-def _rows(text: str, dialect: Dialect) -> Iterator[Row]:
-    lines = io.StringIO(text, newline="").readlines()
-    quoting: Final = csv.QUOTE_NONE if dialect.quotes is False else csv.QUOTE_MINIMAL
-    reader = csv.reader(lines, delimiter=dialect.delimiter or ",", quoting=quoting, strict=True)
-    number = 1
-    try:
-        for cells in reader:
-            yield number, cells
-            number = reader.line_num + 1
-    except csv.Error as error:
+def _check_no_totals(body: list[Row]) -> None:
+    if len(body) < 2:
+        return
+    line, cells = body[-1]
+    label, *figures = [cell.strip() for cell in cells if cell.strip()] or [""]
+    if _TOTAL.fullmatch(label) and figures and all(map(is_number, figures)):
         raise Invalid(
-            f"line {number}: a quoted cell is not closed properly ({error}), in {shown(lines[number - 1])}. "
-            'Inside quotes, write a quote as "". If quotes are ordinary characters here, give --no-quotes'
-        ) from None
-
-
-def _is_blank(cells: list[str]) -> bool:
-    return not any(map(str.strip, cells))
+            f"line {line}: {shown(cells)} seems to be a row of totals. Remove it or, if it is a record, "
+            "move it up from the last line"
+        )

@@ -1,0 +1,180 @@
+"""Decides whether a table's first row names its columns. Where the rows do not show it, the user is asked.
+
+Each cell of a row is weighed against the cells below it. A word above numbers or sentences is a name, and so
+is a word that columns are often called. A number above numbers, or a sentence above sentences, is data.
+"""
+
+import re
+from collections.abc import Sequence
+from enum import Enum, auto
+
+from tallyhouse.cli.rows import Row, is_blank
+from tallyhouse.errors import Invalid
+from tallyhouse.values import shown
+
+ROWS_WEIGHED = 200
+TITLE_ROWS = 10  # how far down a header is looked for
+MOST = 0.8
+
+# What a cell adds to its row's weight. One weak sign is not enough: a word list may start with "answer", and
+# a column of sentences with "Hello".
+USUAL, UNLIKE_THE_TEXT, ABOVE_NUMBERS, LIKE_THE_REST = 1, 1, 2, -4
+ENOUGH = 2
+
+_USUAL_NAMES = frozenset(
+    """
+    a abstract address age answer antwort article author body candidate caption category choice city class
+    code comment completion content context correct country date description difficulty doc document domain
+    email essay example expected explanation file frage gold grade hypothesis id idx index input instruction
+    item key label lang language mark message model n name note nr option output passage path pregunta
+    premise problem prompt q query question rating reason reference response respuesta result review rubric
+    score sentence solution source split src status student subject summary system tag target task term text
+    texte texto tgt time timestamp title topic translation tweet type uid url user uuid value word
+    """.split()  # noqa: SIM905
+)
+_NUMBER = re.compile(r"[-+($€£]*[.,]?\d[\d\s.,:/+\-TZ]*(?:[eE][-+]?\d+)?[%)]?")  # or a date
+_NAME = re.compile(r"[^\W\d]+[^\s.?!。\uff1f\uff01:@]*(?: \S+){0,2}|[^\W\d]\w*(?:[.:]\w+)+")
+_SENTENCE_END = tuple(".?!。\uff1f\uff01")
+_DIGITS = re.compile(r"\d+")
+_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+")
+
+
+class Kind(Enum):
+    NUMBER = auto()
+    PROSE = auto()
+    NAME = auto()
+    OTHER = auto()
+
+
+def is_usual_name(name: str) -> bool:
+    """Such as `Question`, `answers`, `essay_id`, `option_b` or `sentence2`."""
+    if _kind(name) is not Kind.NAME or name.count(" ") > 1:
+        return False
+    words = [word.lower() for word in _WORD.findall(name)]
+    last = [word for word in words if len(word) > 1][-1:] or [name.lower()]
+    return any({word, word.removesuffix("s")} & _USUAL_NAMES for word in last)
+
+
+def is_number(cell: str) -> bool:
+    return bool(_NUMBER.fullmatch(cell.strip()))
+
+
+def check_header(rows: Sequence[Row]) -> None:
+    """Refuse a table whose first row may be a record or a title."""
+    cells = [row.cells for row in rows[:ROWS_WEIGHED]]
+    first = rows[0]
+    if at := _header_below(cells):
+        raise Invalid(
+            f"line {rows[at].line}, {shown(cells[at])}, seems to be the header, with a title above it on "
+            f"line {first.line}, {shown(first.cells)}. Remove what is above the header, or give --header if "
+            f"line {first.line} names the columns"
+        )
+    if not is_header(first.cells, cells[1:]):
+        raise Invalid(
+            f"line {first.line}, {shown(first.cells)}, may be a record and not a header. If the file has no "
+            "header, name its columns with --columns A,B,C. If this line names them, give --header"
+        )
+    if len(cells) > 2 and _is_units(cells[1], cells[2:]):
+        raise Invalid(
+            f"line {rows[1].line}, {shown(cells[1])}, seems to give the columns' units. Remove it, or give "
+            "--header if the records start there"
+        )
+
+
+def is_header(row: list[str], below: list[list[str]]) -> bool:
+    if len(row) > 1 and not row[0] and below and _is_index([other[0] for other in below]):
+        return True
+    if is_blank(row[1:]):
+        return _weight(row, below) > 0 and _names_the_only_column(row[0].strip(), below)
+    return _weight(row, below) >= ENOUGH
+
+
+def _is_index(column: list[str]) -> bool:
+    """The row numbers that pandas and R write, under no name."""
+    return any(column == [str(start + at) for at in range(len(column))] for start in (0, 1))
+
+
+def _names_the_only_column(name: str, below: list[list[str]]) -> bool:
+    """With no other column to agree, a word above sentences is not enough."""
+    return _are_usual([name]) or "_" in name or all(is_number(row[0]) for row in below)
+
+
+def _are_usual(names: list[str]) -> bool:
+    return all(is_usual_name(word) for name in names for word in name.split())
+
+
+def _header_below(rows: list[list[str]]) -> int | None:
+    """The position of the next row of names, if it could be the header instead of the first row."""
+    for at, row in enumerate(rows[1:TITLE_ROWS], 1):
+        if all(_kind(cell.strip()) is Kind.NAME for cell in row if cell.strip()):
+            return at if _rivals(rows[0], row, rows[at + 1 :]) else None
+    return None
+
+
+def _rivals(first: list[str], row: list[str], below: list[list[str]]) -> bool:
+    if not is_header(row, below):
+        return False
+    if any(is_usual_name(cell.strip()) for cell in row):
+        return True
+    mostly_above_numbers = max(2, len(row) // 2 + 1) * ABOVE_NUMBERS
+    return not _are_usual(first) and _weight(row, below) >= min(mostly_above_numbers, _weight(first, below))
+
+
+def _is_units(row: list[str], below: list[list[str]]) -> bool:
+    """It has text above the numbers, and nothing above the text."""
+    return (
+        len(row) > 1
+        and not all(row)
+        and all(
+            not is_number(cell) and all(at < len(other) and is_number(other[at]) for other in below)
+            for at, cell in enumerate(row)
+            if cell
+        )
+    )
+
+
+def _weight(row: list[str], below: list[list[str]]) -> int:
+    """Higher the more there is to show that the row holds names, and not data."""
+    total = 0
+    for at, cell in enumerate(row):
+        column = [text for other in below if at < len(other) and (text := other[at].strip())]
+        total += _cell_weight(cell.strip(), column)
+    return total
+
+
+def _cell_weight(cell: str, column: list[str]) -> int:
+    if not cell:
+        return 0
+    kind, kinds = _kind(cell), [_kind(other) for other in column]
+    if _pattern(cell) in map(_pattern, column):
+        return LIKE_THE_REST  # a label that comes again, or an id such as q1 above q2
+    if kind is not Kind.NAME:
+        return LIKE_THE_REST if kind in kinds and kind is not Kind.OTHER else 0
+    if cell.lower() == "id" or (column and kinds.count(Kind.NUMBER) >= MOST * len(column)):
+        return USUAL * is_usual_name(cell) + ABOVE_NUMBERS
+    return USUAL * is_usual_name(cell) + UNLIKE_THE_TEXT * _stands_out(cell, column, kinds)
+
+
+def _pattern(cell: str) -> str:
+    return "a" if len(cell) == 1 and cell.isalpha() else _DIGITS.sub("0", cell)
+
+
+def _stands_out(name: str, column: list[str], kinds: list[Kind]) -> bool:
+    """Whether a name is unlike nearly every cell below it."""
+    unlike = sum(
+        (kind is not Kind.NAME and name.count(" ") < 2)
+        or (bool(_DIGITS.search(cell)) and not _DIGITS.search(name))
+        or (name.islower() and cell[0].isupper())
+        or ("_" in name and "_" not in cell)
+        or (len(name) == 1 and name.isascii() and len(cell) > 1)
+        for cell, kind in zip(column, kinds, strict=True)
+    )
+    return bool(column) and unlike >= MOST * len(column)
+
+
+def _kind(cell: str) -> Kind:
+    if is_number(cell):
+        return Kind.NUMBER
+    if len(cell) > 40 or cell.count(" ") > 2 or cell.endswith(_SENTENCE_END):
+        return Kind.PROSE
+    return Kind.NAME if _NAME.fullmatch(cell) else Kind.OTHER

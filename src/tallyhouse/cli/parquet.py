@@ -1,0 +1,122 @@
+"""Reads Parquet into records. Dates, times and decimals become text, as values have no such types."""
+
+import datetime
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import msgspec
+import pyarrow
+import pyarrow.parquet
+from pyarrow import types
+
+from tallyhouse.cli.records import Record, numbered
+from tallyhouse.errors import Invalid
+from tallyhouse.values import shown
+
+Convert = Callable[[Any], Any]
+
+_BILLION = 10**9
+
+
+def parquet_records(data: bytes) -> list[Record]:
+    try:
+        table = _checked_table(data)
+        columns = [_column_values(column) for column in table.columns]
+    except (pyarrow.ArrowException, OSError, ValueError, TypeError, OverflowError) as error:
+        raise Invalid(f"cannot read it as Parquet: {error}") from None
+    names = table.column_names
+    return numbered("row", (dict(zip(names, row, strict=True)) for row in zip(*columns, strict=True)))
+
+
+def _checked_table(data: bytes) -> Any:
+    open_file = partial(pyarrow.parquet.ParquetFile, page_checksum_verification=True)
+    file = open_file(pyarrow.BufferReader(data))
+    table = file.read()
+    if any(column.physical_type == "INT96" for column in file.schema):
+        table = _unwrapped(
+            table, open_file(pyarrow.BufferReader(data), coerce_int96_timestamp_unit="us").read()
+        )
+    table.validate(full=True)
+    if table.num_rows != file.metadata.num_rows:
+        raise ValueError(f"it says that it has {file.metadata.num_rows:,} rows, and holds {table.num_rows:,}")
+    if len(set(table.column_names)) < table.num_columns:
+        raise ValueError(f"two of its columns have the same name: {shown(table.column_names)}")
+    return table
+
+
+def _unwrapped(fine: Any, coarse: Any) -> Any:
+    """Spark's INT96 times wrap round in nanoseconds after 2262, so such a column is read in microseconds."""
+    columns = [
+        ours if ours.cast(theirs.type, safe=False).equals(theirs) else theirs
+        for ours, theirs in zip(fine.columns, coarse.columns, strict=True)
+    ]
+    return pyarrow.table(columns, names=fine.column_names)
+
+
+def _column_values(column: Any) -> Any:
+    counted_type, convert = _nanoseconds_as_counts(column.type)
+    if counted_type == column.type:
+        return msgspec.to_builtins(column.to_pylist(), builtin_types=[bytes])
+    counts = column.cast(counted_type).to_pylist()
+    return msgspec.to_builtins([_unless_null(convert, each) for each in counts], builtin_types=[bytes])
+
+
+def _nanoseconds_as_counts(kind: Any) -> tuple[Any, Convert]:
+    """Python's times stop at microseconds, so finer ones leave Arrow as integers, however deep they lie.
+
+    Returns the type to cast to, and the function that turns the integers in one of its values into text.
+    """
+    if getattr(kind, "unit", None) == "ns":
+        return pyarrow.int64(), _time_writer(kind)
+    if types.is_struct(kind):
+        parts = {field.name: _nanoseconds_as_counts(field.type) for field in kind}
+        return (
+            pyarrow.struct([field.with_type(parts[field.name][0]) for field in kind]),
+            lambda struct: {name: _unless_null(parts[name][1], each) for name, each in struct.items()},
+        )
+    if types.is_map(kind):
+        key_type, convert_key = _nanoseconds_as_counts(kind.key_type)
+        item_type, convert = _nanoseconds_as_counts(kind.item_type)
+        return (
+            pyarrow.map_(key_type, item_type),
+            lambda pairs: [(convert_key(key), _unless_null(convert, item)) for key, item in pairs],
+        )
+    if types.is_list(kind) or types.is_large_list(kind) or types.is_fixed_size_list(kind):
+        item_type, convert = _nanoseconds_as_counts(kind.value_type)
+        if item_type != kind.value_type:
+            return pyarrow.large_list(item_type), lambda items: [_unless_null(convert, one) for one in items]
+    return kind, lambda value: value
+
+
+def _unless_null(convert: Convert, value: Any) -> Any:
+    return None if value is None else convert(value)
+
+
+def _time_writer(kind: Any) -> Convert:
+    if types.is_duration(kind):
+        return _duration_text
+    if types.is_time(kind):
+        return lambda count: _timestamp_text(None, count).partition("T")[2]
+    zone = pyarrow.scalar(0, pyarrow.timestamp("s", kind.tz)).as_py().tzinfo
+    return partial(_timestamp_text, zone)
+
+
+def _timestamp_text(zone: datetime.tzinfo | None, count: int) -> str:
+    seconds, nanoseconds = divmod(count, _BILLION)
+    moment = datetime.datetime.fromtimestamp(seconds, zone or datetime.UTC)
+    text: str = msgspec.to_builtins(moment if zone else moment.replace(tzinfo=None))
+    offset_at = len("2020-01-02T03:04:05")
+    return text[:offset_at] + _fraction(nanoseconds) + text[offset_at:]
+
+
+def _duration_text(count: int) -> str:
+    if count % 1000 == 0:
+        return str(msgspec.to_builtins(datetime.timedelta(microseconds=count // 1000)))
+    seconds, nanoseconds = divmod(abs(count), _BILLION)
+    return f"{'-' if count < 0 else ''}PT{seconds}{_fraction(nanoseconds)}S"
+
+
+def _fraction(nanoseconds: int) -> str:
+    """Six digits where they are enough, so that a time has the same text in any unit."""
+    return f".{nanoseconds:09}".removesuffix("000") if nanoseconds else ""
