@@ -65,6 +65,9 @@ The gateway lists those workers in its census as unjudged, and the count is unkn
 counts of 71, in each of three runs. A relay's first stall cannot be told from its machine's death, so it still lowers the count until
 the relay next speaks. Stalls of 0.65 s had the same fault with current verdicts, which a fix in the detector alone would have missed.
 
+A fall in the count while most gateways are starved is `unknown` too. The fall was first measured from the sum of the censuses' lengths, which
+lists a moving worker twice. A count that had never fallen was then unknown for up to 10 s, as simulator seed 8631 showed. The peak is now of distinct ids, at one more sort for each 0.2 s.
+
 ## Measured
 
 Three nodes on one busy machine, 300 workers and 250 seals a second, with every node asked ten times a second.

@@ -37,3 +37,35 @@ the wall clocks are ahead, periodic jobs report starts that they did not miss.
 - The outage is logged as the excess over what the log already has. A plain "add this much" could be logged twice, by a
   leader that died just after the commit and by its successor.
 - An idle shard logs nothing, so its last entry can be days old. The clock's file is therefore written every 10 s.
+- The file was first written only once a replica had heard a leader. Replicas that were killed before that restarted with no reading, lost
+  the time for which they were down, and could elect each other. Simulator seed 550113 showed it at `cf1cad2`, as a seal 1.74 s late.
+  Any reading is a lower bound, so the file is now written before the first vote of a boot, and says whether the reading is current.
+- Estimates were sent only after 0.3 s with no word from a leader, and an election after a reset takes 40 ms. One now goes before every vote.
+  Letting a leader take a follower's higher clock during its term was ruled out on paper: the rounds that it had opened meanwhile would end early.
+- An equal boot id was taken to mean comparable monotonic clocks. A restart in a time namespace that was ten days ahead deleted seals that were
+  15 s old. Treating another namespace as a reboot would have been safe, but would stop the clock. The kernel gives the namespace's offset, so the file
+  holds the machine's own monotonic time, and no time is lost.
+
+## Can overdue rounds seal at once after every machine has rebooted?
+
+Not without trusting wall clocks. Take a round with a deadline of an hour, and two histories. In one, all machines are off for two hours. In the other
+they are off for a minute, and a time server then sets them two hours ahead. Every disk and every clock reads the same in both, yet promise 3 wants
+a seal at once in the first, and promise 7 forbids it in the second. These ways out were considered, and none was built:
+
+| Way out | Why not |
+| --- | --- |
+| Believe the wall clocks when all agree | That is the second history. It trades a late seal for a short one, which is final. |
+| Count the uptime, if the machine id is the same | Images and containers share machine ids, so it proves nothing. It would also gain only the time to boot. |
+| Ask workers how long they have held their tasks | They may have rebooted too, and one worker's word would then end every job's deadlines. |
+
+What could be mended was the reading from before the outage. It was up to 10 s old on a shard that logged nothing, so a round with a deadline of 4 s could get all of it
+again. While a round is open, the file is now written each second in which nothing was logged.
+
+## Dials that outlive their peer
+
+Simulator seed 953, with only outages, pauses of relays and reboots, left two healthy voters without a leader for 2.7 s. One had sent its greeting to a frozen
+peer, which then rebooted. A rebooted machine resets a connection only when it is sent something, so the dial waited out its 3 s.
+
+A dialler now beats every 0.2 s until it is answered. That cannot help a dial that is waiting for TCP's next try or a TLS handshake, so a replica
+also starts a dial afresh when that node dials in. Racing several dials would cover both, and was ruled out on paper. A replica closes a gateway's older link when a newer one
+greets, so a starved replica could close each winner, and a frozen one would thaw to hundreds of abandoned handshakes.

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from functools import partial
 
 import pytest
 
@@ -19,6 +20,10 @@ wall = time.time
 time.time = lambda: wall() + {ahead_s}
 anchor.boot_id = lambda: {boot!r}
 """
+
+
+def has_current_reading(path, boot):
+    return path.exists() and {boot, "True"} <= set(path.read_text().split())
 
 
 @pytest.fixture
@@ -41,8 +46,7 @@ def start(tmp_path, monkeypatch):
             cluster.restart(name)
         cluster.wait()
         for name, boot in boots.items():
-            path = cluster.config(name).anchor(1)
-            eventually(lambda path=path, boot=boot: path.exists() and boot in path.read_text(), WAIT_S)
+            eventually(partial(has_current_reading, cluster.config(name).anchor(1), boot), WAIT_S)
         return cluster
 
     cluster = LocalCluster(tmp_path / "cluster", shards=1, gateways=1)

@@ -120,6 +120,12 @@ def test_a_count_that_falls_while_most_gateways_are_starved_is_unknown(replica):
     assert replica.run(1.2, {A: census([1, 2]), B: census([])})[-1] == 2
 
 
+def test_workers_that_were_listed_twice_as_they_moved_make_no_fall(replica):
+    replica.run(1, {A: census([1, 2, 3, 4]), B: census([3, 4])})
+    starved = {A: census([1, 2], is_starved=True), B: census([3, 4], is_starved=True)}
+    assert set(replica.run(2, starved)) == {4}
+
+
 def test_no_worker_is_sent_to_a_node_that_has_a_slow_gateway(replica):
     replica.run(1, {**BOTH, ("b", 1): census([5])})
     replica.run(1, BOTH)

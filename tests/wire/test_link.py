@@ -1,7 +1,11 @@
 import asyncio
 import contextlib
+import socket
 
-from tallyhouse.wire.link import Greeting, Handler, dial, listen
+import pytest
+
+from tallyhouse.errors import Unavailable
+from tallyhouse.wire.link import NUDGE_S, Greeting, Handler, Link, dial, listen
 
 
 class Echo(Handler):
@@ -24,5 +28,33 @@ def test_the_calls_of_one_turn_share_a_write_and_so_do_their_replies():
             link.send(0)
             assert len(writes) == 2  # a notice does not wait
             link.close()
+
+    asyncio.run(run())
+
+
+def test_a_dial_soon_finds_that_its_peer_rebooted_after_taking_the_greeting():
+    """Such a machine says nothing until it is sent something, and then resets the connection."""
+
+    async def reboot(reader, writer):
+        await reader.read(4096)
+        await reader.read(1)
+        writer.transport.abort()
+
+    async def run():
+        async with await asyncio.start_server(reboot, "127.0.0.1", 0) as server:
+            with pytest.raises(Unavailable, match=r"was lost|closed the connection"):
+                await dial(server.sockets[0].getsockname(), None, Greeting(token=""), Handler())
+
+    asyncio.run(run())
+
+
+def test_a_peer_that_is_slow_to_read_the_greeting_still_opens_the_link():
+    async def run():
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            dialling = asyncio.create_task(dial(listener.getsockname(), None, Greeting(token=""), Handler()))
+            await asyncio.sleep(3 * NUDGE_S)
+            async with await asyncio.get_running_loop().create_server(lambda: Link(Echo()), sock=listener):
+                with contextlib.closing(await dialling) as link:
+                    assert await link.call(7, int) == 7
 
     asyncio.run(run())

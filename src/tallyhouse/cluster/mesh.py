@@ -33,6 +33,7 @@ from tallyhouse.wire.mesh import (
 )
 
 REDIAL_S = 0.1
+STUCK_S = 0.3  # a dial that has taken this long starts afresh when its node proves to be up
 PROBE_S = 1.0  # each end of a link between nodes that has nothing to say beats this often
 DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
@@ -59,6 +60,7 @@ class Mesh(Handler):
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
         self._role, self._index = role, index
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
+        self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
         self._resting: set[int] = set()  # the groups whose leaders last said so
@@ -92,6 +94,14 @@ class Mesh(Handler):
             self.view = view
             self._redial()
             self.on_view(view)
+
+    def hurry(self, node: str) -> None:
+        """The node has just reached this process. An older dial may be waiting on what it was before."""
+        for key in sorted(self._dialers.keys() - self.links.keys()):
+            if key[1] == node and monotonic() - self._dialled_at.get(key, math.inf) > STUCK_S:
+                self._dialers[key].cancel()
+                self._dialled_at[key] = monotonic()
+                self._dialers[key] = asyncio.create_task(self._keep(*key))
 
     def leader(self, group: int) -> Link | None:
         """The link to the group's leader, if it has been heard lately."""
@@ -217,6 +227,7 @@ class Mesh(Handler):
             token=config.node_token, role=role, node=config.name, index=self._index, to=node, group=group
         )
         while True:
+            self._dialled_at[group, node] = monotonic()
             try:
                 where = endpoint(config.address_of(node, self.view), REPLICA_PORT + group)
                 link = await dial(where, config.client_tls(), greeting, self)

@@ -9,7 +9,7 @@ move between those are counted by neither for a while.
 
 import math
 from collections import Counter, deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -86,7 +86,7 @@ class LiveCount:
         self._sent: dict[Gateway, tuple[float, float]] = {}  # its last census, by its clock and by ours
         self._latest: dict[Gateway, _Latest] = {}  # from each whose link is open
         self._held: dict[Gateway, _Held] = {}
-        self._listed: deque[tuple[float, int]] = deque()  # times, and the workers in all censuses then
+        self._listed: deque[tuple[float, int]] = deque()  # times, and how many workers the censuses listed
         self._starved_at = -math.inf
         self._merged: _Merged | None = None
         self._ticked = now
@@ -165,7 +165,7 @@ class LiveCount:
         if 2 * sum(census.is_starved for census in censuses) > len(censuses):
             self._starved_at = now
         if not self._listed or now - self._listed[-1][0] >= CENSUS_S:
-            self._listed.append((now, sum(len(census.workers) for census in censuses) // 8))
+            self._listed.append((now, _distinct(_sorted_ids(census.workers for census in censuses))))
         while now - self._listed[0][0] > PEAK_S:
             self._listed.popleft()
 
@@ -194,14 +194,23 @@ class LiveCount:
             return self._merged
         censuses, fresh = {gateway: heard.census for gateway, heard in self._heard.items()}, self._fresh(now)
         lists = (c.workers if key in fresh else c.workers[: 8 * c.prompt] for key, c in censuses.items())
-        ids = np.frombuffer(bytearray().join(lists), "<u8")
-        ids.sort()
-        distinct = len(ids) - int(np.count_nonzero(ids[1:] == ids[:-1]))
+        ids = _sorted_ids(lists)
+        distinct = _distinct(ids)
         surplus = sum(map(sum, _by_node(censuses).values())) - distinct
         judged = min((heard.judged for heard in self._heard.values()), default=now)
         ends = (heard.judged + (FRESH_S if key in fresh else KEPT_S) for key, heard in self._heard.items())
         self._merged = _Merged(censuses, fresh, ids, distinct, surplus, judged, min([now + CENSUS_S, *ends]))
         return self._merged
+
+
+def _sorted_ids(lists: Iterable[bytes]) -> Column:
+    ids = np.frombuffer(bytearray().join(lists), "<u8")
+    ids.sort()
+    return ids
+
+
+def _distinct(ordered: Column) -> int:
+    return len(ordered) - int(np.count_nonzero(ordered[1:] == ordered[:-1]))
 
 
 def _unjudged(merged: _Merged) -> set[Gateway]:

@@ -7,6 +7,9 @@ that starts takes the highest of these readings, none of which can be ahead:
 - the stored one run on by the monotonic clock, if the machine has not rebooted since;
 - any peer's, until there is a leader.
 
+A replica stores a reading before it first votes in a boot, and sends one with every vote. Each election has
+a voter that has not rebooted since the last leader, or else it has every replica's vote.
+
 So the clock stands still only while every replica's machine is down. Only wall clocks know for how long, and
 all of them may be wrong. Their word is used for one thing, which loses nothing if it is false: to move
 periodic schedules past the starts that were missed. The *calendar* is the shard's clock plus the time for
@@ -22,14 +25,14 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from tallyhouse.cluster.tasks import next_beat
+from tallyhouse.cluster.tasks import Beats
 from tallyhouse.config.files import write_file
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.wire.clock import ClockEstimate
 
-VERSION = "2"
-LOOK_S = 1.0
-FIRST_LOOK_S = 0.02  # until this boot has a reading, without which a restart would stop the clock
+VERSION = "3"
+LOOK_S = 1.0  # and about the most of an open round's time that goes uncounted when every machine reboots
+FIRST_LOOK_S = 0.02  # until the file has a current reading
 SAVE_S = 10.0  # the most of an idle shard's time that goes uncounted when every machine reboots
 SLACK_S = 0.01  # the file is written sooner when the clocks have parted by this much
 WRONG_S = 2.0  # a wall clock that moves by more is logged
@@ -43,8 +46,9 @@ class Saved(NamedTuple):
 
     boot: str = ""
     clock: float = 0.0
-    offset: float = 0.0  # the shard's clock less the monotonic clock of that boot
+    offset: float = 0.0  # the shard's clock less that boot's monotonic clock, outside any time namespace
     lead: float = math.inf  # the calendar less the wall clock
+    is_current: bool = False  # the clock is known to have missed no time in that boot
 
 
 def boot_id() -> str:
@@ -52,17 +56,35 @@ def boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
+def namespace_shift() -> float:
+    """How far this process's monotonic clock is ahead of its machine's. See time_namespaces(7)."""
+    with contextlib.suppress(FileNotFoundError):  # the kernel has no time namespaces
+        for line in Path("/proc/self/timens_offsets").read_text().splitlines():
+            clock, seconds, nanoseconds = line.split()
+            if clock == "monotonic":
+                return int(seconds) + int(nanoseconds) / 1e9
+    return 0.0
+
+
 class Anchor:
     def __init__(self, path: Path, stood_still: Callable[[], float]) -> None:
-        self._path, self._stood_still, self._boot = path, stood_still, boot_id()
-        self._saved = saved = _load(path)
+        self._path, self._stood_still = path, stood_still
+        self._boot, self._shift = boot_id(), namespace_shift()
+        self._saved = saved = _load(path, self._shift)
         now = time.monotonic()
-        self._same_boot = saved.boot == self._boot
-        self.clock = ShardClock(saved.offset if self._same_boot else saved.clock - now)
+        is_same_boot = saved.boot == self._boot
+        self._was_current = is_same_boot and saved.is_current
+        self.clock = ShardClock(saved.offset - self._shift if is_same_boot else -math.inf)
+        self.clock.at_least(saved.clock, now)
         self._own_calendar = time.time() + saved.lead - now  # these two are less the monotonic clock
         self._peers_calendar = math.inf
-        if not self._same_boot and saved.lead < math.inf:
-            log.info("after a reboot or a move, the shard's clock goes on from its last known reading")
+        self._logged, self._has_open_rounds = 0.0, False  # as of the last entry applied
+        self._looks = Beats()
+        if not is_same_boot:
+            if saved.lead < math.inf:
+                log.info("after a reboot or a move, the shard's clock goes on from its last known reading")
+            self._saved = self._reading()
+            _store(path, self._saved)
 
     def estimate(self, now: float) -> ClockEstimate:
         clock = self.clock.read(now)
@@ -73,6 +95,11 @@ class Anchor:
         if not self._is_current:
             self.clock.at_least(estimate.clock, now)
             self._peers_calendar = min(self._peers_calendar, estimate.calendar - now)
+            self._looks.wake()
+
+    def note_entry(self, clock: float, has_open_rounds: bool) -> None:
+        """The log holds a reading too."""
+        self._logged, self._has_open_rounds = clock, has_open_rounds
 
     def outage(self, now: float) -> float:
         """How long the clock stood still, by every replica that was heard, beyond what the log has."""
@@ -84,40 +111,59 @@ class Anchor:
 
     async def run(self) -> None:
         while True:
-            await next_beat(LOOK_S if self._saved.boot == self._boot else FIRST_LOOK_S)
-            if self._is_current:
-                await self._save_if_due()
+            await self._looks.next(LOOK_S if self._saved.is_current else FIRST_LOOK_S)
+            if self._is_worth_saving(reading := self._reading()):
+                _warn_of_a_moved_wall_clock(self._saved.lead - reading.lead)
+                self._saved = reading
+                await asyncio.to_thread(_store, self._path, reading)
 
     @property
     def _is_current(self) -> bool:
         """Whether the clock is known to have missed no time."""
-        return self._same_boot or self.clock.has_had_leader
+        return self._was_current or self.clock.has_had_leader
 
-    async def _save_if_due(self) -> None:
-        clock, last = self.clock.read(time.monotonic()), self._saved
-        saved = Saved(self._boot, clock, self.clock.offset, clock + self._stood_still() - time.time())
-        parted_s = max(abs(saved.offset - last.offset), abs(saved.lead - last.lead))
-        if saved.boot == last.boot and parted_s <= SLACK_S and clock - last.clock < SAVE_S:
-            return
-        if WRONG_S < abs(moved_s := last.lead - saved.lead) < math.inf:
-            log.warning(
-                "this machine's wall clock has moved %.0f s %s against the shard's clock; "
-                "nothing expires by it, but check it",
-                abs(moved_s),
-                "ahead" if moved_s > 0 else "back",
-            )
-        self._saved, fields = saved, " ".join(map(str, saved))
-        with contextlib.suppress(OSError):  # an older reading is safe, and the next is soon due
-            await asyncio.to_thread(write_file, self._path, f"{VERSION} {fields} {fields}\n")
+    def _reading(self) -> Saved:
+        """Until the clock is current, the calendar is not known, so the wall clock's last lead is kept."""
+        clock = self.clock.read(time.monotonic())
+        lead = clock + self._stood_still() - time.time() if self._is_current else self._saved.lead
+        return Saved(self._boot, clock, self.clock.offset + self._shift, lead, self._is_current)
+
+    def _is_worth_saving(self, reading: Saved) -> bool:
+        last = self._saved
+        return (
+            reading.is_current != last.is_current
+            or not math.isclose(reading.offset, last.offset, rel_tol=0, abs_tol=SLACK_S)
+            or not math.isclose(reading.lead, last.lead, rel_tol=0, abs_tol=SLACK_S)
+            or reading.clock - last.clock >= SAVE_S
+            or (self._has_open_rounds and reading.clock - max(last.clock, self._logged) >= LOOK_S / 2)
+        )
 
 
-def _load(path: Path) -> Saved:
+def _warn_of_a_moved_wall_clock(moved_s: float) -> None:
+    if WRONG_S < abs(moved_s) < math.inf:
+        log.warning(
+            "this machine's wall clock has moved %.0f s %s against the shard's clock; "
+            "nothing expires by it, but check it",
+            abs(moved_s),
+            "ahead" if moved_s > 0 else "back",
+        )
+
+
+def _store(path: Path, saved: Saved) -> None:
+    fields = " ".join(map(str, saved))
+    with contextlib.suppress(OSError):  # an older reading is safe, and the next is soon due
+        write_file(path, f"{VERSION} {fields} {fields}\n")
+
+
+def _load(path: Path, shift: float) -> Saved:
     with contextlib.suppress(OSError, ValueError):
         version, *words = path.read_text().split()
         fields, again = words[: len(words) // 2], words[len(words) // 2 :]
         match version, fields:
             case "1", [lead] if fields == again:
                 return Saved(lead=float(lead))
-            case "2", [boot, clock, offset, lead] if fields == again:
-                return Saved(boot, float(clock), float(offset), float(lead))
+            case "2", [boot, clock, offset, lead] if fields == again:  # its namespace is not known
+                return Saved("" if shift else boot, float(clock), float(offset), float(lead), True)
+            case "3", [boot, clock, offset, lead, is_current] if fields == again:
+                return Saved(boot, float(clock), float(offset), float(lead), is_current == "True")
     return Saved()

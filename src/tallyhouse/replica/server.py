@@ -9,12 +9,13 @@ from typing import Any, get_args
 from tallyhouse.cluster.mesh import DEAD_S, PROBE_S, Mesh
 from tallyhouse.cluster.tasks import Beats, linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.consensus.messages import Message
+from tallyhouse.consensus.messages import Message, Vote
 from tallyhouse.errors import Unauthorized
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
 from tallyhouse.replica.catalog import CatalogApp
 from tallyhouse.replica.host import Host
+from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
 from tallyhouse.wire.link import Handler, Link, listen
@@ -69,6 +70,7 @@ class Server(Handler):
         ]:
             old.close()
         self.links.add(link)
+        self.mesh.hurry(link.greeting.node)
         self._tell(link)
         self.app.opened(link)
 
@@ -140,6 +142,8 @@ class Server(Handler):
 
     def _send(self, node: str, message: Message) -> None:
         if link := self.mesh.links.get((self.group, node)):
+            if isinstance(message, Vote) and isinstance(shard := self.app.service, StoredShard):
+                link.send(shard.anchor.estimate(monotonic()))  # the candidate may not know the time
             link.send(message)
 
     def _flush(self) -> None:

@@ -40,6 +40,7 @@ class StoredShard(Shard):
     def restore(self, data: bytes, now: float) -> None:
         self.store()
         super().restore(data, now)
+        self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         self.archive.skip_to(self.machine.seq)
         self.needs_purge = True
 
@@ -78,6 +79,7 @@ class StoredShard(Shard):
 
     def apply(self, entry: bytes, now: float) -> None:
         super().apply(entry, now)
+        self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         if (term := self._term_after_outage) is not None:
             self._term_after_outage = None
             super().lead(term, now)

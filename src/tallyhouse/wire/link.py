@@ -18,6 +18,7 @@ from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, deco
 
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
 GREET_S = 3.0
+NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If it rebooted, one gets a reset.
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
 CALLS = 20_000  # being answered for one peer
@@ -128,6 +129,7 @@ class Link(asyncio.Protocol):
         self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
         if self._dials:
             self._transport.write(frame(GREET, encode(self.greeting)))
+            asyncio.get_running_loop().call_later(NUDGE_S, self._nudge)
             return
         _strangers[self] = None
         if len(_strangers) > limits.STRANGERS:
@@ -146,6 +148,11 @@ class Link(asyncio.Protocol):
                     self._receive(kind, payload)
         except TallyhouseError as error:
             self.close(error)
+
+    def _nudge(self) -> None:
+        if not self.settled.is_set() and not self._transport.is_closing():
+            self._transport.write(frame(BEAT))
+            asyncio.get_running_loop().call_later(NUDGE_S, self._nudge)
 
     def _receive(self, kind: int, payload: bytes) -> None:
         if kind == CLOSE:
