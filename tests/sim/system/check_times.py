@@ -89,7 +89,7 @@ def _closes_when_it_can(seen, plan, seal):
     if seal.round > 1:
         ready = max(ready, seen.sealed_at(seen.seal(seal.job_id, seal.round - 1)))
     if seen.sealed_at(seal) > ready + PROMPT_S and seen.calm(ready, ready + PROMPT_S):
-        yield f"a round stayed open: {round_} could close at {ready:.3f}, not {seen.sealed_at(seal):.3f}"
+        yield f"a round stayed open: it could close at {ready:.3f}; {story.of_seal(seen, seal)}"
 
 
 def _schedule(seen, plan, before, seal):

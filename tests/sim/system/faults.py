@@ -110,19 +110,20 @@ class Faults(RelayFaults):
         self._lasting(node, node.start)
 
     def fault_rolling_restart(self, _):
-        """Each node in turn is killed, once the last is whole again."""
-        waiting, step_s = self.random.sample(self.world.nodes, 3), self.random.choice([0.6, 1.4, 1.4])
+        """Three times over, one at a time, the node with the most workers is killed, or its gateways are."""
+        roles, step_s = {"gateway", *self._some(["gateway", "replica"])}, self.random.choice([0.6, 1.4, 1.4])
 
-        def look():
+        def look(left):
             if all(node.whole for node in self.world.nodes):
-                node = waiting.pop()
-                node.kill(node.parts)
+                homes = [worker.visit.node for worker in self.world.workers if worker.visit]
+                node, left = max(self.world.nodes, key=lambda node: homes.count(node.name)), left - 1
+                node.kill([part for part in node.parts if part[0] in roles])
                 self._lasting(node, node.start, seconds=0.05)
-            self.clock.after(step_s, look if waiting else self._finished)
+            self.clock.after(step_s, partial(look, left) if left else self._finished)
 
         if not self.active:
             self.active += 1
-            look()
+            look(3)
 
     def _finished(self):
         self.active -= 1

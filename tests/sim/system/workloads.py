@@ -91,6 +91,7 @@ WORKLOADS = {
         jobs=(2,),
         slots=(1,),
         deadlines_s=(10.0, 18.0),
+        periods_s=(None, 1.5),
         flaws=(0, 0, 0.3),
         most_rounds=2,
         fanout_shares=(0.01, 0.25, 0.5, 1.0, 1.0),

@@ -98,8 +98,10 @@ class World:
         return min(status.applied for status in statuses) == max(status.commit for status in statuses)
 
     def end(self):
+        halts = list(self.seen.halts)
         for node in self.nodes:
             node.kill(node.parts)
+        self.seen.halts = halts  # the end of the run is no outage
         for process in self.processes:
             process.kill()
 
