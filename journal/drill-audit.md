@@ -63,6 +63,17 @@ It found the fourth row, because a relay's switch makes no worker unsteady.
   then, and has its whole deadline. The error is as old as the audit, and showed when such a round first took 1.05 s.
 - `recovery_ms_max` was 8 s in `every-fault`. A round that opened just before one fault, and was spoiled by it, was charged to the fault before.
 
+## Three allowances that were taken back
+
+| Allowance | What it hid |
+| --- | --- |
+| 2% of the seats that the living hold | At the storm's size that is about four seats, and a round seals at the first moment that its quorum is met, so four are enough to make it `complete`. A wrong suspicion of an unmuted worker now counts as a violation. |
+| Skipped starts were left out of the times | Shedding after a node fault removed the slowest rounds, and so improved the p99. |
+| 0.1 s after a Welcome, for a worker to name its seats | Promise 4 now says that a worker which is back in time keeps its seats, however long the cluster then takes. |
+
+The rules on graces, attempts and benching were brought to the promise's new wording at the same time. One gap remains. The fleet records a Welcome and not the Hello before it,
+so a worker that knocked in time and was greeted late is taken to have outstayed its grace.
+
 ## Does it catch a planted fault?
 
 `tests/drill/test_seats.py` plants each kind in a written-out record. Three were also planted in the server at `5023fde`, one line each,
@@ -79,7 +90,9 @@ and `slow-judges` was run once on each. These are violations of promise 4. The f
 
 A real signal would be the most honest way to kill or freeze a relay, but machines die one by one and a storm has a thousand. So up to 80
 relays share a process, each with its own links and batches, and are harmed in place. They share none with workers, whose CPU could not
-be told from theirs. A stall of such a process is recorded as a fault of its relays, and earns the same grace and no more.
+be told from theirs. A stall of such a process was at first recorded as a fault of all its relays, which excused a relay
+for stalls in its own code. It now excuses a relay only as far as the kernel's count of time spent waiting for a core, and the other relays' steps, explain it.
+Excusing nothing would blame the product for a busy machine. Excusing all but the process's CPU time would hide a call that blocks. Neither was built.
 
 A starved node is stopped and continued by a thread. At first the drill listed the node's processes beforehand, which on a busy machine made
 the three nodes of one event start 1.4 to 2.7 s late. Stopping a whole node needs no list.

@@ -4,15 +4,19 @@ import threading
 from math import inf, nan
 
 import pytest
+from msgspec.structs import replace
 
 from tallyhouse.drill import scenario
 from tallyhouse.drill.audit.findings import Findings, RoundRow
+from tallyhouse.drill.audit.live import LiveFigures
 from tallyhouse.drill.audit.recovery import longest_recovery_s
 from tallyhouse.drill.audit.timing import check_timing
 from tallyhouse.drill.audit.truth import Truth
 from tallyhouse.drill.faults import declared, outages, starve
+from tallyhouse.drill.figures import make_report
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Fault, JobHistory, Logs, Outage, Troubles
+from tallyhouse.drill.report import NEVER
 
 SCENARIO = scenario.parse("""
 duration_s = 36
@@ -69,6 +73,35 @@ def test_an_outage_is_lifted_when_the_first_node_of_a_majority_may_be_back():
         for node, start, lifted in [("a", 1, 9), ("b", 2, 4)]
     ]
     assert outages(faults, 3) == [Outage(2, 4, 4.5)] and not outages(faults, 5)
+
+
+@pytest.mark.parametrize(
+    ("do", "lasts_s", "is_brief"),
+    [("pause_node", 1, True), ("pause_node", 3, False), ("kill_node", 0.1, False)],
+)
+def test_an_outage_is_brief_unless_most_nodes_restarted_or_lost_their_workers(do, lasts_s, is_brief):
+    faults = [
+        Fault(do="kill_node", node="a", whole=True, start=1, lifted=9, end=9),
+        Fault(do=do, node="b", whole=True, start=2, lifted=2 + lasts_s, end=2 + lasts_s),
+    ]
+    assert [outage.brief for outage in outages(faults, 3)] == [is_brief]
+
+
+@pytest.mark.parametrize("starves", [False, True])
+def test_a_skipped_start_is_a_round_that_never_arrived_unless_the_scenario_starves_a_node(starves):
+    plan, found = PLAN if starves else Plan(replace(SCENARIO, events=[])), Findings()
+    lost = Fault(do="kill_node", node="a", whole=True, start=0, lifted=40, end=40)
+    check_timing(
+        JobHistory(plan.jobs[0], [], skipped=20), [], Truth(plan, Logs(), Troubles(faults=[lost])), found
+    )
+    found.answers_ms.append(500)
+    found.rounds.append(RoundRow(1, 1, 0, 1, 500, 500, "complete", "quorum", 5, fresh=5))
+    cores = [f"{part}_cores" for part in ("coordinator", "gateway", "replica", "front")]
+    measured = dict.fromkeys([*cores, "failover_ms_max", "coordinator_rss_mb", "disk_mb_per_s"], 0.0)
+    report = make_report(plan, found, LiveFigures(0, 0, 0), Logs(), measured)
+    assert report.promises_broken == 0 and report.skipped_share == pytest.approx(18 / 19)
+    expected = (500, 0, 1) if starves else (NEVER, NEVER, 1 / 19)
+    assert (report.answer_ms_p50, report.overdue_ms_max, report.complete_share) == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(

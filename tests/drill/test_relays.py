@@ -1,14 +1,16 @@
-"""One short drill through relays that are killed, frozen and cut off."""
+"""One short drill through relays that are killed, frozen and cut off, and the stalls that it excuses."""
 
 import json
 import subprocess
 import sys
 
 import numpy as np
+import pytest
 
 from tallyhouse.drill import records, scenario
 from tallyhouse.drill.part import load_logs
 from tallyhouse.drill.plan import Plan
+from tallyhouse.drill.relays import held_up
 
 SCENARIO = """
 warmup_s = 1
@@ -55,3 +57,17 @@ def test_workers_leave_a_lost_relay_for_the_nodes_and_come_back(tmp_path):
             assert len(began(records.SESSION, fault.machine, fault.start)) == 10
         if fault.harm == "killed":
             assert began(records.RELAYED, fault.machine, fault.end)
+
+
+@pytest.mark.parametrize(
+    ("queued_s", "spent_s", "excused"),
+    [
+        (0.5, [0, 0, 0], [0, 1, 2]),  # the machine was busy
+        (0, [0.5, 0, 0], [1, 2]),  # one relay was slow, and the others waited for it
+        (0.45, [0.5, 0, 0], [0, 1, 2]),  # that relay waited for a core in the middle of a step
+        (0.25, [0.08, 0.08, 0.08], [0, 1, 2]),
+        (0, [0, 0, 0], []),  # something else blocked the loop, and it may have been any relay's code
+    ],
+)
+def test_a_relay_is_excused_no_stall_of_its_own_making(queued_s, spent_s, excused):
+    assert held_up(0.5, queued_s, dict(enumerate(spent_s))) == excused

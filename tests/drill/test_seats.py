@@ -1,6 +1,6 @@
 """Promise 4's seat counts, on written-out records of one round.
 
-The round starts at 0 with 20 seats and a deadline of 10 s, so a lost gateway's workers get 1 s. Workers 0 to
+The round starts at 0 with 20 seats and a deadline of 10 s, so a lost gateway's workers get 3 s. Workers 0 to
 11 are on node a and answer at once. Workers 12 to 19 are on node b and are slow. Twenty more have no seat.
 """
 
@@ -14,7 +14,7 @@ from tallyhouse.drill import records, scenario
 from tallyhouse.drill.audit.findings import Findings, RoundRow
 from tallyhouse.drill.audit.job import audit_job
 from tallyhouse.drill.audit.seals import list_hash
-from tallyhouse.drill.audit.truth import Truth
+from tallyhouse.drill.audit.truth import Truth, grace_s
 from tallyhouse.drill.audit.vacancies import check_vacancies
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Fault, FleetLog, JobHistory, Logs, Outage, Reading, RelayLog, Troubles
@@ -28,10 +28,15 @@ count = {workers}
 work_ms = {{ median = 100, p99 = 500 }}
 [[jobs]]
 count = 1
-fanout = 20
+fanout = {fanout}
 every_s = 100
 deadline_s = 10
 aggregate = "sum"
+[[jobs]]
+count = 1
+fanout = 40
+every_s = 100
+deadline_s = {other_deadline_s}
 """
 NODES = ["a", "b", "c"]
 QUICK, SLOW = range(12), range(12, 20)
@@ -39,8 +44,10 @@ LEFT_OUT = "live workers' seats were left out of the base"
 
 
 class Round:
-    def __init__(self, workers=40, slow=SLOW, session=records.SESSION):
-        self.plan = Plan(scenario.parse(SCENARIO.format(workers=workers)), relay=4)
+    def __init__(self, workers=40, slow=SLOW, session=records.SESSION, fanout=20, other_deadline_s=10):
+        self.fanout, self.floor = fanout, fanout // 2
+        text = SCENARIO.format(workers=workers, fanout=fanout, other_deadline_s=other_deadline_s)
+        self.plan = Plan(scenario.parse(text), relay=4)
         self.troubles, self.relays_down, self.others = Troubles(), [], []
         self.spells = {each: [(session, int(each in SLOW), -9, inf)] for each in range(workers)}
         self.tasks = [(0, 1, each, each, 0.01, 0.1, 0.1, 0.15, 1, 0) for each in QUICK]
@@ -71,10 +78,11 @@ class Round:
         """The rules of promise 4 that such a seal breaks. Its quorum and status follow from its counts."""
         listed = np.array([(*task[1:3], task[3] + 1) for task in self.tasks if task[8] == 1], CONTRIBUTOR)
         fresh, owed = len(listed), running + waiting + unknown
-        quorum = max(10, math.ceil(9 * (fresh + owed) / 10))
+        quorum = max(self.floor, math.ceil(9 * (fresh + owed) / 10))
         seal = SealRecord(
-            cluster="c", job="j", job_id=1, round=1, key="1", question=b"", fanout=20, floor=10,
-            quorum=quorum, status="complete" if fresh >= quorum else "partial" if fresh >= 10 else "short",
+            cluster="c", job="j", job_id=1, round=1, key="1", question=b"", fanout=self.fanout,
+            floor=self.floor, quorum=quorum,
+            status="complete" if fresh >= quorum else "partial" if fresh >= self.floor else "short",
             closed_by=closed_by or ("quorum" if fresh >= quorum else "deadline"),
             fresh=fresh, owed=owed, waiting=waiting, unknown=unknown, silent=silent, failed=failed,
             unoffered=unoffered, late=0, started=0, elapsed=at, deadline=10, skipped=0, eligible=0,
@@ -85,7 +93,8 @@ class Round:
         history.contributors[1], history.tasks = listed, np.array(self.tasks, records.TASK)
         found = audit_job(history, Truth(self.plan, self._logs(), self.troubles))
         found.absorb(Findings(rounds=self.others))
-        check_vacancies(found)
+        check_vacancies(self.plan, found)
+        self.breaches = found.breaches
         return {breach.rule for breach in found.breaches.values() if breach.promise == 4}
 
     def _logs(self):
@@ -104,6 +113,12 @@ def test_the_living_owe_their_seats_down_to_the_last_one():
     assert Round().sealed(10, running=7, silent=1) == {LEFT_OUT}
 
 
+def test_no_seat_of_a_large_round_may_be_left_out():
+    round = Round(workers=1012, slow=range(12, 1012), fanout=1012)
+    assert not round.sealed(10, running=1000)
+    assert round.sealed(10, running=999, silent=1) == {LEFT_OUT}
+
+
 def test_a_lagging_gateways_seats_called_silent():
     round = Round()
     round.troubles.starved.append((0.05, 20))
@@ -115,16 +130,52 @@ def test_a_lagging_gateways_seats_called_silent():
 def test_a_takeover_that_does_not_wait(do):
     round = Round()
     round.fault(do, "b", 2, 8)
-    round.reconnect(SLOW, 2.001 if do == "kill_node" else 3.5, 4)
-    assert round.sealed(2.9, silent=8) == {LEFT_OUT}
-    assert not round.sealed(3.05, silent=8)
-    assert round.sealed(5.1, silent=8) == {LEFT_OUT}
+    round.reconnect(SLOW, 2.001 if do == "kill_node" else 3.5, 6)
+    assert round.sealed(4.9, silent=8) == {LEFT_OUT}
+    assert not round.sealed(5.05, silent=8)
+    assert round.sealed(7.1, silent=8) == {LEFT_OUT}
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "grace"), [(0.5, 0.05), (2, 0.2), (2.2, 0.22), (3, 1), (5, 3), (600, 3)]
+)
+def test_the_grace_is_the_deadline_less_2_s_within_its_bounds(deadline_s, grace):
+    assert grace_s(deadline_s) == pytest.approx(grace)
+
+
+@pytest.mark.parametrize("sealed_s", [4.97, 5.05, 5.5])
+def test_a_worker_that_is_only_just_back_in_time_keeps_its_seats(sealed_s):
+    round = Round()
+    round.fault("kill_node", "b", 2, 8)
+    round.reconnect(SLOW, 2.001, 4.98)
+    assert round.sealed(sealed_s, silent=8) == {LEFT_OUT}
+
+
+def test_a_brief_outage_only_holds_up_a_grace():
+    round = Round()
+    round.fault("kill_node", "b", 2, 9)
+    round.troubles.outages.append(Outage(4, 4.5, 4.5, brief=True))
+    round.reconnect(SLOW, 2.001, 9)
+    assert round.sealed(5.4, silent=8) == {LEFT_OUT}
+    assert not round.sealed(5.55, silent=8)
+
+
+def test_an_example_names_the_seats_and_workers_that_were_last_away():
+    round = Round()
+    round.reconnect([19], 2, 2.5)
+    round.sealed(10, running=7, silent=1)
+    assert round.breaches[LEFT_OUT].examples[0].splitlines()[:2] == [
+        "job 0 round 1, from 0.000 s with a grace of 3 s, partial at 10.000 s with 12 fresh, 7 owed "
+        "(0 waiting, 0 unknown), 1 silent, 0 failed and 0 unoffered: the living held 8",
+        "  seat 19 (arrived 0.010): worker 19 was on node b from -9.000 to 2.000, away from 2.000 to 2.500, "
+        "on node c from 2.500",
+    ]
 
 
 def test_a_lost_node_excuses_only_its_own_workers():
     round = Round()
     round.fault("kill_node", "a", 2, 8)
-    assert round.sealed(5, silent=8) == {LEFT_OUT}
+    assert round.sealed(6, silent=8) == {LEFT_OUT}
 
 
 def test_workers_get_three_seconds_from_the_end_of_an_outage():
@@ -148,10 +199,10 @@ def test_a_frozen_relay_gets_the_grace_and_only_for_its_own_workers():
     round = Round(session=records.RELAYED)
     round.relays_down.append((3, 2, 8))  # the machine of workers 12 to 15
     assert round.sealed(2.9, silent=8) == {LEFT_OUT}
-    assert round.sealed(5, silent=8) == {LEFT_OUT}
+    assert round.sealed(6, silent=8) == {LEFT_OUT}
     round.relays_down.append((4, 2, 8))
-    assert round.sealed(2.9, silent=8) == {LEFT_OUT}
-    assert not round.sealed(3.05, silent=8)
+    assert round.sealed(4.9, silent=8) == {LEFT_OUT}
+    assert not round.sealed(5.05, silent=8)
 
 
 @pytest.mark.parametrize("kind", [records.GONE, records.DOUBT])
@@ -179,10 +230,13 @@ def test_a_waiting_seat_dropped_from_the_base():
     assert round.sealed(10, running=8) == {"seats that no worker had were called running"}
 
 
-def test_workers_that_another_job_may_have_benched_are_not_spare():
-    round = Round(slow=())
-    round.others.append(RoundRow(1, 1, 0, -5, 0, 2000, "short", "deadline", 40, quorum=36, fresh=10, owed=30))
-    assert not round.sealed(0.2, unoffered=8)
+@pytest.mark.parametrize(("deadline_s", "is_excuse"), [(2, False), (10, True), (30, True)])
+def test_only_a_missed_deadline_that_is_no_shorter_may_have_benched_spare_workers(deadline_s, is_excuse):
+    round = Round(slow=(), other_deadline_s=deadline_s)
+    missed = 1, 1, 0, -3 - deadline_s, 0, deadline_s * 1000, "short", "deadline", 40
+    round.others.append(RoundRow(*missed, quorum=36, fresh=10, owed=30))
+    broken = round.sealed(0.2, unoffered=8)
+    assert broken == (set() if is_excuse else {"waiting seats were left out of the base"})
 
 
 def test_no_seat_waits_for_workers_that_do_not_exist():
@@ -209,6 +263,32 @@ def test_a_seat_has_three_attempts():
     assert not round.sealed(10, running=8)
     round.offer(12, 22)
     assert round.sealed(10, running=8) == {"a seat went to more workers than it has attempts"}
+
+
+@pytest.mark.parametrize("has_died", [False, True])
+def test_an_attempt_is_used_up_by_a_workers_death_and_not_by_its_gateways(has_died):
+    round = Round()
+    round.ail([12] * has_died, records.GONE, 1)
+    round.reconnect([12], 1.001, inf)
+    for worker in 20, 21, 22:
+        round.offer(12, worker, at=worker - 15)
+    broken = round.sealed(10, running=8)
+    assert broken == ({"a seat went to more workers than it has attempts"} if has_died else set())
+
+
+@pytest.mark.parametrize("has_died", [False, True])
+def test_no_round_gives_up_on_a_seat_whose_attempts_were_lost_with_a_node(has_died):
+    round = Round(slow=())
+    del round.tasks[5:]
+    for seat in range(5, 19):
+        round.offer(seat, seat + 18, fails_at=1)
+    for worker in 17, 18, 19:
+        round.offer(19, worker)
+    round.fault("kill_node", "b", 1, 9)
+    round.reconnect([17, 18, 19], 1.001, inf)
+    round.ail([17, 18, 19] * has_died, records.GONE, 1)
+    broken = round.sealed(6, failed=14, silent=1, closed_by="exhausted")
+    assert broken == (set() if has_died else {"a round gave up on seats that had attempts left"})
 
 
 def test_a_round_is_exhausted_only_when_no_seat_can_answer():

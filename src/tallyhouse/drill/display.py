@@ -66,7 +66,7 @@ class Display:
             for breach in breaches:
                 self.console.print(f"         {breach.count:,} x {breach.rule}")
                 for example in breach.examples:
-                    self.console.print(f"           [dim]{escape(example)}")
+                    self.console.print(f"           [dim]{escape(example)}".replace("\n", "\n           "))
 
 
 def describe(event: Event) -> str:

@@ -27,6 +27,8 @@ AIM_S = 0.3  # the target is chosen this long before the fault
 COPY_GAP_S = 0.2  # between the copies of two nodes' disks
 # A fault from outside may come this much before its time, and its node be back this much after.
 EARLY_S, LATE_S = 1.0, 5.0
+LEFT_S = 2.0  # a node that is frozen or cut off for this long has been left by its workers
+RESTARTS = "kill_node", "restart_node"
 
 Action = Callable[[], None]
 
@@ -38,12 +40,12 @@ def declared(scenario: Scenario) -> Troubles:
         if isinstance(event, keys.StarveNode):
             troubles.starved.append((start, end))
             continue
-        whole, brief = event.target != "gateway", event.do != "kill_node" and event.for_s < 2
+        whole, brief = event.target != "gateway", event.do != "kill_node" and event.for_s < LEFT_S
         troubles.faults.append(
             Fault(do=event.do, node=None, whole=whole, start=start, lifted=lifted, end=end, brief=brief)
         )
         if event.target in ("majority", "all"):
-            troubles.outages.append(Outage(start, lifted, end))
+            troubles.outages.append(Outage(start, lifted, end, brief))
     return troubles
 
 
@@ -52,8 +54,16 @@ def outages(faults: list[Fault], nodes: int) -> list[Outage]:
     whole = [fault for fault in faults if fault.whole]
     surely = _without_majority([(fault.node, fault.start, fault.lifted) for fault in whole], nodes)
     maybe = _without_majority([(fault.node, fault.start, fault.end) for fault in whole], nodes)
+    restarts = [(fault.node, fault.start, fault.lifted) for fault in whole if fault.do in RESTARTS]
+    long = [(start, lifted) for start, lifted in surely if lifted - start >= LEFT_S]
+    long += _without_majority(restarts, nodes)
     return [
-        Outage(start, max((lifted for _, lifted in surely if start <= lifted <= end), default=start), end)
+        Outage(
+            start,
+            max((lifted for _, lifted in surely if start <= lifted <= end), default=start),
+            end,
+            brief=not any(start <= lifted <= end for _, lifted in long),
+        )
         for start, end in maybe
     ]
 

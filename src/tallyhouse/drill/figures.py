@@ -23,7 +23,8 @@ def make_report(
     """`measured` has the figures that come from watching the cluster."""
     duration_s = plan.scenario.duration_s
     starts = [row for row in found.rounds if plan.scenario.is_timed(row.start_s)]
-    rounds = [row for row in starts if row.status != "skipped"]
+    unskipped = [row for row in starts if row.status != "skipped"]
+    rounds = unskipped if plan.scenario.starves_a_node else starts
     coverage = sorted(row.fresh / row.fanout for row in rounds)
     answers_ms = sorted(found.answers_ms)
     worker_s = float(plan.worker_seconds().sum())
@@ -37,11 +38,11 @@ def make_report(
         "overdue_ms_max": found.overdue_ms,
         "complete_share": _ratio(sum(row.status == "complete" for row in rounds), len(rounds)),
         "short_share": _ratio(sum(row.status == "short" for row in rounds), len(rounds)),
-        "skipped_share": _ratio(len(starts) - len(rounds), len(starts)),
+        "skipped_share": _ratio(len(starts) - len(unskipped), len(starts)),
         "recovery_ms_max": longest_recovery_s(plan, found.rounds) * 1000,
         "coverage_mean": _ratio(sum(coverage), len(rounds)),
         "coverage_p1": _rank(coverage, 0.01),
-        "tasks_per_seat": _ratio(total("tasks", 0), sum(row.fanout for row in rounds)),
+        "tasks_per_seat": _ratio(total("tasks", 0), sum(row.fanout for row in unskipped)),
         "slow_worker_load": _slow_load(plan, found.tasks_by_class),
         "false_suspicion_share": max(
             live.shortfall_share, _ratio(total("seats_suspected", 0), total("seats_steady", 0)) or 0

@@ -193,7 +193,7 @@ class Part:
         """On the first part, with every auditor's findings."""
         assert self._samples is not None
         truth = Truth(self.plan, logs, troubles)
-        check_vacancies(found)
+        check_vacancies(self.plan, found)
         live = audit_live(self._samples, self.watch.nodes, truth, found)
         measured = usage | {"failover_ms_max": self._failover_s * 1000}
         return Verdict(found, make_report(self.plan, found, live, logs, measured))

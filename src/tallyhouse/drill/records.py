@@ -60,7 +60,7 @@ class FleetLog(Struct, kw_only=True):
 class RelayLog(Struct, kw_only=True):
     """What one process of relays records. The totals cover the timed part."""
 
-    down: list[tuple[int, float, float]]  # a machine, and a time when its relay was harmed or stalled
+    down: list[tuple[int, float, float]]  # a machine, and a time when its relay was harmed or held up
     lag_ms: dict[int, int]
     cpu_s: float
 
@@ -96,6 +96,7 @@ class Outage(NamedTuple):
     start: float
     lifted: float
     end: float
+    brief: bool = False  # most nodes neither restarted nor were away for long enough that workers left them
 
 
 class Troubles(Struct, kw_only=True):

@@ -9,6 +9,7 @@ import logging
 import time
 from collections import Counter
 from math import inf
+from pathlib import Path
 
 import numpy as np
 import uvloop
@@ -20,9 +21,26 @@ from tallyhouse.drill.fleet.loop import STALL_S
 from tallyhouse.drill.hosted_relay import HostedRelay
 from tallyhouse.drill.plan import Harm, Plan, RelayFault
 from tallyhouse.drill.records import RelayLog
+from tallyhouse.relay.links import Link
 
 BOOT_S = 1.0  # a new machine's relay starts this long before its first worker
 LAG_S = 0.02  # between two looks at how late this loop runs
+
+
+class TimedRelay(HostedRelay):
+    """Counts the time that it takes from the loop, which the other relays wait for."""
+
+    spent_s = 0.0
+
+    def step(self) -> None:
+        began = time.monotonic()
+        super().step()
+        self.spent_s += time.monotonic() - began
+
+    def link_received(self, link: Link, data: bytes) -> None:
+        began = time.monotonic()
+        super().link_received(link, data)
+        self.spent_s += time.monotonic() - began
 
 
 class Machine:
@@ -32,7 +50,7 @@ class Machine:
         self._profile, self._listen = profile, listen
         self._harms: Counter[Harm] = Counter(["killed"])  # until it boots
         self._frozen = self._cut = False
-        self.relay: HostedRelay | None = None
+        self.relay: TimedRelay | None = None
 
     def suffer(self, harm: Harm) -> None:
         self._harms[harm] += 1
@@ -42,13 +60,19 @@ class Machine:
         self._harms[harm] -= 1
         self._settle()
 
+    def take_spent_s(self) -> float:
+        if not self.relay:
+            return 0.0
+        spent_s, self.relay.spent_s = self.relay.spent_s, 0.0
+        return spent_s
+
     def _settle(self) -> None:
         if self._harms["killed"]:
             if self.relay:
                 self.relay.close()
             self.relay, self._frozen, self._cut = None, False, False
             return
-        relay, new = self.relay or HostedRelay(self._profile, self._listen), self.relay is None
+        relay, new = self.relay or TimedRelay(self._profile, self._listen), self.relay is None
         frozen, cut = self._harms["frozen"] > 0, self._harms["cut"] > 0
         if cut != self._cut:
             (relay.cut if cut else relay.heal)()
@@ -119,15 +143,28 @@ class RelayHost:
             self._down.append((fault.machine, start, end))
 
     async def _watch_lag(self, clock: Clock) -> None:
-        """To the cluster, the relays of a process that stalled were frozen."""
+        """To the cluster, a relay that the drill held up was frozen."""
         while True:
-            before = clock.now()
+            before, queued_s = clock.now(), _queued_s()
             await asyncio.sleep(LAG_S)
             lag_s = clock.now() - before - LAG_S
+            spent_s = {number: machine.take_spent_s() for number, machine in self._machines.items()}
             if self._plan.scenario.is_timed(before):
                 self._lag_ms[max(0, round(lag_s * 1000))] += 1
             if lag_s > STALL_S:
-                self._down += [(number, before, clock.now()) for number in self._machines]
+                excused = held_up(lag_s, _queued_s() - queued_s, spent_s)
+                self._down += [(number, before, clock.now()) for number in excused]
+
+
+def held_up(lag_s: float, queued_s: float, spent_s: dict[int, float]) -> list[int]:
+    """The relays that would not have stalled, had they waited neither for a core nor for each other."""
+    all_s = sum(spent_s.values())
+    return [number for number, own_s in spent_s.items() if lag_s - queued_s - (all_s - own_s) <= STALL_S]
+
+
+def _queued_s() -> float:
+    """How long this thread has waited for a core, in all."""
+    return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
 
 
 def main(post: Post) -> None:

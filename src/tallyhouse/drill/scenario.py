@@ -260,6 +260,10 @@ class Scenario(Table, frozen=True):
         names = enumerate(self.cluster.names)
         return [replace(event, target=name, at_s=event.at_s + turn * event.for_s) for turn, name in names]
 
+    @property
+    def starves_a_node(self) -> bool:
+        return any(isinstance(event, StarveNode) for event in self.events)
+
     def node_events(self) -> list[NodeEvent]:
         return [event for event in self.timeline() if isinstance(event, NodeEvent)]
 

@@ -54,6 +54,7 @@ class Vacancy(Struct):
     """A seal that left seats unoffered, though `surplus` more live workers had no seat than were awaited."""
 
     at_s: float
+    deadline_s: float
     surplus: int
     example: str
 
@@ -76,6 +77,9 @@ class Findings(Struct):
         breach = self.breaches.setdefault(rule, Breach(promise, rule, 0, []))
         breach.count += count
         breach.examples = [*breach.examples, *examples][:EXAMPLES]
+
+    def wants_example(self, rule: str) -> bool:
+        return rule not in self.breaches or len(self.breaches[rule].examples) < EXAMPLES
 
     def broke_where(
         self, promise: int, rule: str, bad: NDArray[np.bool_], tell: Callable[[int], str]

@@ -6,6 +6,7 @@ uses only what was so all through that window.
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,7 @@ from tallyhouse.drill.audit.joins import Keys, Mask, seat_keys
 from tallyhouse.drill.audit.ledger import Ledger
 from tallyhouse.drill.audit.truth import LONGEST_GRACE_S, STALE_S, grace_s, touches
 from tallyhouse.drill.audit.vacancies import Spares
+from tallyhouse.drill.records import TASK_TIMES, Rows
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SealRecord
 
@@ -23,15 +25,20 @@ Counts = NDArray[np.intp]
 ATTEMPTS = 3  # the most workers that one seat is offered to, by default
 OFFER_S = 0.3  # for a task that a gateway has given out to reach its worker
 SETTLE_S = 10.0  # after a node fault, while leaders may still be changing places
-# Promise 6 lets a detector wrongly suspect a worker now and then. More than this share of the seats that the
-# living hold is no longer a slip, and so a round in which they hold under 50 has no slip at all.
-SLIP_SHARE = 0.02
+WITNESSES = 5  # tasks that an example describes
+
+
+class Broken(NamedTuple):
+    rule: str
+    truth: str  # what was so
+    witnesses: Mask  # the tasks of unfilled seats that may show it
 
 
 class SeatBounds:
     """What the tasks of one job show about its rounds' unfilled seats."""
 
     def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
         self._schedule = schedule = ledger.schedule
         truth, deadline_s = ledger.truth, ledger.job.kind.deadline_s
         unfilled = ledger.seat_in != ledger.tasks["origin"]
@@ -47,18 +54,27 @@ class SeatBounds:
         self.held = self._seats(keys[held])  # by a worker that was due
         self.offered = self._seats(keys)
         self.failing = self._seats(keys[failing])
-        self.spent = self._seats(keys[_crowded(keys, worker, ATTEMPTS)])
+        used = ended | ~truth.well.cover(
+            worker, tasks["arrived"], latest
+        )  # an attempt, by its worker's fault
+        self.spent = self._seats(keys[used][_crowded(keys[used], worker[used], ATTEMPTS)])
 
-        def deserted_for(gone_s: float) -> Counts:
+        def deserted_for(gone_s: float) -> Mask:
             gone = truth.gone.cover(worker, earliest - gone_s, latest)
-            return self._seats(keys[~np.isin(keys, keys[~gone])])
+            return ~np.isin(keys, keys[~gone])
 
-        self.deserted = deserted_for(STALE_S)
-        self.deserted_past_grace = deserted_for(STALE_S + grace_s(deadline_s))
+        deserted = deserted_for(STALE_S)
+        self.deserted = self._seats(keys[deserted])
+        self.deserted_past_grace = self._seats(keys[deserted_for(STALE_S + grace_s(deadline_s))])
+        self._tasks, self._held, self._failing, self._deserted = tasks, held, failing, deserted
 
         # A task sent to a worker that could not read it leaves no row, and any unsteady worker may be one.
         window = schedule.start, schedule.latest + truth.slack_s, STALE_S + grace_s(deadline_s)
-        self.unsteady = len(truth.ids) - truth.gone.count(*window) - truth.steady.count(*window)
+        present = len(truth.ids) - truth.gone.count(*window)
+        self.unsteady, self.ailing = (
+            present - truth.steady.count(*window),
+            present - truth.well.count(*window),
+        )
         self.outage = truth.in_outage(schedule.earliest - STALE_S - LONGEST_GRACE_S, schedule.latest)
         self.trouble = touches(truth.troubles.of_any_kind(), schedule.earliest - SETTLE_S, schedule.latest)
 
@@ -66,26 +82,37 @@ class SeatBounds:
         origins = (np.unique(keys) >> np.uint64(32)).astype(np.uint32)
         return np.bincount(self._schedule.place(origins), minlength=len(self._schedule.start))
 
-    def faults(self, seal: SealRecord) -> Iterator[tuple[str, str]]:
-        """Each rule that the seal breaks, with what was so."""
+    def faults(self, seal: SealRecord) -> Iterator[Broken]:
+        """Each rule that the seal breaks."""
         at, unfilled = seal.round, seal.fanout - seal.fresh
         held, offered, unsteady = self.held[at], self.offered[at], self.unsteady[at]
-        running, slip = seal.owed - seal.waiting - seal.unknown, int(SLIP_SHARE * held)
-        if seal.owed < held - slip:
-            yield "live workers' seats were left out of the base", f"the living held {held}"
-        elif seal.silent > offered - held + unsteady + slip:
-            yield "seats that no worker had were called silent", f"{offered} unfilled seats had a task"
+        running, had_a_task = seal.owed - seal.waiting - seal.unknown, f"{offered} unfilled seats had a task"
+        if seal.owed < held:
+            yield Broken(
+                "live workers' seats were left out of the base", f"the living held {held}", self._held
+            )
+        elif seal.silent > offered - held + unsteady:
+            yield Broken("seats that no worker had were called silent", had_a_task, ~self._held)
         if running > offered + unsteady and seal.elapsed > OFFER_S:
-            yield "seats that no worker had were called running", f"{offered} unfilled seats had a task"
+            yield Broken("seats that no worker had were called running", had_a_task, self._held)
         if running > unfilled - self.deserted[at] and not self.outage[at]:
-            yield "seats were owed by workers gone for over 2 s", f"{self.deserted[at]} seats had no other"
+            truth = f"{self.deserted[at]} seats had no other"
+            yield Broken("seats were owed by workers gone for over 2 s", truth, self._deserted)
         elif running + seal.unknown > unfilled - self.deserted_past_grace[at] and not self.trouble[at]:
             truth = f"{self.deserted_past_grace[at]} had long had no worker"
-            yield "seats were unknown for longer than the grace", truth
+            yield Broken("seats were unknown for longer than the grace", truth, self._deserted)
         if seal.failed > self.failing[at]:
-            yield "a seal counts failures that did not happen", f"only {self.failing[at]} seats failed"
-        if seal.closed_by == "exhausted" and seal.silent > self.spent[at] + unsteady:
-            yield "a round gave up on seats that had attempts left", f"{self.spent[at]} had used them all"
+            truth = f"only {self.failing[at]} seats failed"
+            yield Broken("a seal counts failures that did not happen", truth, self._failing)
+        if seal.closed_by == "exhausted" and seal.silent > self.spent[at] + self.ailing[at]:
+            truth = f"{self.spent[at]} had used them all"
+            yield Broken("a round gave up on seats that had attempts left", truth, ~self._failing)
+
+    def tell(self, number: int, witnesses: Mask) -> str:
+        """A seal names no seats, so describe the round's tasks whose workers were most lately away."""
+        tasks = self._tasks[witnesses & (self._tasks["origin"] == number)]
+        away_since = self._ledger.truth.last_away(tasks["worker"], self._schedule.latest[number])
+        return _tell_tasks(self._ledger, tasks[np.argsort(-away_since, kind="stable")[:WITNESSES]])
 
 
 def _last(keys: Keys, times: NDArray[np.float32], chosen: Mask) -> NDArray[np.float32]:
@@ -106,20 +133,45 @@ def _crowded(keys: Keys, workers: NDArray[np.uint32], least: int) -> Mask:
 
 def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> None:
     schedule, bounds, spares = ledger.schedule, SeatBounds(ledger), Spares(ledger)
-    keys = seat_keys(ledger.tasks)
-    for key in np.unique(keys[_crowded(keys, ledger.tasks["worker"], ATTEMPTS + 1)]).tolist():
-        origin, seat = divmod(key, 1 << 32)
-        example = f"job {ledger.job.number} round {origin} seat {seat}"
-        found.broke(4, "a seat went to more workers than it has attempts", example)
+    _check_attempts(ledger, found)
     for seal in seals[: len(schedule.start) - 2]:
         at = seal.round
         where = (
-            f"job {ledger.job.number} round {at}, {seal.status} at {schedule.earliest[at]:.2f} s with "
-            f"{seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), {seal.silent} silent, "
-            f"{seal.failed} failed and {seal.unoffered} unoffered"
+            f"job {ledger.job.number} round {at}, from {schedule.start[at]:.3f} s with a grace of "
+            f"{grace_s(ledger.job.kind.deadline_s):g} s, {seal.status} at {schedule.earliest[at]:.3f} s with "
+            f"{seal.fresh} fresh, {seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), "
+            f"{seal.silent} silent, {seal.failed} failed and {seal.unoffered} unoffered"
         )
         if schedule.timed[at]:
             found.tally(seats_steady=bounds.held[at], seats_suspected=max(0, bounds.held[at] - seal.owed))
-        for rule, truth in bounds.faults(seal):
-            found.broke(4, rule, f"{where}: {truth}")
+        for rule, truth, witnesses in bounds.faults(seal):
+            examples = [f"{where}: {truth}{bounds.tell(at, witnesses)}"] if found.wants_example(rule) else []
+            found.broke(4, rule, *examples)
         spares.check(seal, where, bool(bounds.trouble[at]), found)
+
+
+def _check_attempts(ledger: Ledger, found: Findings) -> None:
+    """The coordinator's faults use up no attempt, so a task whose worker was away may not have used one."""
+    tasks, keys = ledger.tasks, seat_keys(ledger.tasks)
+    often = _crowded(keys, tasks["worker"], ATTEMPTS + 1)
+    tasks, keys, sealed = tasks[often], keys[often], ledger.schedule.latest[ledger.origin[often]]
+    surely_used = ledger.truth.served.cover(tasks["worker"], tasks["arrived"], sealed)
+    surely_used |= ledger.refused_as_failure[often]
+    surely_used |= tasks["arrived"] == _last(keys, tasks["arrived"], np.ones(len(keys), bool))
+    tasks, keys = tasks[surely_used], keys[surely_used]
+    rule = "a seat went to more workers than it has attempts"
+    for key in np.unique(keys[_crowded(keys, tasks["worker"], ATTEMPTS + 1)]).tolist():
+        its = tasks[keys == key]
+        where = f"job {ledger.job.number} round {its['origin'][0]}"
+        examples = [where + _tell_tasks(ledger, its)] if found.wants_example(rule) else []
+        found.broke(4, rule, *examples)
+
+
+def _tell_tasks(ledger: Ledger, tasks: Rows) -> str:
+    """A line for each, with all that happened to its worker during the round."""
+    lines = []
+    for task, at in zip(tasks, ledger.schedule.place(tasks["origin"]), strict=True):
+        times = (f"{name} {task[name]:.3f}" for name in TASK_TIMES if not np.isnan(task[name]))
+        story = ledger.truth.tell(int(task["worker"]), ledger.schedule.start[at], ledger.schedule.latest[at])
+        lines.append(f"\n  seat {task['seat']} ({', '.join(times)}): worker {task['worker']} was {story}")
+    return "".join(lines)

@@ -91,13 +91,16 @@ def _scheduled_starts(
 
 def _judge_skip(history: JobHistory, start: float, truth: Truth, found: Findings) -> None:
     """A start that the cluster says it skipped: for lack of a majority, or else as overloaded."""
-    job = history.job
-    found.tally(skipped=truth.plan.scenario.is_timed(start))
+    job, scenario = history.job, truth.plan.scenario
+    found.tally(skipped=scenario.is_timed(start))
     if truth.in_outage(start - GRACE_S, start + GRACE_S):
         return
     found.rounds.append(
         RoundRow(job.number, 0, history.shard, start, math.nan, math.nan, "skipped", "", job.fanout)
     )
+    if scenario.is_timed(start) and not scenario.starves_a_node:  # or shedding would improve the times
+        found.answers_ms += [math.inf] * job.kind.readers
+        found.overdue_ms = math.inf
     if not touches(truth.troubles.of_any_kind(), start - RECOVERY_S, start + GRACE_S):
         example = f"job {job.number} at {start:.2f} s"
         found.broke(3, "a start was skipped though no node was starved or lost", example)
@@ -118,7 +121,8 @@ def _judge(
 ) -> None:
     deadline = start + history.job.kind.deadline_s
     due = deadline
-    for lost, _, regained in truth.troubles.outages:
+    for outage in truth.troubles.outages:
+        lost, regained = outage.start, outage.end
         if not history.job.kind.every_s and lost - COMMIT_S <= start <= regained:
             due = max(due, regained + history.job.kind.deadline_s)  # the round could not start until then
         elif lost <= due + GRACE_S:

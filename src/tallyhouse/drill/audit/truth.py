@@ -6,8 +6,9 @@ The drill cannot see what a failure detector made of a muted worker, so it gives
 - It is *away* while it has no session, or one whose gateway or relay is under a fault. That is the
   coordinator's trouble, and no evidence about the worker.
 - It is *steady*, and must be in the live count, while it runs unmuted and is not away, or is only moving.
-- It is *due*, and its seats must be in the base, while it runs unmuted, unless it has been away for longer
-  than promise 4's grace. Moving and reconnecting excuse nothing by themselves.
+- It is *well* while it runs unmuted, and has for long enough that no suspicion of it may remain.
+- It is *due*, and its seats must be in the base, while it is well, unless it has been away for longer than
+  promise 4's grace. Moving and reconnecting excuse nothing by themselves.
 
 Starving a node is not a fault here, so it makes no worker away.
 """
@@ -20,21 +21,27 @@ from numpy.typing import NDArray
 
 from tallyhouse.drill import records
 from tallyhouse.drill.audit.joins import Mask
-from tallyhouse.drill.audit.spans import Spans, overlap, spells_of
+from tallyhouse.drill.audit.spans import EDGE_S, Spans, Times, overlap, spells_of
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Fault, FleetLog, Interval, Logs, Rows, Troubles
 
 STALE_S = 2.0  # what promise 6 allows
-GRACE_SHARE, LONGEST_GRACE_S = 0.1, 3.0  # what promise 4 gives workers that are away
+# What promise 4 gives workers that are away: the deadline less a margin, within these two bounds.
+GRACE_MARGIN_S, LEAST_GRACE_SHARE, LONGEST_GRACE_S = 2.0, 0.1, 3.0
 SLACK_S = 0.005  # for float32 times, and for a clock read just before or after the deed
 MOVE_S = 0.3  # between two sessions. It is about a heartbeat's gap, so the cluster never stopped hearing it.
-CLAIM_S = 0.1  # from a Welcome until the gateway has heard which seats the worker holds
 RETURN_S = 1.0  # for the seats of a worker that outstayed its grace to be owed again
+SPELL_NAMES = {
+    records.SESSION: "on node {node}",
+    records.RELAYED: "on node {node} through relay {relay}",
+    records.GONE: "gone",
+    records.DOUBT: "muted, draining or stalled",
+}
 
 
 def grace_s(deadline_s: float) -> float:
     """For the workers of a lost minority, gateway or relay."""
-    return min(GRACE_SHARE * deadline_s, LONGEST_GRACE_S)
+    return min(max(deadline_s - GRACE_MARGIN_S, LEAST_GRACE_SHARE * deadline_s), LONGEST_GRACE_S)
 
 
 def touches(intervals: Iterable[Interval], start: Any, end: Any) -> Mask:
@@ -57,7 +64,8 @@ class Truth:
         spells = np.frombuffer(b"".join(log.spells for log in logs.fleets), records.SPELL)
         in_session = np.isin(spells["kind"], (records.SESSION, records.RELAYED))
         sessions, ailments = spells[in_session], spells[~in_session]
-        hit = self._hit(sessions, _nodes_of(logs.fleets)[in_session])
+        self._spells, self._nodes = spells, _nodes_of(logs.fleets)
+        hit = self._hit(sessions, self._nodes[in_session])
 
         self._always = spells_of(np.arange(len(plan.workers)), -np.inf, np.inf)
         self._away = Spans(self._always, Spans(sessions, hit).spells).spells
@@ -69,7 +77,9 @@ class Truth:
         # A worker that was rightly suspected may stay so for as long as promise 6 allows.
         self._suspect = ailments.copy()
         self._suspect["end"] += np.where(np.isfinite(ailments["start"]), STALE_S, 0)
+        self.well = Spans(self._always, self._suspect)
         self._left_well = ~Spans(self._suspect).cover(*away_since)
+        self.served = Spans(self._always, self._away[self._left_well], hit)  # or away by its own fault
         self.due = {kind.deadline_s: self._due(grace_s(kind.deadline_s)) for kind in plan.scenario.jobs}
 
     def _hit(self, sessions: Rows, nodes: NDArray[np.str_]) -> Rows:
@@ -88,10 +98,37 @@ class Truth:
         graced_until = left + grace
         for outage in self.troubles.outages:
             caught = (graced_until >= outage.start) & (left <= outage.end)
-            graced_until[caught] = np.maximum(graced_until[caught], outage.lifted + LONGEST_GRACE_S)
+            if outage.brief:  # the grace is counted only while the cluster can hear
+                graced_until[caught] += np.maximum(outage.lifted - np.maximum(left[caught], outage.start), 0)
+            else:
+                graced_until[caught] = np.maximum(graced_until[caught], outage.lifted + LONGEST_GRACE_S)
         graced_until = np.where(self._left_well, graced_until, left)
         excused = spells_of(self._away["worker"], graced_until, back + RETURN_S)
-        return Spans(self._always, self._suspect, excused[back + CLAIM_S > graced_until])
+        return Spans(self._always, self._suspect, excused[back + self.slack_s > graced_until])
+
+    def last_away(self, workers: NDArray[np.uint32], before: float) -> Times:
+        """When each worker last began to be away."""
+        began = np.full(len(self.ids), -np.inf)
+        away = self._away[self._away["start"] <= before]
+        np.maximum.at(began, away["worker"], away["start"])
+        return began[workers]
+
+    def tell(self, worker: int, start: float, end: float) -> str:
+        """Where a worker was between two times, and what ailed it."""
+        its = np.flatnonzero(self._spells["worker"] == worker)
+        story = [
+            (since, until, SPELL_NAMES[kind].format(node=node, relay=self.plan.workers["machine"][worker]))
+            for (_, kind, _, since, until), node in zip(
+                self._spells[its].tolist(), self._nodes[its], strict=True
+            )
+        ]
+        away = self._away[self._away["worker"] == worker].tolist()
+        story += [(since, until, "away") for *_, since, until in away]
+        return ", ".join(
+            f"{what} from {since:.3f}" + f" to {until:.3f}" * (until < EDGE_S)
+            for since, until, what in sorted(story)
+            if since <= end and until >= start
+        )
 
     def in_outage(self, start: Any, end: Any) -> Mask:
         """Whether each interval touches a time without a majority."""

@@ -1,8 +1,9 @@
 """Promise 4: a seat with no worker is waiting just when a spare worker could take it.
 
 A spare worker is live, matching and unbenched, and has no seat in the round. Workers are not told of a
-benching, and any job's rounds can cause one. So each job's audit notes the seals that left seats unoffered
-beside live workers, and they are judged at the end against how many of those could have been benched.
+benching, and the missed rounds of any job whose deadline is no shorter can cause one. So each job's audit
+notes the seals that left seats unoffered beside live workers, and they are judged at the end against how
+many of those could have been benched.
 """
 
 import numpy as np
@@ -11,6 +12,7 @@ from tallyhouse.drill.audit.findings import Findings, Vacancy
 from tallyhouse.drill.audit.ledger import Ledger
 from tallyhouse.drill.audit.live import slip_of
 from tallyhouse.drill.audit.truth import STALE_S
+from tallyhouse.drill.plan import Plan
 from tallyhouse.model.seal import SealRecord
 
 BENCHED_S = 60.0  # a worker that is well again has had a probe by then
@@ -39,7 +41,8 @@ class Spares:
         seated = len(np.unique(tasks["worker"]))
         spare = int(self._least[at] - slip_of(self._least[at])) - seated
         if seal.unoffered and (surplus := spare - seal.waiting - seal.unknown) > 0:
-            found.vacancies.append(Vacancy(float(latest), surplus, f"{where}: {spare} workers were spare"))
+            example = f"{where}: {spare} workers were spare"
+            found.vacancies.append(Vacancy(float(latest), ledger.job.kind.deadline_s, surplus, example))
         # A worker with a fresh result has a seat, and the leader knows it.
         answered = tasks["worker"][tasks["outcome"] == at]
         gone = ledger.truth.gone.cover(answered, earliest - STALE_S, latest)
@@ -48,12 +51,13 @@ class Spares:
             found.broke(4, "seats waited for workers that did not exist", f"{where}: {most} could be spare")
 
 
-def check_vacancies(found: Findings) -> None:
+def check_vacancies(plan: Plan, found: Findings) -> None:
     """Given the findings of every job."""
     missed = [row for row in found.rounds if row.fresh < row.quorum]
     missed_at = np.array([row.start_s + row.elapsed_ms / 1000 for row in missed])
     struck = np.array([row.owed + row.silent for row in missed])
+    deadlines_s = np.array([plan.jobs[row.job].kind.deadline_s for row in missed])
     for vacancy in found.vacancies:
         recent = (missed_at <= vacancy.at_s) & (missed_at > vacancy.at_s - BENCHED_S)
-        if vacancy.surplus > struck[recent].sum():
+        if vacancy.surplus > struck[recent & (deadlines_s >= vacancy.deadline_s)].sum():
             found.broke(4, "waiting seats were left out of the base", vacancy.example)
