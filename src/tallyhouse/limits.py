@@ -12,6 +12,7 @@ FANNED_INPUT_BYTES = 256 * MIB  # an input times its fan-out
 ERROR_BYTES = 2000  # the text of a handler's error
 NAME_CHARS = 200  # a job, key, handler, version, worker, tag or zone
 VERSIONS = 32  # of one handler that a gateway tells apart, for jobs that name none
+EARLIER_ROUNDS = 32  # that a key remembers besides its latest
 TAGS = 64  # tags, and handlers, of one worker or job
 FANOUT = 65_000
 ATTEMPTS = 16  # workers that one seat is offered to

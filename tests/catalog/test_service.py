@@ -153,5 +153,5 @@ def test_stored_formats():
     stored = service.catalog.stored
     assert {job.name: job.state for job in stored.jobs.values()} == {"old": "made", "new": "creating"}
     assert stored.view.revoked == ["t"]
-    with pytest.raises(Invalid, match="format 3"):
-        service.restore(msgspec.msgpack.encode((3, {})), 0)
+    with pytest.raises(Invalid, match="format 99"):
+        service.restore(msgspec.msgpack.encode((99, {})), 0)

@@ -82,7 +82,7 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
 @click.command()
 @click.argument("name", metavar="JOB")
 @click.argument("round", type=click.IntRange(1), required=False)
-@click.option("--key", help="Explain this key's latest round.")
+@click.option("--key", help="Explain this key's latest round under the job's version and needs.")
 @profile_option
 @json_option
 def explain(name: str, round: int | None, key: str | None, profile: str | None, as_json: bool) -> None:

@@ -4,6 +4,7 @@ import shlex
 import sys
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -16,48 +17,91 @@ from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, file_options, read_inputs
 from tallyhouse.cli.seals import HEADING, seal_line
 from tallyhouse.client.sync import Job, Seal
+from tallyhouse.errors import Conflict
+from tallyhouse.model.job import describe_version
 from tallyhouse.text import counted
 
 SOME_SHORT = 3  # the exit status
-SHORT_KEYS_SHOWN = 10
+KEYS_SHOWN = 10
+
+
+@dataclass
+class _Tally:
+    statuses: Counter[str] = field(default_factory=Counter)
+    reused: int = 0  # grades, which short rounds are not
+    version: str | None = None
+    short_keys: list[str] = field(default_factory=list)
+    changed_keys: list[str] = field(default_factory=list)  # which have a round with another input
+
+    def add(self, seal: Seal) -> None:
+        self.statuses[seal.status] += 1
+        if seal.status == "short":
+            self.short_keys.append(str(seal.key))
+        else:
+            self.reused += bool(seal.reused)
+            self.version = seal.version or self.version
 
 
 @click.command()
 @click.argument("name", metavar="JOB")
 @file_argument
 @file_options
+@click.option(
+    "--version", help="Insist on grades from this version. Default: the job's, or one that is live."
+)
+@click.option("--replace", is_flag=True, help="Ask again for keys that have a round with another input.")
+@click.option(
+    "--retry",
+    type=click.Choice(["short", "thin"]),
+    is_flag=False,
+    flag_value="short",
+    default="short",
+    help="Ask again for keys that were short, or also for those with few results. Default: short.",
+)
+@click.option("--no-retry", is_flag=True, help="Ask no key again.")
 @click.option("--window", type=int, help="Inputs to keep in hand. Default: as many as keep the fleet busy.")
-@click.option("--retry/--no-retry", default=True, help="Ask again for keys that were short. Default: yes.")
 @profile_option
 @json_option
 def submit(
-    name: str, file: Path, window: int | None, retry: bool, profile: str | None, as_json: bool, **reading: Any
+    name: str,
+    file: Path,
+    version: str | None,
+    replace: bool,
+    retry: str,
+    no_retry: bool,
+    window: int | None,
+    profile: str | None,
+    as_json: bool,
+    **reading: Any,
 ) -> None:
     """Run a round for each record of a JSON, CSV, TSV or Parquet file, and print the seals in order.
 
     It waits while too few workers are live, and exits with status 3 if any round was short. Run it again to
     finish a file: only new and short keys are asked. FILE may be - for standard input.
     """
-    inputs = read_inputs(file, **reading)
+    inputs, tally = read_inputs(file, **reading), _Tally()
     with connected(profile) as client:
         job = attach(client, name)
-        seals = job.map(((each.key, each.value) for each in inputs), window=window, retry=retry)
-        statuses, short_keys = _print(job, seals, len(inputs), as_json)
-    counts = ", ".join(f"{count:,} {status}" for status, count in sorted(statuses.items()))
-    click.echo(f"{counted(len(inputs), 'round')}: {counts}.", err=True)
-    if short_keys:
-        shown = ", ".join(map(repr, short_keys[:SHORT_KEYS_SHOWN]))
-        more = len(short_keys) - SHORT_KEYS_SHOWN
-        click.echo(f"Short: {shown}{f' and {more:,} more' if more > 0 else ''}.", err=True)
-        explain = shlex.join(["tallyhouse", "explain", name, "--key", short_keys[0]])
-        click.echo(f"To see why: {explain}", err=True)
+        seals = job.map(
+            ((each.key, each.value) for each in inputs),
+            window=window,
+            retry=not no_retry and ("thin" if retry == "thin" else True),
+            replace=replace,
+            version=version,
+            on_conflict=lambda key, _: tally.changed_keys.append(key),
+        )
+        _print(job, seals, len(inputs), as_json, tally)
+    _summarize(name, tally)
+    if tally.changed_keys:
+        raise Conflict(
+            f"{counted(len(tally.changed_keys), 'record')} got no grade, as the key has a round with "
+            f"another input: {_some(tally.changed_keys)}. To grade the new input, add --replace"
+        )
+    if tally.short_keys:
         raise SystemExit(SOME_SHORT)
 
 
-def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool) -> tuple[Counter[str], list[str]]:
-    """Returns the count of rounds by status, and the keys of the short ones."""
-    statuses: Counter[str] = Counter()
-    short_keys = []
+def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool, tally: _Tally) -> None:
     if not as_json:
         click.echo(HEADING)
     with _progress() as progress:
@@ -65,11 +109,27 @@ def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool) -> tuple[
         task = progress.add_task("", total=total, short=0)
         for seal in seals:
             echo(seal_line(seal, job, as_json))
-            statuses[seal.status] += 1
-            if seal.status == "short":
-                short_keys.append(str(seal.key))
-            progress.update(task, advance=1, short=statuses["short"])
-    return statuses, short_keys
+            tally.add(seal)
+            progress.update(task, advance=1, short=len(tally.short_keys))
+
+
+def _summarize(job: str, tally: _Tally) -> None:
+    rounds = tally.statuses.total()
+    if grades := rounds - len(tally.short_keys):
+        new_and_reused = f"{grades - tally.reused:,} new and {tally.reused:,} reused"
+        click.echo(f"Grades from {describe_version(tally.version)}: {new_and_reused}.", err=True)
+    if rounds:
+        counts = ", ".join(f"{count:,} {status}" for status, count in sorted(tally.statuses.items()))
+        click.echo(f"{counted(rounds, 'round')}: {counts}.", err=True)
+    if tally.short_keys:
+        click.echo(f"Short: {_some(tally.short_keys)}.", err=True)
+        explain = shlex.join(["tallyhouse", "explain", job, "--key", tally.short_keys[0]])
+        click.echo(f"To see why: {explain}", err=True)
+
+
+def _some(keys: list[str]) -> str:
+    more = len(keys) - KEYS_SHOWN
+    return ", ".join(map(repr, keys[:KEYS_SHOWN])) + (f" and {more:,} more" if more > 0 else "")
 
 
 def _progress() -> Progress:

@@ -16,13 +16,15 @@ from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, plain, seconds_until
-from tallyhouse.client.mapping import PAGE, Mapper
+from tallyhouse.client.judges import Named
+from tallyhouse.client.mapping import PAGE, Mapper, Options, check_retry
+from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window, pairs
-from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound
+from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
-from tallyhouse.model.question import hash_of_input
+from tallyhouse.model.question import hash_of_input, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
@@ -34,9 +36,9 @@ from tallyhouse.wire.calls import (
     ReadDetail,
     ReadPage,
     ReadSeals,
+    Retry,
     Seals,
     Submit,
-    Taken,
     new_request,
 )
 from tallyhouse.wire.pages import read_all
@@ -64,48 +66,68 @@ class Changes:
 class Job:
     """Made by `Client.job`. It is bound to the job's id, so it never follows a later job of the same name."""
 
-    def __init__(self, connection: Connection, changes: Changes, info: JobInfo) -> None:
+    def __init__(self, connection: Connection, changes: Changes, info: JobInfo, named: Named) -> None:
         self.name: str = info.name
         self.id: int = info.id
         self.spec: JobSpec = info.spec  # as last seen; `info` refreshes it
         self._shard = info.shard
+        self._namings = [named]  # with one more for each update that changes the judges
         self._connection, self._changes = connection, changes
 
     def __repr__(self) -> str:
         return f"<Job {self.name!r}>"
 
     async def submit(
-        self, input: Any, *, key: str | None = None, after: int | None = None, retry: bool = False
+        self,
+        input: Any,
+        *,
+        key: str | None = None,
+        after: int | None = None,
+        retry: Retry = False,
+        replace: bool = False,
+        version: str | None = None,
     ) -> "Round":
-        """Start a round, or find the one that has this key.
+        """Start a round, or find the one that has this key, input, version and needs.
 
-        A key is asked again once the job's version has changed, and with `retry` if its round was short.
+        `retry` asks again if that round was short, or thin, and `replace` if the key has another input.
         With `after`, a new key raises Conflict unless that is the latest round, so of two drivers one stops.
         """
         if key is not None:
             check_name("a key", key)
         data = encode_input(input)
-        call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after, retry=retry)
-        call.input_hash = hash_of_input(data)
-        return Round(self, await self._forward(call, int), key)
+        call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
+        call.input_hash, call.retry, call.replace = hash_of_input(data), check_retry(retry), bool(replace)
+        named = self._named.at(version)
+        call.version, call.needs = named
+        return Round(self, await self._forward(call, int), key, named)
 
     async def map(
-        self, inputs: Keyed | AsyncIterable[tuple[str, Any]], *, window: int | None = None, retry: bool = True
+        self,
+        inputs: Keyed | AsyncIterable[tuple[str, Any]],
+        *,
+        window: int | None = None,
+        retry: Retry = True,
+        replace: bool = False,
+        version: str | None = None,
+        on_conflict: OnConflict | None = None,
     ) -> AsyncIterator["Seal"]:
-        """A seal for each (key, input), in order. It waits while the job lacks workers or room.
+        """One version's seal for each (key, input), in order. It waits while the job lacks workers or room.
 
         It takes `window` inputs ahead of the reader, or by default as many as keep the fleet busy. With
         `retry` it asks again for a key that was short in an earlier run, or is let down by the fleet in this.
+        A key that has another input raises Conflict, unless there is `replace` or `on_conflict`.
         """
         taken = Window(window)
-        mapper = self._mapper(taken, retry)
+        mapper = self._mapper(taken, retry, replace, version)
 
         async def due() -> AsyncIterator[Seal]:
-            for record in taken.due():
-                if record is None:
+            for item in taken.due():
+                if item is None:
                     await mapper.wait()
-                else:
-                    yield await self._whole(record)
+                elif record := item.take_seal(on_conflict):
+                    seal = await self._whole(record)
+                    seal.reused = item.reused
+                    yield seal
 
         running = asyncio.create_task(mapper.run())
         try:
@@ -122,16 +144,16 @@ class Job:
     async def seal(
         self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
     ) -> "Seal":
-        """The seal of a round, or of a key's latest round.
+        """The seal of a round, or of a key's latest round under the job's version and needs.
 
         It waits as long as any call does; with timeout=0 it raises NotFound.
         """
         if key is not None and round is None:
             check_name("a key", key)
-            round = await self._forward(FindKey(job=self.id, key=key), int)
-        elif key is not None or round is None:
+            found = await self._forward(FindKey(job=self.id, key=key, **self._named._asdict()), int)
+            return _checked(await self.seal(found, timeout), self._namings)
+        if key is not None or round is None:
             raise Invalid("give either a round's number or key=")
-        assert round is not None
         if round < 1:
             raise Invalid(f"rounds are numbered from 1, not {round}")
         if timeout == 0:
@@ -202,6 +224,8 @@ class Job:
     async def update(self, **settings: Unpack[Settings]) -> None:
         """Change settings, from the next round that opens."""
         await self._change(spec=plain(settings))
+        if (named := self._named.after(settings)) != self._named:
+            self._namings.append(named)
 
     async def pause(self) -> None:
         """Open no more rounds until `resume`. Open ones finish, and submitted inputs queue."""
@@ -221,9 +245,13 @@ class Job:
         """Drop the job and its history, and free its name."""
         await self._connection.call(DeleteJob(name=self.name, job=self.id), None)
 
-    def _mapper(self, window: Window, retry: bool) -> Mapper:
-        submit, read = partial(self._forward, reply=Taken), partial(self._next, timeout=None)
-        return Mapper(self.id, self.name, window, retry, submit, read)
+    @property
+    def _named(self) -> Named:
+        return self._namings[-1]
+
+    def _mapper(self, window: Window, retry: Retry, replace: bool, version: str | None) -> Mapper:
+        options = Options(self._named.at(version), check_retry(retry), bool(replace))
+        return Mapper(self.id, self.name, window, options, self._forward, partial(self._next, timeout=None))
 
     async def _whole(self, record: SealRecord) -> "Seal":
         """A large result is fetched only now, so that a page of seals never holds more than one."""
@@ -292,18 +320,26 @@ async def _each(inputs: Keyed) -> AsyncIterator[tuple[str, Any]]:
         yield pair
 
 
+def _checked(seal: "Seal", namings: list[Named]) -> "Seal":
+    if not any(named.gave(seal.record) for named in namings):
+        raise Conflict(other_judges(seal.record))
+    return seal
+
+
 class Round:
     """A submitted round. It runs whether or not anyone waits for it."""
 
-    def __init__(self, job: Job, round: int, key: str | None) -> None:
+    def __init__(self, job: Job, round: int, key: str | None, named: Named) -> None:
         self.round, self.key = round, key
-        self._job = job
+        self._job, self._named, self._namings_before = job, named, len(job._namings)
 
     def __repr__(self) -> str:
         return f"<Round {self.round} of {self._job.name!r}>"
 
     async def result(self, timeout: float | None = None) -> "Seal":
-        return await self._job.seal(self.round, timeout)
+        """Conflict if another driver changed the job's judges while the input was queued."""
+        seal = await self._job.seal(self.round, timeout)
+        return _checked(seal, [self._named, *self._job._namings[self._namings_before :]])
 
 
 class Seal(BaseSeal):

@@ -2,7 +2,7 @@
 
 One batch is in flight at a time, so rounds are numbered in the inputs' order, and a driver that is refused
 sends less and not more. Each reply also says how many rounds are open and whether the job has its workers.
-While it only waits, the driver asks for that news with an empty batch.
+While it only waits, the driver asks for that news with an empty batch. Every batch names the run's judges.
 """
 
 import asyncio
@@ -11,12 +11,26 @@ import logging
 import random
 from collections.abc import Awaitable, Callable
 from time import monotonic
+from typing import Any, NamedTuple
 
+from tallyhouse.client.judges import Named
 from tallyhouse.client.retries import Item, Retries
+from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window
-from tallyhouse.errors import Expired, JobClosed, Overloaded, Unavailable
+from tallyhouse.errors import Expired, Invalid, JobClosed, Overloaded, Unavailable
+from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit, SubmitMany, Taken, new_request
+from tallyhouse.wire.calls import (
+    BATCH_BYTES,
+    BATCH_INPUTS,
+    FindVersions,
+    Retry,
+    Submit,
+    SubmitMany,
+    Taken,
+    Versions,
+    new_request,
+)
 
 PAGE = 256
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
@@ -26,20 +40,36 @@ REMIND_S = 60.0
 log = logging.getLogger("tallyhouse")
 
 
+class Options(NamedTuple):
+    named: Named
+    retry: Retry
+    replace: bool
+
+
+def check_retry(retry: Retry) -> Retry:
+    if isinstance(retry, str) and retry != "thin":
+        raise Invalid(f"retry must be True, False or 'thin', not {retry!r:.80}")
+    return retry if retry == "thin" else bool(retry)
+
+
 class Mapper:
     def __init__(
         self,
         job_id: int,
         name: str,
         window: Window,
-        retry: bool,
-        submit: Callable[[SubmitMany], Awaitable[Taken]],
+        options: Options,
+        ask: Callable[[SubmitMany | FindVersions, Any], Awaitable[Any]],
         read: Callable[[int, int], Awaitable[list[SealRecord]]],
     ) -> None:
         """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
         self._job_id, self._name, self._window = job_id, name, window
-        self._submit, self._read = submit, read
-        self._retries = Retries(retry)
+        self._options, self._ask, self._read = options, ask, read
+        self._retries = Retries(bool(options.retry))
+        self._trial = Trial()
+        self._judges = Named(UNDECIDED, None)  # of the rounds that it is submitting
+        self._rounds_before: int | None = None  # how many the job had when the run began
+        self._submitted_keys: set[str] = set()  # under retry="thin", which asks each again only once
         self._notice = _WaitNotice(name)
         self._awaited: dict[int, list[Item]] = {}  # by round
         self._reader: asyncio.Task[None] | None = None
@@ -49,6 +79,7 @@ class Mapper:
         self._error: Exception | None = None
 
     def add(self, item: Item) -> None:
+        self._trial.add(item)
         self._retries.add(item)
         self._has_work.set()
 
@@ -79,7 +110,10 @@ class Mapper:
         while True:
             if not self._awaited:
                 await self._rest(None)
-            batch = self._retries.take(1 if refusal else BATCH_INPUTS, BATCH_BYTES)
+            if not self._trial.is_over:
+                await self._choose_judges()
+            most = 0 if self._judges.version == UNDECIDED else 1 if refusal else BATCH_INPUTS
+            batch = self._retries.take(most, BATCH_BYTES)
             refusal, changed = await self._exchange(batch)
             pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
             if refusal:
@@ -87,18 +121,47 @@ class Mapper:
             else:
                 await self._rest(pause_s)
 
+    async def _choose_judges(self) -> None:
+        """On a change, every input that has not been handed over starts again. Its old round runs on."""
+        named = self._options.named
+        call = FindVersions(job=self._job_id, keys=self._trial.keys, version=named.version, needs=named.needs)
+        try:
+            found: Versions = await self._ask(call, Versions)
+        except TimeoutError:
+            if self._judges.version == UNDECIDED:
+                raise
+            return  # a reader waits for its seals for as long as it takes
+        if self._rounds_before is None:
+            self._rounds_before = found.submitted
+        if self._trial.is_over:
+            return
+        judges = Named(self._trial.choose(found.served, found.stored), found.needs)
+        if judges != self._judges:
+            self._judges, self._awaited, self._retries = judges, {}, Retries(self._retries.enabled)
+            self._submitted_keys.clear()
+            if self._reader:
+                self._reader.cancel()
+                self._reader = None
+            for item in self._trial.held:
+                item.start_over()
+                self._retries.add(item)
+        self._moved()
+
     async def _rest(self, seconds: float | None) -> None:
         """Until there is something to send, or it is time for news."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                while not self._retries.sendable:
+                while not self._retries.sendable and not self._trial.wants_another:
                     self._has_work.clear()
                     await self._has_work.wait()
 
     async def _exchange(self, batch: list[Item]) -> tuple[str, bool]:
         """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
         try:
-            taken = await self._submit(SubmitMany(job=self._job_id, submits=list(map(self._call, batch))))
+            call = SubmitMany(
+                job=self._job_id, submits=list(map(self._call, batch)), **self._judges._asdict()
+            )
+            taken: Taken = await self._ask(call, Taken)
         except Overloaded as error:
             self._retries.put_back(batch)
             self._notice.update(str(error))
@@ -110,6 +173,8 @@ class Mapper:
         if taken.lacks_workers:
             self._retries.saw_outage()
         refusal = self._record(batch, taken)
+        if self._judges.version == UNDECIDED:
+            refusal = taken.lacks_workers
         has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
         self._notice.update(refusal or (taken.lacks_workers if has_unsealed else ""))
         replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
@@ -118,13 +183,19 @@ class Mapper:
         return refusal, grew or (bool(batch) and not refusal)
 
     def _call(self, item: Item) -> Submit:
+        retry = self._options.retry
+        if retry == "thin" and item.key in self._submitted_keys:
+            retry = True
         return Submit(
             job=self._job_id,
             input=item.input,
             input_hash=item.input_hash,
             request=new_request(),
             key=item.key,
-            retry=self._retries.enabled and item.key not in self._retries.short_keys,
+            version=self._judges.version,
+            needs=self._judges.needs,
+            retry=item.key not in self._retries.short_keys and retry,
+            replace=self._options.replace,
             instead_of=item.seal.round if item.seal else 0,
             needs_workers=True,
         )
@@ -134,6 +205,9 @@ class Mapper:
         refused, refusal = [], ""
         for item, answer in zip(batch, taken.answers, strict=True):
             if isinstance(answer, int):
+                item.reused = answer <= (self._rounds_before or 0)
+                if self._options.retry == "thin":
+                    self._submitted_keys.add(item.key)
                 self._await_round(answer, item)
             elif isinstance(error := answer.as_error(), Overloaded | Unavailable):
                 refused.append(item)
@@ -173,10 +247,14 @@ class Mapper:
             return
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
-                self._retries.sealed(item, seal)
+                if self._judges.gave(seal):
+                    self._retries.sealed(item, seal)
+                else:  # its judges were chosen or changed while it was queued
+                    self._retries.put_back([item])
 
     def _moved(self) -> None:
         self._retries.advance()
+        self._trial.release()
         self._has_work.set()
         self._progressed.set()
 

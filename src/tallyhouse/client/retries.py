@@ -15,11 +15,15 @@ No input is asked more than `ASKS` times in one run.
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
+from tallyhouse.errors import Conflict, JobClosed
 from tallyhouse.model.seal import SealRecord
 
 ASKS = 4
+
+OnConflict = Callable[[str, Conflict], object]  # given a key that has another input, and the error
 
 
 @dataclass(slots=True, eq=False)
@@ -35,6 +39,21 @@ class Item:
     lost_workers: bool = False  # in an earlier round of this run
     asked_apart: bool = False
     outages_before: int = 0  # how many the run had seen when it was last sent
+    is_held: bool = False  # its outcome may yet be dropped for another version's: see trial.py
+    reused: bool = False  # its round was there before this run
+
+    def take_seal(self, on_conflict: OnConflict | None) -> SealRecord | None:
+        """Its outcome, raised if it is an error that `on_conflict` does not take."""
+        if not isinstance(self.outcome, Exception):
+            return self.outcome
+        if not on_conflict or not isinstance(self.outcome, Conflict) or isinstance(self.outcome, JobClosed):
+            raise self.outcome
+        on_conflict(self.key, self.outcome)
+        return None
+
+    def start_over(self) -> None:
+        self.outcome = self.seal = None
+        self.asks, self.lost_workers, self.asked_apart = 0, False, False
 
 
 class Retries:

@@ -28,6 +28,7 @@ class BaseSeal:
         self.unknown: int = record.unknown
         self.sealed_at: float | None = record.sealed_at
         self.digest: str = record.digest.hex()
+        self.reused: bool | None = None  # from `map`: whether its round was there before the call
         self._spec = spec
 
     @property

@@ -7,6 +7,7 @@ from typing import Any, Self, Unpack
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Definition, make_spec, seconds_until
 from tallyhouse.client.job import Changes, Job
+from tallyhouse.client.judges import Named
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo, check_name, encode_input
@@ -86,7 +87,8 @@ class Client:
             start_in = 0.0 if start_at is None else seconds_until(start_at)
             return OpenJob(name=name, spec=spec, input=standing, start_in=start_in, paused=paused)
 
-        return Job(self._connected, self._changes, await self._connected.call(call, JobInfo))
+        info = await self._connected.call(call, JobInfo)
+        return Job(self._connected, self._changes, info, Named().after(definition))
 
     async def jobs(self) -> list[JobInfo]:
         """Every job that has not been deleted, by name."""

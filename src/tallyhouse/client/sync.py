@@ -11,6 +11,7 @@ from tallyhouse.client import job as aio_job
 from tallyhouse.client import session
 from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
+from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window, pairs
 from tallyhouse.config.profile import ProfileSource
@@ -18,7 +19,7 @@ from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import Live, Status
-from tallyhouse.wire.calls import Call
+from tallyhouse.wire.calls import Call, Retry
 
 
 def connect(
@@ -108,22 +109,41 @@ class Job:
         return self._job.spec
 
     def submit(
-        self, input: Any, *, key: str | None = None, after: int | None = None, retry: bool = False
+        self,
+        input: Any,
+        *,
+        key: str | None = None,
+        after: int | None = None,
+        retry: Retry = False,
+        replace: bool = False,
+        version: str | None = None,
     ) -> "Round":
-        """Start a round, or find the one that has this key."""
-        return Round(self._loop.run(self._job.submit(input, key=key, after=after, retry=retry)), self._loop)
+        """Start a round, or find the one that has this key, input, version and needs."""
+        submit = self._job.submit(input, key=key, after=after, retry=retry, replace=replace, version=version)
+        return Round(self._loop.run(submit), self._loop)
 
-    def map(self, inputs: Keyed, *, window: int | None = None, retry: bool = True) -> Iterator["Seal"]:
-        """A seal for each (key, input), in order. `inputs` is read lazily, on the caller's thread."""
+    def map(
+        self,
+        inputs: Keyed,
+        *,
+        window: int | None = None,
+        retry: Retry = True,
+        replace: bool = False,
+        version: str | None = None,
+        on_conflict: OnConflict | None = None,
+    ) -> Iterator["Seal"]:
+        """One version's seal for each (key, input), in order. It reads `inputs` lazily, on this thread."""
         taken = Window(window)
-        mapper = self._job._mapper(taken, retry)
+        mapper = self._job._mapper(taken, retry, replace, version)
 
         def due() -> Iterator[Seal]:
-            for record in taken.due():
-                if record is None:
+            for item in taken.due():
+                if item is None:
                     self._loop.run(mapper.wait())
-                else:
-                    yield self._whole(record)
+                elif record := item.take_seal(on_conflict):
+                    seal = self._whole(record)
+                    seal.reused = item.reused
+                    yield seal
 
         running = self._loop.start(mapper.run())
         try:

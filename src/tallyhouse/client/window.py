@@ -9,7 +9,6 @@ from tallyhouse.client.retries import Item
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
 from tallyhouse.model.question import hash_of_input
-from tallyhouse.model.seal import SealRecord
 
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
@@ -38,7 +37,7 @@ class Window:
     @property
     def must_wait(self) -> bool:
         """Whether the caller can neither take a seal nor add an input."""
-        if not self._items or self._items[0].outcome is not None:
+        if not self._items or _is_due(self._items[0]):
             return False
         too_large = self._follows_fleet and self._input_bytes >= limits.JOB_INPUT_BYTES
         return self._ended or too_large or len(self._items) >= self._size
@@ -58,18 +57,16 @@ class Window:
         """There are no more inputs."""
         self._ended = True
 
-    def due(self) -> Iterator[SealRecord | None]:
-        """The seals to hand over before another input is taken. None stands for a wait while `must_wait`."""
+    def due(self) -> Iterator[Item | None]:
+        """The items to hand over before another input is taken. None stands for a wait while `must_wait`."""
         while self._items:
             if self.must_wait:
                 yield None
-            elif (outcome := self._items[0].outcome) is None:
+            elif not _is_due(self._items[0]):
                 return
             else:
-                self._input_bytes -= len(self._items.popleft().input)
-                if isinstance(outcome, Exception):
-                    raise outcome
-                yield outcome
+                self._input_bytes -= len(self._items[0].input)
+                yield self._items.popleft()
 
     def follow(self, open_rounds: int, replaying: bool) -> bool:
         """Resize, and return whether it grew.
@@ -83,3 +80,7 @@ class Window:
         before = self._size
         self._size = max(wanted, READ_AHEAD if replaying else 0, before * 7 // 8)
         return self._size > before
+
+
+def _is_due(item: Item) -> bool:
+    return not item.is_held and item.outcome is not None

@@ -116,7 +116,7 @@ def _check_counts(seal: SealRecord) -> None:
     _check(within_owed, "the waiting and unknown seats are not among the owed ones")
     _check(seal.closed_by != "exhausted" or not seal.owed, "it closed as exhausted while seats were owed")
     refused = sum(seal.failures.get(code.reason, 0) for code in SIZE_REFUSALS)
-    if seal.sealed_at is None:  # release 0.1.0 did without them
+    if seal.is_of_format_1:  # release 0.1.0 did without them
         refused = 0
     _check(
         not refused or seal.quorum >= seal.fresh + refused,

@@ -146,6 +146,10 @@ def share_of(share: float, count: int) -> int:
     return math.ceil(Fraction(str(share)) * count)
 
 
+def describe_version(version: str | None) -> str:
+    return {None: "no version", ANY_VERSION: "mixed versions"}.get(version, f"version {version!r}")
+
+
 def check_name(what: str, name: str) -> None:
     if not isinstance(name, str) or not name or not name.isprintable():
         raise Invalid(f"{what} must be printable text and not empty, not {name!r:.80}")

@@ -1,10 +1,13 @@
-"""Hashes that say whether two inputs, or two rounds' questions, are the same."""
+"""Says whether two inputs, or two rounds' questions, are the same."""
 
 import hashlib
+from collections.abc import Collection
 
 from msgspec.msgpack import encode
 
 from tallyhouse import values
+from tallyhouse.model.job import UNDECIDED, describe_version
+from tallyhouse.model.seal import SealRecord
 
 HASH_BYTES = 16
 
@@ -20,6 +23,19 @@ def hash_of_input(data: bytes) -> bytes:
 
 def question_of(input_hash: bytes, key: str | None, version: str | None) -> bytes:
     return short_hash(input_hash, key, version)
+
+
+def has_judges(seal: SealRecord, version: str | None, needs: Collection[str] | None) -> bool:
+    """UNDECIDED and None stand for any. A seal that does not say is given the benefit of the doubt."""
+    has_version = version == UNDECIDED or seal.graded_by in (version, UNDECIDED)
+    return has_version and (needs is None or seal.needs is None or set(needs) == set(seal.needs))
+
+
+def other_judges(seal: SealRecord) -> str:
+    return (
+        f"round {seal.round} of {seal.job!r} ran under {describe_version(seal.version)} and needs "
+        f"{list(seal.needs or ())}, which this driver did not ask for"
+    )
 
 
 def question_in_format_1(data: bytes, key: str | None, version: str | None) -> bytes:

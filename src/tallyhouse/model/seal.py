@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from tallyhouse.limits import RESULT_BYTES
 from tallyhouse.model._packing import unpack
+from tallyhouse.model.job import UNDECIDED
 
 Status = Literal["complete", "partial", "short"]
 ClosedBy = Literal["quorum", "deadline", "decided", "exhausted"]
@@ -56,6 +57,18 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     unknown: int = 0  # and those whose workers could not be judged. The other owed seats were running.
     retried: int = 0  # seats that were offered to more than one worker
     sealed_at: float | None = None  # Unix time on the leader's machine, for people only
+    # A seal of format 2 ends here.
+    needs: tuple[str, ...] | None = None  # the tags that its workers had to have, sorted
+
+    @property
+    def is_of_format_1(self) -> bool:
+        return self.sealed_at is None
+
+    @property
+    def graded_by(self) -> str | None:
+        """Its version, or UNDECIDED if it has none that could matter or that is known."""
+        has_none = self.version is None and (self.is_of_format_1 or not self.fresh + self.late)
+        return UNDECIDED if has_none else self.version
 
     @property
     def is_stored_apart(self) -> bool:
@@ -64,6 +77,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
 
 
 _DIGEST_AT = SealRecord.__struct_fields__.index("digest")
+_NEEDS_AT = SealRecord.__struct_fields__.index("needs") - 1  # with the digest left out
 _FORMAT_1_DEFAULTS = SealRecord.__struct_defaults__[1:]
 
 
@@ -78,7 +92,9 @@ def digest_of(seal: SealRecord) -> bytes:
         seal = msgspec.structs.replace(seal, result=reference_to(hashlib.sha256(seal.result).digest()))
     fields = msgspec.structs.astuple(seal)
     before, after = fields[:_DIGEST_AT], fields[_DIGEST_AT + 1 :]
-    stored = before if after == _FORMAT_1_DEFAULTS else before + after
+    stored = before + after
+    if seal.needs is None:
+        stored = before if after == _FORMAT_1_DEFAULTS else stored[:_NEEDS_AT]
     return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
 
 

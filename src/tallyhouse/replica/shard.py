@@ -36,6 +36,7 @@ from tallyhouse.wire.calls import (
     CreateJob,
     DescribeJob,
     FindKey,
+    FindVersions,
     ListJobs,
     ReadClock,
     ReadDetail,
@@ -143,6 +144,8 @@ class ShardApp(App):
                 return await self._intake.submit_many(call)
             case FindKey():
                 return await self._intake.find(call)
+            case FindVersions():
+                return await self._intake.versions(call)
             case ReadDetail():
                 return await self._reads.detail(call)
             case ReadPage():

@@ -61,7 +61,7 @@ API = (
     Route("POST", JOB + "/rounds", "submitter", seals.submit, s.Submitted, s.WaitQuery, s.NewRound),
     Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),
     Route("GET", JOB + "/events", "reader", seals.stream_seals, str, s.StreamQuery, media=EVENTS),
-    Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.WaitQuery),
+    Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.KeyQuery),
     Route("GET", ROUND, "reader", seals.get_seal, s.Seal, s.WaitQuery),
     Route("GET", ROUND + "/explanation", "reader", seals.explain_seal, Explanation, s.JobQuery),
     Route(

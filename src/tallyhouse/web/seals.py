@@ -10,10 +10,11 @@ from msgspec.json import encode
 from msgspec.structs import asdict
 
 from tallyhouse import limits
-from tallyhouse.errors import Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
+from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
 from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
-from tallyhouse.model.job import JobInfo
+from tallyhouse.model.job import UNDECIDED, JobInfo
+from tallyhouse.model.question import has_judges, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
 from tallyhouse.web.exchange import Exchange
@@ -21,7 +22,16 @@ from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import PAGE
 from tallyhouse.wire.api import Forward
-from tallyhouse.wire.calls import FindKey, ReadDetail, ReadPage, ReadSeals, Seals, Submit, new_request
+from tallyhouse.wire.calls import (
+    FindKey,
+    Insisting,
+    ReadDetail,
+    ReadPage,
+    ReadSeals,
+    Seals,
+    Submit,
+    new_request,
+)
 from tallyhouse.wire.link import decoder
 from tallyhouse.wire.pages import read_all
 
@@ -33,14 +43,15 @@ T = TypeVar("T")
 
 @on_job
 async def submit(x: Exchange, job: JobInfo) -> bytes:
-    """Start a round, or find the one that has this key. With `wait`, also wait for its seal."""
+    """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
     options = asdict(x.body)
     data, input_hash = options.pop("input")
+    options["version"] = options["version"] or UNDECIDED
     call = Submit(job=job.id, input=data, input_hash=input_hash, request=new_request(), **options)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
 
     def render(page: Seals) -> bytes:
-        seal = Raw(_json(page.seals[0], job)) if page.seals else None
+        seal = Raw(_json_if_judged(page.seals[0], job, call)) if page.seals else None
         return encode({"round": number, "seal": seal})
 
     if x.query.wait:
@@ -67,9 +78,10 @@ async def get_seal(x: Exchange, job: JobInfo) -> bytes:
 
 @on_job
 async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
-    """The seal of a key's latest round. It is not found until that round has sealed."""
-    found = await x.ask(Forward(shard=job.shard, call=FindKey(job=job.id, key=x.path.key)))
-    return await _seal(x, job, decoder(int).decode(found), x.query.wait, lambda seal: _json(seal, job))
+    """The seal of a key's latest round under the job's version and needs. It is not found until it seals."""
+    call = FindKey(job=job.id, key=x.path.key, version=x.query.version or UNDECIDED)
+    number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
+    return await _seal(x, job, number, x.query.wait, lambda seal: _json_if_judged(seal, job, call))
 
 
 async def explain_seal(x: Exchange) -> bytes:
@@ -138,6 +150,12 @@ def event(name: str, json: bytes) -> bytes:
 
 def _json(seal: SealRecord, job: JobInfo) -> bytes:
     return large.MARK if seal.is_stored_apart else encode(summary(seal, job.spec.aggregate))
+
+
+def _json_if_judged(seal: SealRecord, job: JobInfo, call: Insisting) -> bytes:
+    if not has_judges(seal, call.version, call.needs):
+        raise Conflict(other_judges(seal))
+    return _json(seal, job)
 
 
 async def _export_large(x: Exchange, job: JobInfo, seal: SealRecord) -> bytes:

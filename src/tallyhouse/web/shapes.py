@@ -6,11 +6,12 @@ from msgspec import UNSET, Meta, Struct, UnsetType, defstruct
 from msgspec.structs import fields
 
 from tallyhouse.aggregates import Aggregate
-from tallyhouse.limits import WAIT_S
+from tallyhouse.limits import NAME_CHARS, TAGS, WAIT_S
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import ClosedBy, Status
 from tallyhouse.wire import api
+from tallyhouse.wire.calls import Retry
 
 PAGE = 256
 
@@ -19,6 +20,10 @@ Whole = Annotated[int, Meta(ge=-(2**31), le=2**32 - 1)]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_S, description="Seconds to wait for a seal.")]
 Delay = Annotated[float, Meta(ge=0, le=1e8, description="Seconds to a periodic job's next start.")]
 Value = Annotated[Any, Meta(description="Any JSON. Bytes and arrays are tagged, as `$bytes` and `$array`.")]
+Name = Annotated[str, Meta(min_length=1, max_length=NAME_CHARS)]
+Version = Annotated[Name | None, Meta(description="Insist on grades from this version of the handler.")]
+Tags = Annotated[tuple[Name, ...], Meta(max_length=TAGS)]
+Needs = Annotated[Tags | None, Meta(description="Insist that the job has these `needs`.")]
 
 
 class Strict(Struct, forbid_unknown_fields=True):
@@ -43,6 +48,10 @@ class JobQuery(Strict):
 
 class WaitQuery(JobQuery):
     wait: Wait = 0.0
+
+
+class KeyQuery(WaitQuery):
+    version: Version = None
 
 
 class StreamQuery(JobQuery):
@@ -99,17 +108,21 @@ class JobChange(Strict):
 
 
 class NewRound(Strict):
-    """The same key gives the same round, until the job's version changes.
+    """The same key gives the same round for as long as the input, the version and the needs are the same.
 
-    With `after`, a new key is a conflict unless that is the latest round. With `retry`, a key whose latest
-    round was short is asked again. With `needs_workers`, no round starts while too few workers are live.
+    With `after`, a new key is a conflict unless that is the latest round. With `retry`, a key whose round was
+    short, or thin, is asked again, and with `replace` one that has another input. With `needs_workers`, no
+    round starts while too few workers are live.
     """
 
     input: Value
     key: str | None = None
     after: Count | None = None
-    retry: bool = False
+    retry: Retry = False
+    replace: bool = False
     needs_workers: bool = False
+    version: Version = None
+    needs: Needs = None
 
 
 class Seal(Struct, kw_only=True):

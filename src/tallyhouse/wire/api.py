@@ -16,6 +16,7 @@ from tallyhouse.wire.calls import (
     ChangeJob,
     DescribeJob,
     FindKey,
+    FindVersions,
     ReadClock,
     ReadDetail,
     ReadPage,
@@ -31,7 +32,16 @@ SILENT_S = 0.15
 
 Role = Literal["worker", "reader", "submitter", "admin"]
 Forwarded = (
-    Submit | SubmitMany | FindKey | ChangeJob | DescribeJob | ReadSeals | ReadDetail | ReadPage | ReadClock
+    Submit
+    | SubmitMany
+    | FindKey
+    | FindVersions
+    | ChangeJob
+    | DescribeJob
+    | ReadSeals
+    | ReadDetail
+    | ReadPage
+    | ReadClock
 )
 
 

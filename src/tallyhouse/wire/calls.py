@@ -16,6 +16,8 @@ from tallyhouse.model.seal import SealRecord
 BATCH_INPUTS = 256  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
 
+Retry = bool | Literal["thin"]
+
 
 class Call(Struct, tag=True, kw_only=True, forbid_unknown_fields=True):
     pass
@@ -35,25 +37,35 @@ class CreateJob(JobCall, kw_only=True):
     paused: bool = False
 
 
-class Submit(JobCall, kw_only=True, omit_defaults=True):
-    """int: the round's number. A key that is already there gives its round, or Conflict for another input.
+class Insisting(JobCall, kw_only=True):
+    """A call that may name its judges. It is a Conflict if the job has others."""
 
-    Such a key is asked again, in a new round, if the job's version has changed since its latest round.
+    version: str | None = UNDECIDED  # for a job that names none, it chooses the workers
+    needs: Annotated[tuple[str, ...], Meta(max_length=limits.TAGS)] | None = None
+
+
+class Submit(Insisting, kw_only=True, omit_defaults=True):
+    """int: the round's number. A key that has a round for the same question gives that round.
+
+    The question is the input, the version and the needs. If only the input differs, it is a Conflict.
     """
 
     input: bytes
     request: bytes  # unique, and the same in each retry
     key: str | None = None
     after: int | None = None  # for a new key: Conflict unless this is the job's highest round so far
-    version: str | None = UNDECIDED  # of the workers that must answer it
-    retry: bool = False  # also ask again if the key's latest round was short,
+    retry: Retry = False  # ask again if that round was short or thin,
     instead_of: int = 0  # or if it is this one
+    replace: bool = False  # ask again instead of a Conflict
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
     input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
 
 
-class SubmitMany(JobCall, kw_only=True):
-    """Taken. Each is answered as it would be alone, in order. With none, it only asks for the job's news."""
+class SubmitMany(Insisting, kw_only=True):
+    """Taken. Each is answered as it would be alone, in order. With none, it only asks for the job's news.
+
+    The judges that the batch itself names are those of its news.
+    """
 
     submits: Annotated[list[Submit], Meta(max_length=BATCH_INPUTS)]
 
@@ -77,10 +89,26 @@ class Taken(Struct, array_like=True):
     lacks_workers: str  # how the job's live workers fall short of its floor, or ""
 
 
-class FindKey(JobCall, kw_only=True):
-    """int: the key's latest round, sealed or not. NotFound if it has none."""
+class FindKey(Insisting, kw_only=True):
+    """int: the key's latest round by the job's present judges, sealed or not. NotFound if it has no round.
+
+    If it has only rounds by other judges, it is the latest of those.
+    """
 
     key: str
+
+
+class FindVersions(Insisting, kw_only=True):
+    """Versions: which could grade a run that begins with these keys."""
+
+    keys: Annotated[list[str], Meta(max_length=BATCH_INPUTS)]
+
+
+class Versions(Struct, array_like=True):
+    served: list[str | None]  # that have the job's floor of live workers, the best first; or the job's own
+    stored: str | None  # the version that has the most of these keys' rounds, or UNDECIDED
+    needs: tuple[str, ...]
+    submitted: int  # the job's highest round so far
 
 
 def new_request() -> bytes:
@@ -176,6 +204,7 @@ ShardCall = (
     | Submit
     | SubmitMany
     | FindKey
+    | FindVersions
     | ChangeJob
     | DescribeJob
     | ReadSeals

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from collections.abc import Mapping
 
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY
@@ -42,7 +43,32 @@ class Fleet:
 
     def eligible(self, spec: JobSpec) -> int:
         """The most live workers that one round of such a job could use."""
-        return max((self.total(need).live for need in self._needs_of(spec)), default=0)
+        return max(self.live_by_version(spec).values(), default=0)
+
+    def live_by_version(self, spec: JobSpec) -> dict[str | None, int]:
+        """Of the versions that such a job could use."""
+        return {need.version: self.total(need).live for need in self._needs_of(spec)}
+
+    def served(self, job: Job) -> list[str | None]:
+        """The versions that have its floor of live workers."""
+        live = self.live_by_version(job.spec) if job.takes_inputs else {}
+        return [version for version in live if live[version] >= job.spec.floor_count]
+
+    def for_a_run(self, job: Job, grades: Mapping[str | None, int]) -> list[str | None]:
+        """The served versions, the best first, for many inputs of which each version has graded so many."""
+        sound = [need.version for need in self.sound(job, job.spec)]
+        live = self.live_by_version(job.spec)
+
+        def merit(version: str | None) -> tuple[int, ...]:
+            works = not self.setbacks.is_broken(job.id, version, self._machine.clock)
+            return works, grades.get(version, 0), version in sound, version == job.last_version, live[version]
+
+        return sorted(self.served(job), key=merit, reverse=True)
+
+    @property
+    def is_regathering(self) -> bool:
+        """Whether uncounted workers may be on their way back, after a restart or an election."""
+        return self._sessions.outlook.outage or self._sessions.outlook.taking_over
 
     def lacks_floor(self, job: Job) -> bool:
         """Whether it is a restored job whose workers have yet to come."""

@@ -117,6 +117,7 @@ def draft_seal(
         waiting=labels.waiting.bit_count(),
         unknown=labels.unknown.bit_count(),
         retried=seats.retried.bit_count(),
+        needs=spec.need.tags,
     )
 
 

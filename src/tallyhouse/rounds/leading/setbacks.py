@@ -50,6 +50,11 @@ class Setbacks:
         fewest = min((resting.get(need.version, 0) for need in needs), default=0)
         return [need for need in needs if resting.get(need.version, 0) == fewest]
 
+    def is_broken(self, job_id: int, version: str | None, clock: float) -> bool:
+        """Whether it has failed too many rounds in a row for a few bad inputs to be the likely cause."""
+        run = self._runs.get(job_id, {}).get(version)
+        return run is not None and len(run.rounds) == MOST_COUNTED and clock < run.rests_until
+
     def _count(self, job_id: int, round_: Round, clock: float) -> None:
         if job_id not in self._runs:
             self._runs = {other: runs for other, runs in self._runs.items() if other in self._jobs}

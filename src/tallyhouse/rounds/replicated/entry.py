@@ -4,10 +4,10 @@ from msgspec import Struct
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.rounds.replicated.state import SeatLog
+from tallyhouse.rounds.replicated.state import Earlier, SeatLog
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
-FORMAT = 2  # of entries and snapshots. Format 1 lacks last fields, which have defaults.
+FORMAT = 3  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
@@ -31,6 +31,7 @@ class CheckedSubmit(Struct, tag=True):
     checked: int  # history had no round with its key after `replaces`, up to this one
     opening: Open | None = None  # used if its round is the next, which saves an entry
     replaces: int = 0  # the key's latest round, if the leader found that it must be asked again
+    earlier: Earlier = []  # and those of its rounds that are worth remembering
 
 
 Command = CreateJob | CheckedSubmit | ChangeJob

@@ -9,7 +9,7 @@ import msgspec
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
-from tallyhouse.model.job import JobSpec, check_name
+from tallyhouse.model.job import UNDECIDED, JobSpec, check_name
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit
 from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of
@@ -58,10 +58,12 @@ class Jobs(dict[int, Job]):
         label = label_of(call)
         input_hash = short_hash(call.input) if self.format == 1 else input_hash_of(call)
         known_round, known_hash = job.labels.get(label, (0, b""))
-        if known_round > command.replaces:
-            check_same_input(call, known_round, input_hash == known_hash)
+        is_overtaken = known_round > command.replaces
+        if is_overtaken and call.version == UNDECIDED and not call.replace:
+            if input_hash != known_hash:
+                raise another_input(call, known_round)
             return known_round
-        if job.retired > command.checked:
+        if is_overtaken or job.retired > command.checked:
             raise Unavailable("the key must be looked up again")
         self._check_call(job, call)
         last = job.opened + len(job.queue)
@@ -70,7 +72,9 @@ class Jobs(dict[int, Job]):
         self._check_queue(job)
         self._hold(job, len(call.input), cost_of(call.input, label))
         _wake(job, clock, job.has_input)
-        job.queue.append(Queued(call.input, call.key, label, call.request, input_hash))
+        job.queue.append(
+            Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
+        )
         job.labels[label] = last + 1, input_hash
         return last + 1
 
@@ -135,6 +139,8 @@ class Jobs(dict[int, Job]):
             job.next_start = max(clock, min(job.next_start, clock + spec.every))
         else:
             _wake(job, clock, had_input)
+        if self.format > 2 and job.needs_in_format_2 is None and spec.needs != job.spec.needs:
+            job.needs_in_format_2 = job.spec.need.tags
         job.spec = spec
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
@@ -180,6 +186,8 @@ class Jobs(dict[int, Job]):
             raise JobClosed(f"job {job.name!r} is closed")
         if call.key is not None:
             check_name("key", call.key)
+        if call.version:
+            check_name("version", call.version)
         limits.check_size("the request id", len(call.request), 64)
         _check_input(job.spec, call.input)
 
@@ -223,9 +231,8 @@ def _with_hash(asked: Queued) -> Queued:
     return asked
 
 
-def check_same_input(call: Submit, number: int, is_same: bool) -> None:
-    if not is_same:
-        raise Conflict(f"key {call.key!r} is round {number}, which has another input")
+def another_input(call: Submit, number: int) -> Conflict:
+    return Conflict(f"key {call.key!r} is round {number}, which has another input; `replace` asks it again")
 
 
 def _wake(job: Job, clock: float, had_input: bool) -> None:

@@ -121,6 +121,8 @@ class Machine:
         round_.asked, round_.seats = Queued(b"", seal.key, label), b""
         job.sealed = seal.round
         job.short += seal.status == "short"
+        if self.jobs.format > 2 and seal.status != "short":
+            job.last_version = seal.version
         job.partial += seal.status == "partial"
         job.recent = [*job.recent[1 - RECENT_ROUNDS :], (seal.status, seal.elapsed)]
 
@@ -145,8 +147,11 @@ class Machine:
             return encode(job.labels[asked.label])
         if seal.key is None:
             return encode((seal.round, asked.input_hash))
-        version = round_.spec.version
-        return encode(records.Asked(seal.round, asked.input_hash, asked.request, version, seal.status))
+        if self.jobs.format == 2:
+            return encode((seal.round, asked.input_hash, asked.request, round_.spec.version, seal.status))
+        record = records.asked_by(seal, asked.input_hash, round_.spec)
+        record.request, record.earlier = asked.request, asked.earlier
+        return encode(record)
 
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]
@@ -159,7 +164,7 @@ class Machine:
         asked = self.jobs.next_input(job)
         job.opened += 1
         job.next_start = opening.started + (job.spec.every or 0.0)
-        version = job.spec.version or opening.version
+        version = job.spec.version or (opening.version if asked.version == UNDECIDED else asked.version)
         if self.jobs.format == 1:
             question = question_in_format_1(asked.input, asked.key, job.spec.version)
         else:

@@ -9,9 +9,11 @@ from msgspec.msgpack import Decoder
 from numpy.typing import NDArray
 
 from tallyhouse.model._packing import pack, unpack
+from tallyhouse.model.job import JobSpec, share_of
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import Detail, SealRecord, Status
 from tallyhouse.rounds.replicated._sheet import RoundResults
+from tallyhouse.rounds.replicated.state import Earlier
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.history import DROP, Record
 
@@ -24,13 +26,24 @@ _ANYONE_ELSE = 0xFFFFFFFF, 0  # the seat and worker of a row for results that th
 
 
 class Asked(Struct, array_like=True):
-    """A label's latest round. That of a request id, and any of format 1, has only the first two fields."""
+    """A label's latest round. That of a request id has only the first two fields.
+
+    So has any of format 1, and one of format 2 ends at `status`. With no `needs`, read the round's seal.
+    """
 
     round: int
     input_hash: bytes
     request: bytes = b""  # of the submit that started it
-    version: str | None = None  # the job's setting as the round opened
+    version: str | None = None  # of its workers, or UNDECIDED. Format 2 has the job's setting.
     status: Status | Literal["unsealed"] | None = None
+    needs: tuple[str, ...] | None = None
+    is_thin: bool = False  # it has fewer results than the quorum of its whole fan-out, and not by choice
+    earlier: Earlier = []
+
+
+def asked_by(seal: SealRecord, input_hash: bytes, spec: JobSpec) -> Asked:
+    is_thin = seal.closed_by != "decided" and seal.fresh < share_of(spec.quorum, seal.fanout)
+    return Asked(seal.round, input_hash, b"", seal.graded_by, seal.status, seal.needs, is_thin)
 
 
 seal_decoder = Decoder(SealRecord)

@@ -14,6 +14,8 @@ from tallyhouse.model.outcome import Code
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
 
+Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, the latest first, each with its input's hash
+
 
 class Queued(Struct, array_like=True):
     input: bytes
@@ -22,6 +24,7 @@ class Queued(Struct, array_like=True):
     request: bytes = b""  # of the submit that queued it
     input_hash: bytes = b""  # see model.question
     version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
+    earlier: Earlier = []
 
 
 class Job(Struct, array_like=True):
@@ -49,6 +52,8 @@ class Job(Struct, array_like=True):
     input_hash: bytes = b""  # of the standing input, once a round has needed it
     closing: bool = False  # it was closed with inputs queued, and runs until the last of them opens
     late_until: float = 0.0  # the end of its sealed rounds' windows for late work
+    last_version: str | None = UNDECIDED  # of its latest round that was not short
+    needs_in_format_2: tuple[str, ...] | None = None  # if it has changed since: such seals do not say
 
     @property
     def ended(self) -> bool:
