@@ -8,18 +8,22 @@ a round as soon as one of these holds:
 - Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
   keeps slots from idling between tasks, and is where jobs of different shards get their shares.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
+
+A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
+for it, but only for SAVE_S. Jobs that pass count among the others, so they cannot keep it waiting for ever.
 """
 
 import heapq
 import itertools
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from tallyhouse.model.fairness import FairShares, Rank
-from tallyhouse.model.job import JobSpec, Need
+from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.overload import Overload
 from tallyhouse.rounds.leading.schedule import may_start
@@ -32,6 +36,8 @@ ENTRY_OPENS = 200
 QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
 SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
 TURNOVER_S = 0.25  # over which turnover is measured
+SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
+PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
 
 
 @dataclass(slots=True)
@@ -50,6 +56,8 @@ class _Line:
     given: float = math.inf  # the last reading of Supply.given, which falls when workers leave
     taken: float = 0.0  # the sum of its rises
     turn_at: float = math.inf  # of `taken`, at which the head has waited its turn
+    saves_until: float = math.inf  # free slots, for the head
+    pass_at: float = 0.0  # when next to look for jobs that can pass it
     sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
     turnover: float = 0.0  # slots a second
 
@@ -58,6 +66,10 @@ class _Line:
         then, taken_then = self.sample
         if clock - then >= TURNOVER_S:
             self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
+
+    def pop_head(self) -> None:
+        heapq.heappop(self.jobs)
+        self.turn_at = self.saves_until = math.inf
 
 
 class Admission:
@@ -73,6 +85,7 @@ class Admission:
         self._restored: set[int] = set()  # jobs that stand aside until their workers come
         self._demand: dict[Need, Demand] = {}
         self._opened = 0
+        self._opened_by_job: Counter[int] = Counter()
 
     @property
     def has_jobs(self) -> bool:
@@ -90,7 +103,7 @@ class Admission:
         self._restored.discard(job_id)
 
     def begin(self, demand: dict[Need, Demand]) -> None:
-        self._demand, self._opened = {}, 0
+        self._demand, self._opened, self._opened_by_job = {}, 0, Counter()
         for need, part in demand.items():
             whole = self._demand.setdefault(need.untimed, Demand())
             whole.rounds += part.rounds
@@ -106,7 +119,9 @@ class Admission:
         for need in list(self._lines):
             line = self._lines.pop(need)
             line.measure(self._fleet.total(need), clock)
-            opens += self._serve(line, clock)
+            opens += self._serve_in_order(line, clock)
+            if len(line.jobs) > 1 and clock >= line.pass_at:
+                opens += self._serve_past_head(line, clock)
             if line.jobs:  # it goes to the back, so that no line takes every entry's opens
                 self._lines[need] = line
             if self._opened >= ENTRY_OPENS:
@@ -118,7 +133,9 @@ class Admission:
         spec = job.spec
         if spec.every is not None or job.state != "running" or spec.need.untimed in self._lines:
             return None
-        return None if self._fleet.lacks_floor(job) else self._open(job, _Line(), clock)
+        if self._fleet.lacks_floor(job):
+            return None
+        return self._open(job, self._fleet.choices(job, spec), _Line(), clock)
 
     def _join(self, line: _Line, job: Job) -> None:
         spec = job.spec
@@ -126,36 +143,70 @@ class Admission:
         place = self._places[job.id] = next(self._serials)
         heapq.heappush(line.jobs, (rank, place, job.id))
 
-    def _serve(self, line: _Line, clock: float) -> list[Open]:
+    def _serve_in_order(self, line: _Line, clock: float) -> list[Open]:
         opens: list[Open] = []
-        counts: dict[int, int] = {}
         while line.jobs:
             rank, place, job_id = line.jobs[0]
             if self._places.get(job_id) != place:
-                heapq.heappop(line.jobs)
+                line.pop_head()
                 continue
             job = self._jobs[job_id]
             if self._fleet.lacks_floor(job):
+                line.pop_head()
+                del self._places[job_id]
                 self._restored.add(job_id)
-            elif opening := self._open(job, line, clock):
+            elif opening := self._open(job, self._fleet.choices(job, job.spec), line, clock):
                 opens.append(opening)
-                counts[job_id] = counts.get(job_id, 0) + 1
+                line.pop_head()
+                line.shares.served(rank)
+                self._rejoin(line, job)
             else:
+                line.saves_until = min(line.saves_until, clock + SAVE_S)
                 break
-            heapq.heappop(line.jobs)
-            del self._places[job_id]
-            line.shares.served(rank)
-            line.turn_at = math.inf
-            if counts.get(job_id, math.inf) < min(len(job.queue), job.room):
-                self._join(line, job)
         return opens
 
-    def _open(self, job: Job, line: _Line, clock: float) -> Open | None:
+    def _serve_past_head(self, line: _Line, clock: float) -> list[Open]:
+        """The jobs behind the head are served in their own order, for as long as any has free slots."""
+        opens: list[Open] = []
+        line.pass_at = clock + PASS_GAP_S * len(line.jobs)
+        still_waiting = [heapq.heappop(line.jobs)]
+        head = self._jobs[still_waiting[0][-1]]
+        saved = self._fleet.choices(head, head.spec) if clock < line.saves_until else []
+        while line.jobs:
+            rank, place, job_id = heapq.heappop(line.jobs)
+            if self._places.get(job_id) != place:
+                continue
+            job = self._jobs[job_id]
+            if opening := self._pass(job, saved, clock):
+                opens.append(opening)
+                line.shares.served(rank)
+                self._rejoin(line, job)
+            else:
+                still_waiting.append((rank, place, job_id))
+        line.jobs = sorted(still_waiting)
+        return opens
+
+    def _rejoin(self, line: _Line, job: Job) -> None:
+        """After it has opened a round, if it can open another."""
+        del self._places[job.id]
+        self._opened_by_job[job.id] += 1
+        if self._opened_by_job[job.id] < min(len(job.queue), job.room):
+            self._join(line, job)
+
+    def _pass(self, job: Job, saved: list[Need], clock: float) -> Open | None:
+        choices = self._fleet.choices(job, job.spec)
+        choices = [need for need in choices if not any(_share_workers(need, other) for other in saved)]
+        if not choices or self._fleet.lacks_floor(job):
+            return None
+        return self._open(job, choices, None, clock)
+
+    def _open(self, job: Job, choices: list[Need], line: _Line | None, clock: float) -> Open | None:
+        """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
         if self._opened >= ENTRY_OPENS or self._must_wait(job.spec, clock):
             return None
         if self._overload.holds_back(job.spec):
             return None
-        for need in self._fleet.choices(job, job.spec):
+        for need in choices:
             supply, demand = self._fleet.total(need), self._demand.setdefault(need.untimed, Demand())
             seats = min(job.spec.fanout, supply.able)
             if _may_open(job, seats, supply, demand, line):
@@ -166,17 +217,24 @@ class Admission:
         return None
 
 
-def _may_open(job: Job, seats: int, supply: Supply, demand: Demand, line: _Line) -> bool:
+def _may_open(job: Job, seats: int, supply: Supply, demand: Demand, line: _Line | None) -> bool:
     spec = job.spec
     needed = min(seats, spec.quorum_count(seats))
     lacking = demand.untried + needed - float(np.interp(demand.rounds + 1, ROOM_DEPTHS, supply.room))
     if lacking <= 0 or not seats:
         return True
+    if line is None:
+        return False
     queue_limit = max(seats, min(supply.able, line.turnover * QUEUE_S))
     if _has_spare_time(job) and demand.blocked + lacking <= queue_limit:
         return True
     line.turn_at = min(line.turn_at, line.taken + demand.blocked + demand.untried + needed)
     return line.taken >= line.turn_at
+
+
+def _share_workers(need: Need, other: Need) -> bool:
+    """For needs of one line, which have the same handler and tags."""
+    return need.version == other.version or ANY_VERSION in (need.version, other.version)
 
 
 def _has_spare_time(job: Job) -> bool:
