@@ -24,6 +24,7 @@ from tallyhouse.replica import anchor
 from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading import verdicts
+from tallyhouse.rounds.leading.ballots import Ballots
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.outlook import Outlook
@@ -201,6 +202,11 @@ def dead_workers_seats_are_running(*arguments):
 @bug(SeatTable, "__init__", "worker_deaths")
 def attempts_have_no_limit(init, table, fanout, attempts):
     init(table, fanout, 100)
+
+
+@bug(Ballots, "are_decided", "duplicates", workload="long")
+def votes_close_while_they_could_turn(are_decided, ballots, *arguments):
+    return True
 
 
 @bug(roster, "meets", "duplicates")
