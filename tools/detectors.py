@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from tallyhouse.gateway.core import JUDGE_S
 from tallyhouse.liveness import detector
-from tallyhouse.wire.worker import BEAT_S
+from tallyhouse.timers import BEAT_S
 
 Column = NDArray[Any]
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from tallyhouse.liveness import _detector
 from tallyhouse.liveness.detector import CAP_S, Detector
-from tallyhouse.wire.worker import BEAT_S
+from tallyhouse.timers import BEAT_S
 
 TICK_S = 0.02
 

@@ -18,7 +18,7 @@ import uvloop
 from msgspec.msgpack import encode
 
 import tallyhouse as th
-from tallyhouse import values
+from tallyhouse import timers, values
 from tallyhouse.config.profile import load_profile
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
@@ -75,7 +75,7 @@ class Mayfly(asyncio.Protocol):
     def beat(self):
         if not self.transport.is_closing():
             self.transport.write(frame(wire.BEAT, count=self.answered))
-            asyncio.get_running_loop().call_later(wire.BEAT_S, self.beat)
+            asyncio.get_running_loop().call_later(timers.BEAT_S, self.beat)
 
 
 class Run:

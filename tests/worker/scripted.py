@@ -7,7 +7,7 @@ from collections import deque
 
 import msgspec
 
-from tallyhouse import values
+from tallyhouse import timers, values
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.wire import worker as wire
@@ -123,7 +123,7 @@ class Gateway:
         self.listener.close()
 
     def _beat(self):
-        while not self._closed.wait(wire.GATEWAY_BEAT_S):
+        while not self._closed.wait(timers.GATEWAY_BEAT_S):
             with self._sending:
                 try:
                     if self.socket and self.beating:

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tallyhouse import errors, limits
+from tallyhouse import errors, limits, timers
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import FLOAT, INT
 from tallyhouse.wire import worker as wire
@@ -39,12 +39,12 @@ def reconnect(core, now):
 @pytest.mark.parametrize(
     ("offer", "finished", "sent"),
     [
-        ({"hold_ms": 500}, 0.1, wire.BEAT_S),
+        ({"hold_ms": 500}, 0.1, timers.BEAT_S),
         ({"hold_ms": 200}, 0.1, 0.2),
         ({"hold_ms": 50}, 0.1, 0.1),
         ({"lull_ms": 150}, 0.1, 0.1),
-        ({"lull_ms": 50}, 0.1, wire.BEAT_S),
-        ({"remaining_ms": 50}, 0.1, wire.BEAT_S),
+        ({"lull_ms": 50}, 0.1, timers.BEAT_S),
+        ({"remaining_ms": 50}, 0.1, timers.BEAT_S),
     ],
 )
 def test_a_result_waits_only_while_it_cannot_matter(offer, finished, sent):
@@ -76,7 +76,7 @@ def test_a_hurry_sends_what_is_held_and_ends_the_lull_of_the_tasks_in_hand():
     assert rows(core.flush(0.06)) == [(1, INT, 1)]
     (newer,), _ = core.receive(tasks(4, lull_ms=10), 0.07)
     core.finish(newer, ONE, 0.1)
-    assert core.wake_at == 0.06 + wire.BEAT_S
+    assert core.wake_at == 0.06 + timers.BEAT_S
     core.finish(running, ONE, 0.11)
     assert core.wake_at == 0.11
 
@@ -94,7 +94,7 @@ def test_a_busy_worker_holds_results_between_two_frames_of_tasks():
     core = connected()
     for task in core.receive(tasks(*range(1, 9), hold_ms=1000), 0)[0]:
         core.finish(task, ONE, 0.1)
-    assert core.wake_at == wire.BEAT_S
+    assert core.wake_at == timers.BEAT_S
 
 
 def test_a_second_seat_is_released_and_the_same_seat_is_kept():
@@ -158,7 +158,7 @@ def test_a_silent_gateway_is_left_but_not_for_the_workers_own_stall():
     core.receive(frame(wire.BEAT), 10)
     while not core.hangup:
         core.flush(now := core.wake_at)
-    assert now == 10 + wire.GATEWAY_SILENT_S
+    assert now == 10 + timers.GATEWAY_SILENT_S
 
 
 def test_expiry_is_the_hosts_choice():

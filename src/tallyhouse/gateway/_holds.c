@@ -5,6 +5,7 @@
 
 #define CONNECTION_BITS 16
 #define MOST_SEATS (1 << 16)
+#define MOST_GROUPS 256
 
 static size_t connection_of(int64_t lease) { return lease & ((1 << CONNECTION_BITS) - 1); }
 
@@ -13,26 +14,65 @@ static int append_index(PyObject *list, size_t index) {
     return number ? PyList_Append(list, number) : -1;
 }
 
+/* A set of seats. Only its first `used` bytes have been written. */
+typedef struct { Py_ssize_t used; uint8_t bytes[MOST_SEATS / 8]; } Seats;
+
+static void add_seat(Seats *set, size_t seat) {
+    while ((size_t)set->used <= seat / 8) set->bytes[set->used++] = 0;
+    set->bytes[seat / 8] |= 1 << seat % 8;
+}
+
 static PyObject *sort_out(PyObject *module, PyObject *args) {
-    BORROWED(leases); BORROWED(seats); BORROWED(live); BORROWED(of_connection); BORROWED(unsure);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*", &leases, &seats, &live, &of_connection, &unsure)) return NULL;
-    size_t size = COUNT(unsure, bool), used = 0;
-    REQUIRE(leases.len == seats.len && COUNT(live, int64_t) == size && COUNT(of_connection, int64_t) == size);
-    uint8_t running[MOST_SEATS / 8];
+    BORROWED(leases); BORROWED(seats); BORROWED(attempts); BORROWED(tasks);
+    BORROWED(live); BORROWED(of_connection); BORROWED(unsure); BORROWED(given); BORROWED(received);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*y*", &leases, &seats, &attempts, &tasks, &live, &of_connection, &unsure,
+                          &given, &received))
+        return NULL;
+    size_t size = COUNT(unsure, bool);
+    REQUIRE(leases.len == seats.len && leases.len == attempts.len && leases.len == tasks.len);
+    REQUIRE(COUNT(live, int64_t) == size && COUNT(of_connection, int64_t) == size);
+    REQUIRE(COUNT(given, int64_t) == size && COUNT(received, uint16_t) == size);
+    Seats running, reached;
+    running.used = reached.used = 0;
     OWNED rows = PyList_New(0);
     for (size_t row = 0; rows && row < COUNT(leases, int64_t); row++) {
         int64_t lease = AT(leases, int64_t, row);
         size_t connection = connection_of(lease), seat = AT(seats, int64_t, row);
-        REQUIRE(connection < size);
-        if (AT(live, int64_t, connection) == lease) {
-            REQUIRE(seat < MOST_SEATS);
-            while (used <= seat / 8) running[used++] = 0;
-            running[seat / 8] |= 1 << seat % 8;
-        } else if (!lease || AT(of_connection, int64_t, connection) != lease || AT(unsure, bool, connection)) {
-            if (append_index(rows, row) < 0) return NULL;
-        }
+        REQUIRE(connection < size && (!lease || seat < MOST_SEATS));
+        if (lease && AT(live, int64_t, connection) == lease) add_seat(&running, seat);
+        int is_open = lease && AT(of_connection, int64_t, connection) == lease;
+        if (is_open && !AT(unsure, bool, connection) && !AT(attempts, int64_t, row)) {
+            int64_t count = AT(given, int64_t, connection);
+            uint16_t on_their_way = count - AT(received, uint16_t, connection);
+            if (AT(tasks, int64_t, row) <= count - on_their_way) add_seat(&reached, seat);
+        } else if (append_index(rows, row) < 0)
+            return NULL;
     }
-    return rows ? Py_BuildValue("y#O", running, (Py_ssize_t)used, rows) : NULL;
+    return rows ? Py_BuildValue("y#y#O", running.bytes, running.used, reached.bytes, reached.used, rows) : NULL;
+}
+
+static PyObject *group(PyObject *module, PyObject *args) {
+    BORROWED(seats); BORROWED(numbers);
+    if (!PyArg_ParseTuple(args, "y*y*", &seats, &numbers)) return NULL;
+    REQUIRE(seats.len == numbers.len);
+    size_t count = COUNT(seats, int64_t), top = 0;
+    bool is_used[MOST_GROUPS] = {0};
+    for (size_t row = 0; row < count; row++) {
+        REQUIRE(AT(numbers, uint64_t, row) < MOST_GROUPS && AT(seats, uint64_t, row) < MOST_SEATS);
+        is_used[AT(numbers, uint64_t, row)] = true;
+        top = Py_MAX(top, AT(numbers, uint64_t, row) + 1);
+    }
+    OWNED groups = PyList_New(0);
+    for (size_t number = 0; groups && number < top; number++) {
+        if (!is_used[number]) continue;
+        Seats set;
+        set.used = 0;
+        for (size_t row = 0; row < count; row++)
+            if (AT(numbers, uint64_t, row) == number) add_seat(&set, AT(seats, uint64_t, row));
+        OWNED item = Py_BuildValue("ny#", (Py_ssize_t)number, set.bytes, set.used);
+        if (!item || PyList_Append(groups, item)) return NULL;
+    }
+    return Py_XNewRef(groups);
 }
 
 static size_t count_once(uint8_t *counted, const bool *able, size_t connection) {
@@ -93,6 +133,7 @@ static PyObject *find_any(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"sort_out", sort_out, METH_VARARGS, NULL},
+    {"group", group, METH_VARARGS, NULL},
     {"count_able", count_able, METH_VARARGS, NULL},
     {"find_any", find_any, METH_VARARGS, NULL},
     {NULL},

@@ -1,9 +1,19 @@
-"""The passes over a round's holds. hold_rules.py defines them. Numbers in columns have 64 bits."""
+"""The passes over a round's holds. hold_rules.py defines them. Numbers have 64 bits, but 16 in `received`."""
 
 from tallyhouse.wire.columns import Column
 
 def sort_out(
-    leases: Column, seats: Column, live: Column, of_connection: Column, unsure: Column, /
-) -> tuple[bytes, list[int]]: ...
+    leases: Column,
+    seats: Column,
+    attempts: Column,
+    tasks: Column,
+    live: Column,
+    of_connection: Column,
+    unsure: Column,
+    given: Column,
+    received: Column,
+    /,
+) -> tuple[bytes, bytes, list[int]]: ...
+def group(seats: Column, numbers: Column, /) -> list[tuple[int, bytes]]: ...
 def count_able(leases: Column, others: list[int], live: Column, able: Column, /) -> int: ...
 def find_any(rounds: list[Column], wanted: Column, /) -> list[int]: ...

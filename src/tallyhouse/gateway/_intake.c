@@ -37,14 +37,16 @@ static const char *take_values(Buffer *sent, uint32_t connection, char *data, si
 }
 
 static PyObject *parse(PyObject *module, PyObject *args) {
-    BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(done); BORROWED(leaving); BORROWED(moving);
+    BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(done); BORROWED(received);
+    BORROWED(leaving); BORROWED(moving);
     Py_ssize_t most_bytes;
     PyObject *decode;
-    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*", &table, &data, &between_frames, &most_bytes, &decode, &done, &leaving,
-                          &moving))
+    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*w*", &table, &data, &between_frames, &most_bytes, &decode, &done,
+                          &received, &leaving, &moving))
         return NULL;
     size_t connections = between_frames.len;
     REQUIRE(COUNT(done, uint16_t) == connections && COUNT(leaving, uint8_t) == connections && moving.len == leaving.len);
+    REQUIRE(received.len == done.len);
     BUFFER(heard); BUFFER(sent); BUFFER(rests);
     OWNED blobs = PyList_New(0);
     OWNED faults = PyDict_New();
@@ -66,6 +68,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
                 AT(leaving, uint8_t, span.connection) = 1;
                 AT(moving, uint8_t, span.connection) |= header.size > 0;
             } else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
+            else if (header.size == sizeof(uint16_t)) memcpy(&AT(received, uint16_t, span.connection), payload, header.size);
         }
         if (at > span.start) append(&heard, &(Py_ssize_t){span.connection}, sizeof(Py_ssize_t));
         if (!fault) add_span(&rests, span.connection, at, span.stop);
@@ -74,7 +77,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#y#Oy#O", BYTES(heard), BYTES(sent), blobs, BYTES(rests), faults);
 }
 
-/* Rows with the same shard and note go together. The shard of a forged ticket is 0. */
+/* Rows with the same shard, attempt and note go together. The shard of a forged ticket is 0. */
 static uint32_t group_of(const Row *row) {
     return (uint32_t)row->ticket.shard << 16 | (row->kind >= KIND_HELD ? row->kind : 0);
 }

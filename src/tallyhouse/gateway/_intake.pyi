@@ -11,14 +11,15 @@ def parse(
     most_bytes: int,
     decode: Callable[[bytes], tuple[bytes, list[bytes]]],
     done: Column,
+    received: Column,
     leaving: Column,
     moving: Column,
     /,
 ) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
     """Takes the whole frames that start each span, where `between_frames`.
 
-    Sets `done`, and `leaving` and `moving` for a DRAIN. Returns the connections heard, the rows and blobs for
-    `route`, the table of what is left, and faults by connection.
+    Sets `done`, `received` for a BEAT that has it, and `leaving` and `moving` for a DRAIN. Returns the
+    connections heard, the rows and blobs for `route`, the table of what is left, and faults by connection.
     """
 
 def route(
@@ -32,5 +33,6 @@ def route(
 ) -> list[tuple[int, int, bytes, list[bytes]]]:
     """Checks tickets and counts `unanswered`. Returns RESULT rows and their blobs in groups.
 
-    A group starts with its shard, or 0 for forged tickets, and then HELD, RELEASED or 0 for results.
+    A group starts with its tickets' shard and attempt, as one number that is 0 for forged tickets. Then comes
+    HELD, RELEASED or 0 for results.
     """

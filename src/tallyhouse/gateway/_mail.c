@@ -62,7 +62,7 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
     Ticket *tickets = (Ticket *)reserve(&made, count * sizeof(Ticket));
     for (size_t at = 0; at < count; at++) {
         REQUIRE(given[at].connection < connections && given[at].offer < PyList_GET_SIZE(list));
-        tickets[at] = unsigned_ticket(&offers[given[at].offer], given[at].seat);
+        tickets[at] = unsigned_ticket(&offers[given[at].offer], given[at]);
         add_block(&blocks, tickets[at], AT(seeds, Block, given[at].connection));
     }
     OWNED sealed = encrypted(encrypt, &blocks);

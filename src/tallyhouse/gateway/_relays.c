@@ -16,7 +16,7 @@
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 
 typedef struct {
-    double transit, promised, arrived, arrived_late, acknowledged, written, pulse_by;
+    double transit, promised, arrived, arrived_late, written, pulse_by;
     uint64_t taken, told_taken;
     uint16_t connection, top;
     uint8_t busy;
@@ -29,7 +29,7 @@ typedef struct {
     Buffer *sent;
     PyObject *blobs;
     size_t connections;
-    uint16_t *done;
+    uint16_t *done, *received;
     uint8_t *leaving, *flags;
     double *heard, now;
     int has_news;
@@ -46,7 +46,6 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     link->transit = took < link->transit ? took : link->transit + (took - link->transit) * TRANSIT_GAIN;
     double sent = fmin(head.stamp, intake->now); /* or a little later */
     link->promised = sent + link->transit + head.within;
-    link->acknowledged = head.echo;
     link->busy = head.busy != 0;
     const WorkerState *states = (const WorkerState *)(payload + sizeof head);
     for (size_t number = 0; number < header.count; number++) {
@@ -54,6 +53,7 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
         WorkerState state = states[number];
         if (!connection || connection >= intake->connections || !(state.flags & WELCOMED)) continue;
         intake->done[connection] = state.done;
+        intake->received[connection] = state.received;
         intake->leaving[connection] |= (state.flags & DRAINING) != 0;
         intake->has_news |= intake->flags[connection] != state.flags;
         intake->flags[connection] = state.flags;
@@ -93,13 +93,13 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
 
 static PyObject *parse(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(link_at); BORROWED(links); BORROWED(members);
-    BORROWED(done); BORROWED(leaving); BORROWED(flags); BORROWED(heard);
+    BORROWED(done); BORROWED(received); BORROWED(leaving); BORROWED(flags); BORROWED(heard);
     double now;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*d", &table, &data, &between_frames, &link_at, &links, &members,
-                          &done, &leaving, &flags, &heard, &now))
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*w*d", &table, &data, &between_frames, &link_at, &links, &members,
+                          &done, &received, &leaving, &flags, &heard, &now))
         return NULL;
     size_t connections = COUNT(link_at, uint16_t);
-    REQUIRE(COUNT(done, uint16_t) == connections && COUNT(heard, double) == connections);
+    REQUIRE(COUNT(done, uint16_t) == connections && received.len == done.len && COUNT(heard, double) == connections);
     REQUIRE((size_t)leaving.len == connections && (size_t)flags.len == connections);
     REQUIRE((size_t)between_frames.len == connections && COUNT(members, Members) == COUNT(links, Link));
     BUFFER(sent); BUFFER(rests);
@@ -107,7 +107,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     OWNED others = PyList_New(0);
     OWNED faults = PyDict_New();
     if (!blobs || !others || !faults) return NULL;
-    Intake intake = {&sent, blobs, connections, done.buf, leaving.buf, flags.buf, heard.buf, now};
+    Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, now};
     for (size_t index = 0; index < COUNT(table, Span); index++) {
         Span span = AT(table, Span, index);
         REQUIRE(is_within(span, connections, data.len));
@@ -118,8 +118,13 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         const char *fault = NULL;
         Header header;
         char *payload;
+        int has_notes = 0;
         while (link && AT(between_frames, uint8_t, span.connection) && !fault &&
                (payload = next_frame(data, &at, span.stop, FRAME_BYTES, &header))) {
+            if (has_notes && (header.kind == STATE || header.kind == ROWS)) { /* it may name a worker that has just joined */
+                at -= sizeof header + header.size;
+                break;
+            }
             if (header.kind == STATE)
                 fault = take_state(&intake, &AT(links, Link, link), &AT(members, Members, link), header, payload);
             else if (header.kind == ROWS)
@@ -127,6 +132,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
             else {
                 OWNED other = Py_BuildValue("IHHy#", span.connection, header.kind, header.count, payload, (Py_ssize_t)header.size);
                 if (!other || PyList_Append(others, other)) return NULL;
+                has_notes = 1;
             }
         }
         if (!fault) add_span(&rests, span.connection, at, span.stop);
@@ -237,7 +243,7 @@ static PyObject *offer(PyObject *module, PyObject *args) {
         Route route = AT(routes, Route, given[at].connection);
         if (!route.link) continue;
         size_t place = ends[route.link]++;
-        tasks[place] = (LinkTask){route.number, given[at].offer, unsigned_ticket(&offers[given[at].offer], given[at].seat)};
+        tasks[place] = (LinkTask){route.number, given[at].offer, unsigned_ticket(&offers[given[at].offer], given[at])};
         block[place] = block_of(tasks[place].ticket, AT(seeds, Block, given[at].connection));
     }
     OWNED sealed = encrypted(encrypt, &blocks);

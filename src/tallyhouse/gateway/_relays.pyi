@@ -16,6 +16,7 @@ def parse(
     links: Column,
     members: Column,
     done: Column,
+    received: Column,
     leaving: Column,
     flags: Column,
     heard: Column,
@@ -26,7 +27,7 @@ def parse(
 
     A STATE sets its link's times and its workers' columns. Returns rows and blobs for `_intake.route`; other
     frames, as connection, type, count and payload; the table of what is left; faults by connection; and
-    whether any worker's flags changed.
+    whether any worker's flags changed. A STATE or ROWS after some other frame is left, to keep their order.
     """
 
 def divert(table: bytes, data: bytes, routes: Column, outboxes: list[bytearray], /) -> bytes:

@@ -1,5 +1,7 @@
 """Who comes and goes: greeting workers and relays, and ending their connections."""
 
+import functools
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -8,12 +10,14 @@ from msgspec.msgpack import Decoder, encode
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
-from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.inventories import Inventories
+from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
-from tallyhouse.gateway.roster import Roster, check_hello
+from tallyhouse.gateway.roster import Kind, Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.wire.columns import true_at
+from tallyhouse.timers import MOST_PATIENCE_S
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
@@ -23,10 +27,12 @@ from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
 LINK_SILENT_S = 10.0  # the same for a relay, before its workers are closed one by one
-LINK_STUCK_S = 1.0  # of a relay's silence, after which its workers may leave without their latest tasks
 LINK_MOVE_S = 2.0  # for a relay to leave once it is told to
 PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut short
 
+Greeting = tuple[int, int, bytes]  # a connection, and the type and payload of its first frame
+
+_CONNECTED_AGAIN = "this worker has connected again"
 _hello = Decoder(Hello)
 _link_hello = Decoder(LinkHello)
 
@@ -43,6 +49,7 @@ class Connections:
         authorize: Callable[[str], object],
     ) -> None:
         self.streams = Streams(len(roster.worker), PARTIAL_BYTES)  # of every connection
+        self.inventories = Inventories(roster, self.streams.between_frames)
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
         self.shut = ""  # why no worker is let in
@@ -53,7 +60,6 @@ class Connections:
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._identities: dict[int, bytes] = {}
         self._moved_links: dict[int, float] = {}  # when each was told to move
-        self._stuck_links: set[int] = set()
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
 
     def connect(self, connection: int, now: float) -> None:
@@ -69,54 +75,53 @@ class Connections:
             self.reject(oldest, Overloaded("the gateway holds too many unfinished frames"))
         return frames
 
-    def greet(self, connection: int, kind: int, payload: bytes, now: float) -> None:
-        if connection in self._identities or connection in self._relays.hellos:
-            raise ProtocolError("a worker must wait for its welcome")
-        if kind == LINK:
-            self._greet_link(connection, payload, now)
-            return
-        if kind != HELLO:
-            raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
-        check_protocol(payload, PROTOCOL)
-        hello = decode(_hello, payload)
-        self._authorize(hello.token)
-        check_hello(hello)
-        if self.shut:
-            raise Unavailable(self.shut)
-        identity = hello.identity or self._tickets.new_identity()
-        worker = self._tickets.worker_of(identity)
-        if (old := self._roster.connection_of.get(worker)) is not None:
-            self._roster.moving[old] = True
-            self.reject(old, Overloaded("this worker has connected again"))
-        self._trust(connection)
-        self._identities[connection] = identity
-        self._roster.join(connection, worker, hello, now)
-        self._leases.grant(connection)
-        self._tickets.seed(connection, worker)
-        self._welcome(connection, now)
-        self.greeted += 1
-        self.counters["reconnected" if hello.identity else "joined"] += 1
+    def joining_since(self, now: float) -> float:
+        """When the first connection came that may yet bring seats. A worker waits only so long."""
+        strangers = (came for came in self._strangers.values() if came > now - MOST_PATIENCE_S)
+        return min(self.inventories.oldest, next(strangers, math.inf))
+
+    def greet(self, greetings: list[Greeting], now: float) -> Column:
+        """Returns the connections of the workers that have joined."""
+        arrivals = self._admit(greetings, now)
+        connections = np.array(list(arrivals), np.intp)
+        if not arrivals:
+            return connections
+        came = [self._strangers.get(connection, now) for connection in arrivals]
+        for connection, (worker, hello) in arrivals.items():
+            if (old := self._roster.connection_of.get(worker)) is not None:
+                self._roster.moving[old] = True
+                self.reject(old, Overloaded(_CONNECTED_AGAIN))
+            self._trust(connection)
+            self.counters["reconnected" if hello.identity else "joined"] += 1
+        self._roster.join(arrivals, now)
+        self._leases.grant(connections)
+        self._tickets.seed(connections, self._roster.worker[connections])
+        self.inventories.expect(connections, came)
+        self._welcome(list(arrivals), now)
+        self.greeted += len(arrivals)
+        return connections
 
     def reject(self, connection: int, error: TallyhouseError) -> None:
         if connection in self.streams:
             reject = Reject(error=type(error).__name__, message=str(error))
             self._outbox.writes.append(Spans.of([(connection, frame(REJECT, encode(reject)))]))
             self.counters["rejected"] += 1
-            if self._relays.is_relayed[connection] and connection in self._identities:
-                self._doubt_relayed(connection)
-            self.close(connection, is_our_doing=isinstance(error, Overloaded | Unavailable))
+            self.close(
+                connection, Cause.EXCUSED if isinstance(error, Overloaded | Unavailable) else Cause.OWN
+            )
             self.drops.append(connection)
 
-    def close(self, connection: int, may_return: bool = True, is_our_doing: bool = False) -> None:
-        """Unless `may_return`, the caller has evidence that the worker is dead."""
+    def close(self, connection: int, cause: Cause = Cause.OWN, since: float = math.inf) -> None:
+        """`since` is when a worker's relay was lost, if it was."""
         if connection not in self.streams:
             return
         self.streams.close(connection)
         self._strangers.pop(connection, None)
         if connection in self._relays.hellos:
             self._close_link(connection)
-        elif connection in self._identities:
-            self._close_worker(connection, may_return, is_our_doing)
+        elif connection in self._roster.hellos:
+            self._close_worker(connection, cause, since)
+        self._identities.pop(connection, None)
         if self._relays.is_relayed[connection]:
             self._relays.detach(connection)
 
@@ -139,7 +144,7 @@ class Connections:
 
     def move(self, connection: int, nodes: list[str], now: float) -> None:
         """Send a worker to one of these nodes, or to any other if there are none."""
-        self._outbox.send(connection, frame(MOVE, encode(nodes)), now)
+        self._outbox.send({connection: frame(MOVE, encode(nodes))}, now)
         self._roster.leaving[connection] = self._roster.moving[connection] = True
         if self.shut:
             self.close(connection)
@@ -156,10 +161,9 @@ class Connections:
         roster = self._roster
         if self._relays.hellos:
             self._tend_links(now)
-        for connection in self._unwelcomed[-200:]:
-            if connection in self._identities:
-                self._welcome(connection, now)
-        del self._unwelcomed[-200:]
+        if self._unwelcomed:
+            self._welcome([each for each in self._unwelcomed[-200:] if each in self._identities], now)
+            del self._unwelcomed[-200:]
         silent = (roster.detector.heard[: roster.top] < now - SILENT_S) & (roster.worker[: roster.top] != 0)
         late = [connection for connection, since in self._strangers.items() if now - since > HELLO_S]
         for connection in (*late, *true_at(silent).tolist()[:200]):
@@ -168,9 +172,6 @@ class Connections:
             self.reject(connection, Overloaded("too many of this worker's results await outcomes"))
 
     def _tend_links(self, now: float) -> None:
-        were_stuck, self._stuck_links = self._stuck_links, set(self._relays.silent_links(now - LINK_STUCK_S))
-        for connection in sorted(self._stuck_links - were_stuck):
-            self._doubt_delivery(connection)
         for connection in self._relays.silent_links(now - LINK_SILENT_S):
             self.reject(connection, Unavailable("nothing was heard for too long"))
         for connection, told in list(self._moved_links.items()):
@@ -179,6 +180,42 @@ class Connections:
         for connection in list(self._relays.hellos) if self.shut else ():
             if not len(self._relays.members(connection)):  # so that no relay switches to it
                 self.reject(connection, Unavailable(self.shut))
+
+    def _admit(self, greetings: list[Greeting], now: float) -> dict[int, tuple[int, Hello]]:
+        """The id and hello of each worker that may join, by connection. A crowd shares tokens and kinds."""
+        arrivals: dict[int, tuple[int, Hello]] = {}  # by worker, until the end
+        authorize, checked = functools.cache(self._authorize), set[tuple[Kind, str]]()
+        for connection, kind, payload in greetings:
+            if connection not in self.streams:
+                continue
+            try:
+                if hello := self._read_greeting(connection, kind, payload, now):
+                    authorize(hello.token)
+                    check_hello(hello, checked)
+                    if self.shut:
+                        raise Unavailable(self.shut)
+                    identity = hello.identity or self._tickets.new_identity()
+                    worker = self._tickets.worker_of(identity)
+                    if worker in arrivals:
+                        self.reject(arrivals[worker][0], Overloaded(_CONNECTED_AGAIN))
+                    self._identities[connection], arrivals[worker] = identity, (connection, hello)
+            except TallyhouseError as error:
+                self.reject(connection, error)
+        return {
+            number: (worker, hello) for worker, (number, hello) in arrivals.items() if number in self.streams
+        }
+
+    def _read_greeting(self, connection: int, kind: int, payload: bytes, now: float) -> Hello | None:
+        """A relay's is dealt with here."""
+        if connection in self._identities or connection in self._relays.hellos:
+            raise ProtocolError("a worker must wait for its welcome")
+        if kind == LINK:
+            self._greet_link(connection, payload, now)
+            return None
+        if kind != HELLO:
+            raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
+        check_protocol(payload, PROTOCOL)
+        return decode(_hello, payload)
 
     def _trust(self, connection: int) -> None:
         self._strangers.pop(connection, None)
@@ -194,34 +231,25 @@ class Connections:
         self._trust(connection)
         self._welcome_link(connection)
 
-    def _doubt_delivery(self, link: int) -> None:
-        self._leases.doubt_delivery(self._relays.members(link), self._relays.acknowledged(link))
-
-    def _doubt_relayed(self, member: int) -> None:
-        """It is leaving its link, so a later doubt of that link would pass it over."""
-        link = self._relays.carrier(member)
-        if link not in self._stuck_links:
-            self._leases.doubt_delivery(np.array([member]), self._relays.acknowledged(link))
-
     def _close_link(self, connection: int) -> None:
-        members = self._relays.members(connection)
-        self._leases.lose_relay(members, self._relays.lost_since(connection))
-        if self._moved_links.pop(connection, None) is None:  # or else its last task came before its MOVE
-            self._doubt_delivery(connection)
+        members, since = self._relays.members(connection), self._relays.lost_since(connection)
+        self._moved_links.pop(connection, None)
         self._roster.moving[members] = self._roster.live[members]  # most likely, the relay has changed link
         for member in members.tolist():
-            self.close(member)
+            self.close(member, Cause.EXCUSED, since)
         self._relays.close(connection)
 
-    def _close_worker(self, connection: int, may_return: bool, is_our_doing: bool) -> None:
+    def _close_worker(self, connection: int, cause: Cause, since: float) -> None:
         roster = self._roster
         fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
         self.counters[fate] += 1
-        has_finished = fate == "drained" and not roster.busy_slots(np.array([connection]))[0]
-        is_direct = not self._relays.is_relayed[connection]
-        was_sent_away = is_our_doing or (fate == "moved" and is_direct)
-        self._leases.close(connection, may_return and not has_finished, was_sent_away, is_direct)
-        del self._identities[connection]
+        if fate == "moved":
+            cause = Cause.EXCUSED
+        elif fate == "drained" and not (
+            roster.busy_slots(np.array([connection]))[0] or roster.unanswered[connection]
+        ):
+            cause = Cause.DEATH
+        self._leases.close(connection, cause, since)
         roster.leave(connection)
         self._outbox.discard(connection)
 
@@ -229,9 +257,10 @@ class Connections:
         welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes)
         self._relays.tell(connection, frame(WELCOME, encode(welcome)))
 
-    def _welcome(self, connection: int, now: float) -> None:
-        worker = int(self._roster.worker[connection])
-        welcome = Welcome(
-            identity=self._identities[connection], worker=worker, node=self._node, nodes=self._nodes
-        )
-        self._outbox.send(connection, frame(WELCOME, encode(welcome)), now)
+    def _welcome(self, connections: list[int], now: float) -> None:
+        frames = {}
+        for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
+            identity = self._identities[connection]
+            welcome = Welcome(identity=identity, worker=worker, node=self._node, nodes=self._nodes)
+            frames[connection] = frame(WELCOME, encode(welcome))
+        self._outbox.send(frames, now)

@@ -10,9 +10,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from tallyhouse.errors import TallyhouseError
-from tallyhouse.gateway.connections import Connections
-from tallyhouse.gateway.deliveries import Deliveries
+from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.intake import Intake
 from tallyhouse.gateway.joins import Joins
@@ -21,14 +19,14 @@ from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.rebalancer import Rebalancer
 from tallyhouse.gateway.relays import Relays, Rhythm
 from tallyhouse.gateway.roster import Roster
-from tallyhouse.gateway.session import ShardSession
+from tallyhouse.gateway.session import ShardSession, Standing
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
+from tallyhouse.timers import GATEWAY_BEAT_S, GATEWAY_SILENT_S
 from tallyhouse.wire.mesh import IDLE_BEAT_S, TICK_S, TICK_SLACK_S, LiveWorkers, Report, Update
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import GATEWAY_BEAT_S, GATEWAY_SILENT_S, HELLO
 
 CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
@@ -64,23 +62,22 @@ class Gateway:
         self.outbox = Outbox(roster, tickets, relays)
         self.connections = Connections(node, roster, self.leases, self.outbox, relays, tickets, authorize)
         self.rebalancer = Rebalancer(node, roster, self.connections, relays, rng)
-        self._joins = Joins(relays, roster, self.leases, self.connections)
+        joins = Joins(relays, roster, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
         self._dispatch = Dispatch(roster, self.leases, self.outbox)
         self._intake = Intake(
-            roster, self.connections, self.outbox, relays, self._joins, tickets, self.session
+            roster, self.connections, self.outbox, relays, joins, tickets, self.session, self._greet
         )
         self._supplies: Supplies = {}
         self._changes = Changes(set(), set(), set())  # that rounds have yet to take note of
         self._noted = -math.inf
         self._received = -math.inf
-        self._deliveries = Deliveries()
-        self.is_led = True  # the owner says. A time with no leader at all begins the grace for an outage.
+        self.queued_since = math.inf  # the owner says when the first connection came that it has yet to open
         self._stepped = self._opened = self._judged = self._kept = self._counted = -math.inf
 
     def next_step(self, last: float) -> float:
         """Each step should handle a batch. They are as far apart as the shards afford, and on their ticks."""
-        if self._joins.oldest < math.inf or self._intake.is_mid_frame:  # a whole machine waits behind either
+        if self._intake.is_mid_frame:  # a whole machine waits behind it
             return last
         sessions = self.sessions.values()
         pace = min((session.pace for session in sessions if session.assignments.open), default=0.0)
@@ -96,7 +93,6 @@ class Gateway:
         reports = (session.report_by for session in self.sessions.values())
         return min(
             self._dispatch.wake_at,
-            self._joins.oldest,
             self.relays.due_at,
             self._judged + STALL_S * 0.7 + self.slack_s,
             *reports,
@@ -133,20 +129,22 @@ class Gateway:
 
     def step(self, now: float) -> list[tuple[int, Report]]:
         """Everything that had arrived by `now` must have been received. Returns reports, by shard."""
-        if now - self._stepped > UNSTEADY_S and self._stepped > -math.inf:
-            self._deliveries.note_stall(self._stepped, now)
-        if self.connections.shut or not self.is_led or now - self._stepped > UNSTEADY_S:
+        has_stalled = now - self._stepped > UNSTEADY_S
+        if has_stalled and self._stepped > -math.inf:
+            self.leases.excuse_until = now + GATEWAY_SILENT_S
+        if has_stalled or self.connections.shut:
             self._opened = now
         self._stepped = now
         has_news = self._hear(now) or self._intake.has_relayed_news
-        self._greet(now)
+        # After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's.
+        hellos, self._intake.hellos = self._intake.hellos, []
+        self._greet(hellos, now)
         if has_news or self.leases.needs_review or now - self._judged >= JUDGE_S:
             self._judge(now)
         return self._report(now)
 
     def send(self, now: float, backlogged: Sequence[int] = ()) -> None:
         """Make the frames for workers. Tasks' starts count from `now`, so read the clock afresh."""
-        self._deliveries.note_backlogs(backlogged, now)
         self._upkeep(now)
         self._dispatch.run(self.relays.backlogged(backlogged), now)
         self.outbox.flush(self._rhythm(now), now)
@@ -191,18 +189,10 @@ class Gateway:
         roster.ready[heard] = roster.worker[heard] != 0
         return not were_ready
 
-    def _greet(self, now: float) -> None:
-        """After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's."""
-        hellos, self._intake.hellos = self._intake.hellos, []
-        hellos += [(connection, HELLO, payload) for connection, payload in self._joins.next_batch()]
-        for connection, kind, payload in hellos:
-            try:
-                if connection in self.connections.streams:
-                    self.connections.greet(connection, kind, payload, now)
-                    for session in self.sessions.values():
-                        session.joined(connection)
-            except TallyhouseError as error:
-                self.connections.reject(connection, error)
+    def _greet(self, greetings: list[Greeting], now: float) -> None:
+        if greetings and len(joined := self.connections.greet(greetings, now)):
+            for session in self.sessions.values():
+                session.joined(joined)
 
     def _judge(self, now: float) -> None:
         roster, top = self.roster, slice(self.roster.top)
@@ -212,14 +202,10 @@ class Gateway:
         if self.relays.hellos:
             self._intake.has_relayed_news = False
             self.leases.note_lag(self.relays.judge(now), now)
-        self.leases.doubt_closed(self._deliveries, now)
+        self.connections.inventories.review(now)
         if changes := self.leases.review(now):
             for gathered, more in zip(self._changes, changes, strict=True):
                 gathered.update(more)
-        while self.leases.undelivered:
-            leases, since = self.leases.undelivered.pop()
-            for session in self.sessions.values():
-                session.assignments.take_back(leases, since)
 
     def _note_changes(self, now: float) -> None:
         """A seat that is owed again is reported next, and so is a lost one if its round may soon close.
@@ -253,9 +239,13 @@ class Gateway:
             self._counted = now
             needs = dict.fromkeys(need for session in self.sessions.values() for need in session.needs)
             self._supplies = count_supply(self.roster, self.leases, needs, now)
-        judged_at = min(self.roster.detector.current_at, self._joins.oldest)
-        open_for = None if self.connections.shut else now - self._opened
-        reports = ((shard, each.report(self._supplies, judged_at, open_for, now)) for shard, each in ready)
+        standing = Standing(
+            judged_at=self.roster.detector.current_at,
+            open_for=None if self.connections.shut else now - self._opened,
+            joining_since=min(self.connections.joining_since(now), self.queued_since),
+            excused_since=self.leases.excused_since,
+        )
+        reports = ((shard, session.report(self._supplies, standing, now)) for shard, session in ready)
         return [(shard, report) for shard, report in reports if report]
 
     def _upkeep(self, now: float) -> None:
@@ -264,7 +254,6 @@ class Gateway:
             self._kept = now
             self.rebalancer.upkeep(now)
             self.connections.upkeep(now)
-            self.roster.time_resumptions(now)
             self._dispatch.tidy(now)
             self._intake.held_bytes = sum(session.results.blob_bytes for session in self.sessions.values())
         for session in self.sessions.values():

@@ -15,7 +15,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import astuple
 
 from tallyhouse import limits
-from tallyhouse.gateway.assignments import Assignment
+from tallyhouse.gateway.assignment import Assignment, Holds
 from tallyhouse.gateway.leases import Leases
 from tallyhouse.gateway.outbox import GIVEN, Outbox
 from tallyhouse.gateway.roster import Roster
@@ -162,8 +162,8 @@ class Dispatch:
         available = self._roster.unbenched(self._available, _terms(round_).need)
         for some in turns[: wanted + 16], turns:
             fit = available[some]
-            if len(round_.workers):
-                fit &= ~np.isin(self._roster.worker[some].view("i8"), round_.workers)
+            if len(round_.holds.workers):
+                fit &= ~np.isin(self._roster.worker[some].view("i8"), round_.holds.workers)
             places = true_at(fit)[:wanted]
             if len(places) == wanted or len(some) == len(turns):
                 break
@@ -172,24 +172,25 @@ class Dispatch:
     def _seat(self, round_: Assignment, connections: Column, index: int, now: float) -> memoryview:
         """Give each of these workers one of the round's waiting seats. Returns their GIVEN rows."""
         roster, terms = self._roster, _terms(round_)
-        zones = roster.zone[connections]
-        connections = connections[zones.argsort(kind="stable")]  # so that a zone's seats are one run
         seats = bitmaps.numbers(round_.waiting)[: len(connections)]
-        for zone, workers in enumerate(np.bincount(zones).tolist()):
-            if workers:
-                round_.mark_offered(bitmaps.lowest(round_.waiting, workers), roster.zones[zone])
-        workers = roster.worker[connections].view("i8")
-        round_.gives.append((now, len(round_.workers)))
-        round_.add_holds(workers, self._leases.of_connection[connections], seats)
-        round_.offered_late |= now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
-        round_.note_change()
         roster.give(connections, terms.need, round_.zero + terms.due, now)
+        holds = Holds(
+            workers=roster.worker[connections].view("i8"),
+            leases=self._leases.of_connection[connections],
+            seats=seats,
+            attempts=round_.attempts_of(seats),
+            tasks=roster.given[connections],
+        )
+        round_.add(holds, roster.zone[connections].astype("i8"), roster.zones)
+        round_.offered_at = now
+        round_.offered_late |= now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
         roster.review_benching(now)  # a probe is one task
         self._available[connections] = roster.free(connections)
         self._shares.served(_rank(round_))
         self._bytes += len(connections) * len(terms.input)
         given = np.empty(len(connections), GIVEN)
-        given["seat"], given["offer"], given["connection"] = seats, index, connections
+        given["seat"], given["attempt"] = seats, holds.attempts
+        given["offer"], given["connection"] = index, connections
         return given.data
 
     def _write(self, stack: list[Assignment], given: Column, now: float) -> None:

@@ -8,7 +8,7 @@ from msgspec.msgpack import Decoder
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
-from tallyhouse.gateway.connections import Connections
+from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
@@ -19,7 +19,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import joined
-from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.mesh import RESULT, SHARD_BITS
 from tallyhouse.wire.relay import SENT
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD
@@ -41,14 +41,16 @@ class Intake:
         joins: Joins,
         tickets: Tickets,
         session: Callable[[int], ShardSession],
+        greet: Callable[[list[Greeting], float], None],
     ) -> None:
         self.held_bytes = 0  # the owner corrects it from time to time
         self.heard: list[Column] = []  # connections; the owner takes them
-        self.hellos: list[tuple[int, int, bytes]] = []  # strangers' connections and frames; likewise
+        self.hellos: list[Greeting] = []  # of strangers; likewise
         self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
         self.is_mid_frame = False  # the last read of some link ended within a frame; likewise
         self._roster, self._connections, self._outbox = roster, connections, outbox
         self._relays, self._joins, self._tickets, self._session = relays, joins, tickets, session
+        self._greet = greet
         self._everyone = np.ones(len(roster.worker), bool)
 
     def receive(self, reads: Spans, now: float) -> None:
@@ -69,7 +71,7 @@ class Intake:
         """Returns the bytes that are left."""
         if not reads.table:
             return reads
-        columns = self._roster.done, self._roster.leaving, self._roster.moving
+        columns = self._roster.done, self._roster.received, self._roster.leaving, self._roster.moving
         heard, sent, blobs, rests, faults = _intake.parse(
             reads.table, reads.data, between_frames, most_bytes, _values, *columns
         )
@@ -79,17 +81,18 @@ class Intake:
 
     def _take_from_relays(self, reads: Spans, between_frames: Column, crowded: bool, now: float) -> Spans:
         """Likewise."""
-        if not self._relays.hellos:
-            return reads
-        taken = self._relays.parse(reads, between_frames, now)
-        self.has_relayed_news |= taken.has_news
-        for _, kind, word, member in SENT.iter_unpack(taken.sent) if crowded and taken.blobs else ():
-            if BLOB <= kind < HELD and len(taken.blobs[word]) > SMALL_BYTES:
-                self._connections.reject(member, Overloaded(_CROWDED))
-        self._route(taken.sent, taken.blobs, taken.faults, len(reads.data), now)
-        for note in taken.notes:
-            self._joins.take(*note, now)
-        return Spans(taken.rests, reads.data)
+        while self._relays.hellos:
+            taken = self._relays.parse(reads, between_frames, now)
+            self.has_relayed_news |= taken.has_news
+            for _, kind, word, member in SENT.iter_unpack(taken.sent) if crowded and taken.blobs else ():
+                if BLOB <= kind < HELD and len(taken.blobs[word]) > SMALL_BYTES:
+                    self._connections.reject(member, Overloaded(_CROWDED))
+            self._route(taken.sent, taken.blobs, taken.faults, len(reads.data), now)
+            reads = Spans(taken.rests, reads.data)
+            if not taken.notes:
+                break
+            self._greet(self._joins.take(taken.notes), now)  # before the frames that follow their JOINs
+        return reads
 
     def _route(
         self, sent: bytes, blobs: list[bytes], faults: dict[int, str], read_bytes: int, now: float
@@ -103,16 +106,22 @@ class Intake:
             groups = _intake.route(
                 sent, blobs, tickets.encrypt, roster.worker, tickets.seeds, roster.unanswered
             )
-            for shard, note, rows, own_blobs in groups:
-                self._hand_on(shard, note, np.frombuffer(rows, RESULT), own_blobs, now)
+            for address, note, rows, own_blobs in groups:
+                self._hand_on(address, note, np.frombuffer(rows, RESULT), own_blobs, now)
 
-    def _hand_on(self, shard: int, note: int, rows: Column, blobs: list[bytes], now: float) -> None:
+    def _hand_on(self, address: int, note: int, rows: Column, blobs: list[bytes], now: float) -> None:
+        attempt, shard = divmod(address, 1 << SHARD_BITS)
+        inventories = self._connections.inventories
+        if note:
+            inventories.count_rows(rows["connection"])
         if shard and note == HELD:
-            self._session(shard).assignments.adopt(rows, now)
+            self._session(shard).assignments.adopt(rows, attempt, now)
         elif shard and note:
-            self._session(shard).assignments.release(rows, now)
+            self._session(shard).assignments.release(rows, attempt, now)
         elif shard:
-            self._session(shard).add_results((rows, blobs), now)
+            self._session(shard).results.add((rows, blobs))
+            if len(brought := inventories.brought(rows)):
+                self._session(shard).assignments.adopt(brought, attempt, now)
         elif not note:
             self._outbox.answer(rows, np.full(len(rows), Code.NOT_OFFERED, "<u4"))
 

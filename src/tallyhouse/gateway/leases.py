@@ -3,50 +3,60 @@
 A worker takes out a lease when it connects, and every seat that it holds names that lease. Nothing is done
 to seats when a worker falls silent, returns, moves or leaves: only the lease's standing changes.
 
-    LIVE     its connection is open, and the detector hears it
-    UNSURE   its connection closed under RECONNECT_S ago, or SENT_AWAY_S if this gateway closed it
-    LOST     anything else
+    live     its connection is open, and the detector hears it
+    silent   its connection is open, and the detector does not
+    missed   its relay is behind, so it cannot be judged
+    closed   its connection has ended, for one of the causes below
 
-A closed connection is not yet evidence of a death, since the worker may be on its way to another gateway.
-A worker that comes back takes out a new lease and says which seats it still has. So a task that was lost
-with the old connection lapses with the old lease. If it was sent as the connection broke, and its worker is
-back, it is dealt again. That waits for the worker, or a task that kills workers would pass for undelivered.
-
-When the cause is not the worker's own, its seats are unknown for a grace as well (see graces.py).
+A closed connection is seldom evidence of a death, since the worker may be on its way to another gateway. The
+gateway only records when and why it closed, and which tasks the worker had acknowledged. The leader times the
+grace. A worker that comes back takes out a new lease, and says which seats it still has.
 """
 
-import heapq
 import math
-from collections import Counter
+from collections import Counter, deque
+from dataclasses import dataclass
+from enum import Enum, auto
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from tallyhouse.gateway.deliveries import Deliveries
-from tallyhouse.gateway.graces import LONGEST_S, Graces
 from tallyhouse.gateway.roster import Kind, Roster
+from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.worker import RECONNECT_S
 
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
-NO_LEASE = 0  # always LOST
-SENT_AWAY_S = 1.5  # in place of RECONNECT_S, since the first node that such a worker tries may be frozen
-CROSSING_S = 0.05  # a task sent this long before a worker's last frame may still not have reached it
+NO_LEASE = 0
+KEPT_S = LONGEST_GRACE_S + GATEWAY_SILENT_S  # of a closing. A leader that has not heard by then has lost us.
 
 Leased = TypeVar("Leased", int, Column)
 
 
-class _Closed(NamedTuple):
+class Cause(Enum):
+    DEATH = auto()  # the worker's process has ended
+    SILENCE = auto()  # it had already been judged silent
+    OWN = auto()  # its own connection closed, and it may be dead or reconnecting
+    EXCUSED = auto()  # a gateway or relay sent it away, stalled or was lost
+
+
+@dataclass(slots=True)
+class Closing:
+    cause: Cause
+    since: float
+    acknowledged: int  # see `Roster.acknowledged`
+
+
+class _Absentee(NamedTuple):
+    until: float
     worker: int
     kind: Kind
     counted_until: float  # in the live count
-    sure_until: float  # later tasks may have been lost with the connection
 
 
 class Changes(NamedTuple):
-    regained: set[int]  # the leases whose seats may have begun to be owed
+    regained: set[int]  # the leases whose seats may have begun to be owed, or be owed for longer
     lost: set[int]  # or ceased to be
-    leases: set[int]  # those with any change, such as from LIVE to UNSURE, in `Roster.able`, or on the bench
+    leases: set[int]  # those with any change, such as in `Roster.able` or on the bench
 
 
 class Leases:
@@ -54,81 +64,65 @@ class Leases:
         size = len(roster.worker)
         assert size <= 1 << CONNECTION_BITS
         self.of_connection = np.zeros(size, "i8")
-        self.reconnecting: Counter[Kind] = Counter()
-        self.graces = Graces()
-        self.undelivered: list[tuple[Column, float]] = []  # see `doubt_delivery`; the owner takes them
+        self.missed_since = np.full(
+            size, math.inf
+        )  # by connection; finite where the roster's `unsure` is set
+        self.closings: dict[int, Closing] = {}  # by lease
+        self.absent: dict[Cause, Counter[Kind]] = {Cause.OWN: Counter(), Cause.EXCUSED: Counter()}
+        self.excused_since = -math.inf  # the latest start of a grace
+        self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
         self._roster = roster
         self._serial = 0
-        self._closed: dict[int, _Closed] = {}  # the leases that are UNSURE for that reason
-        self._lapses: list[tuple[float, int]] = []  # a heap of when each will be LOST
-        self._just_closed: list[int] = []
-        self._excused: list[int] = []  # those of them that this gateway closed
+        self._just_closed: list[tuple[int, int, Kind, float]] = []  # a lease, and the rest of its _Absentee
+        self._forget_at: deque[tuple[float, int]] = deque()  # each closing
+        self._absentees: dict[Cause, deque[_Absentee]] = {cause: deque() for cause in self.absent}
+        self._missed_anew: set[int] = set()
         self._bench_reviews = 0  # that the last review took account of
+        self._reviewed = -math.inf
         # As of the last review, by connection.
         self._able = np.zeros(size, bool)
-        self.live = np.full(size, -1)  # its lease, if that is LIVE
+        self.live = np.full(size, -1)  # its lease, if that is live
 
     @property
     def needs_review(self) -> bool:
         return bool(self._just_closed)
 
-    def grant(self, connection: int) -> None:
+    def grant(self, connections: Column) -> None:
         self._serial += 1
-        self.of_connection[connection] = self._serial << CONNECTION_BITS | connection
+        self.of_connection[connections] = self._serial << CONNECTION_BITS | connections
 
-    def close(self, connection: int, may_return: bool, is_our_doing: bool, is_direct: bool) -> None:
-        """Call it while the worker is still on the roster."""
+    def close(self, connection: int, cause: Cause, since: float = math.inf) -> None:
+        """Call it while the worker is still on the roster. `since` is when its relay was lost, if it was."""
         roster, lease = self._roster, int(self.of_connection[connection])
-        self.of_connection[connection] = NO_LEASE
-        self._just_closed.append(lease)
-        if may_return and (roster.live[connection] or roster.unsure[connection]):
-            heard = float(roster.detector.heard[connection])
-            # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
-            counted_until = heard + RECONNECT_S * roster.moving[connection]
-            sure_until = heard - CROSSING_S if is_direct else math.inf  # relays acknowledge their tasks
-            kind = Kind.of(roster.hellos[connection])
-            self._closed[lease] = _Closed(int(roster.worker[connection]), kind, counted_until, sure_until)
-            self.reconnecting[kind] += 1
-            if is_our_doing:
-                self._excused.append(lease)
-
-    def lose_relay(self, connections: Column, since: float) -> None:
-        """Their link has closed. Call it before `close`."""
-        self.graces.begin(self.of_connection[connections[self._roster.live[connections]]], since)
-
-    def doubt_delivery(self, connections: Column, since: float) -> None:
-        """The tasks given to these workers after that time may have been lost with their link."""
-        if not len(connections):
-            return
-        leases = self.of_connection[connections]
-        if self.undelivered and self.undelivered[-1][1] == since:  # each entry costs a look at every round
-            leases = np.concatenate([self.undelivered.pop()[0], leases])
-        self.undelivered.append((leases, since))
-
-    def doubt_closed(self, deliveries: Deliveries, now: float) -> None:
-        """The same for leases that have closed since the last review, if their deliveries are in doubt."""
-        if not self._just_closed:
-            return
-        closed = np.array(self._just_closed)
-        since = np.array([deliveries.sure_until(number, now) for number in connections_of(closed).tolist()])
-        if (in_doubt := since < now).any():
-            self.undelivered.append((closed[in_doubt], float(since.min())))
+        heard = float(roster.detector.heard[connection])
+        is_silent = not (roster.live[connection] or roster.unsure[connection])
+        if cause is not Cause.DEATH and is_silent and heard < self._reviewed - BEAT_S:
+            cause = Cause.SILENCE
+        since = min(since, float(self.missed_since[connection]))
+        self.closings[lease] = Closing(cause, since, roster.acknowledged(connection))
+        # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
+        counted_until = heard + RECONNECT_S if roster.moving[connection] else heard
+        kind = Kind.of(roster.hellos[connection])
+        self._just_closed.append((lease, int(roster.worker[connection]), kind, counted_until))
+        self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
         top = slice(self._roster.top)
-        unsure, leases = self._roster.unsure[top], self.of_connection[top]
-        if unsure.any():
-            self.graces.end(leases[unsure])
-            unsure[:] = False
-        if lost_since is not None:
-            unsure[:] = (lost_since > now - LONGEST_S) & np.isfinite(lost_since)
-            self.graces.begin(leases[unsure], lost_since[unsure])
+        unsure, missed_since = self._roster.unsure[top], self.missed_since[top]
+        if lost_since is None:
+            if unsure.any():
+                unsure[:], missed_since[:] = False, math.inf
+            return
+        unsure[:] = (lost_since > now - KEPT_S) & np.isfinite(lost_since)
+        is_later = unsure & (lost_since > missed_since)
+        self._missed_anew.update(self.of_connection[top][is_later].tolist())
+        missed_since[:] = np.where(unsure, lost_since, math.inf)
+        self.excused_since = float(missed_since.max(where=unsure, initial=self.excused_since))
 
     def review(self, now: float) -> Changes | None:
         """Bring standings up to date with the roster."""
         roster, top = self._roster, slice(self._roster.top)
-        self.graces.expire(now)
         live = np.where(roster.live[top] & ~roster.unsure[top], self.of_connection[top], -1)
         able = roster.able()
         changed = true_at((live != self.live[top]) | (able != self._able[top]))
@@ -136,23 +130,22 @@ class Leases:
         if self._bench_reviews != roster.benching.reviews:
             changed = np.union1d(changed, roster.benching.changed_since(self._bench_reviews))
             self._bench_reviews = roster.benching.reviews
-        ended = self._time_closed_leases(now)
-        if not len(changed) and not ended:
+        self._reviewed = now
+        self._forget_closings(now)
+        closed = self._date_closings(now)
+        missed_anew, self._missed_anew = self._missed_anew, set()
+        if not (len(changed) or closed or missed_anew):
             return None
-        were_live, are_live = set(self.live[changed].tolist()), set(live[changed].tolist())
+        were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         self.live[top], self._able[top] = live, able
-        leases = (were_live | are_live).union(ended) - {-1}
-        no_longer_live = (were_live - are_live).union(ended) - {-1}
-        lost = {lease for lease in no_longer_live if lease not in self._closed}
-        return Changes(are_live - were_live - {-1}, lost, leases)
+        in_grace = {lease for lease in closed if self.closings[lease].cause in self.absent}
+        lost = (were_live - are_live | closed) - in_grace
+        return Changes(are_live - were_live | missed_anew, lost, were_live | are_live | closed)
 
     def is_open(self, leases: Column) -> Column:
         """Which of them belong to a connection that is still open."""
         is_open: Column = (self.of_connection[connections_of(leases)] == leases) & (leases != NO_LEASE)
         return is_open
-
-    def is_unsure(self, lease: int) -> bool:
-        return lease in self._closed
 
     @property
     def able(self) -> Column:
@@ -162,30 +155,36 @@ class Leases:
     def in_transit(self, now: float) -> list[int]:
         """Live workers just sent elsewhere, which their next gateway may not have counted yet."""
         roster = self._roster
-        counted = {closed.worker for closed in self._closed.values() if closed.counted_until >= now}
+        absentees = (absentee for queue in self._absentees.values() for absentee in queue)
+        counted = {absentee.worker for absentee in absentees if absentee.counted_until >= now}
         return sorted(worker for worker in counted if not roster.live[roster.connection_of.get(worker, 0)])
 
-    def _time_closed_leases(self, now: float) -> list[int]:
-        """Returns the leases that have closed or lapsed since the last review."""
+    def _date_closings(self, now: float) -> set[int]:
+        """Returns the leases that have closed since the last review."""
         closed, self._just_closed = self._just_closed, []
-        excused, self._excused = set(self._excused), []
-        if excused:
-            self.graces.begin(np.array(list(excused)), now)
-        for lease in filter(self._closed.__contains__, closed):
-            heapq.heappush(self._lapses, (now + (SENT_AWAY_S if lease in excused else RECONNECT_S), lease))
-        lapsed, in_doubt = [], {}
-        while self._lapses and self._lapses[0][0] <= now:
-            _, lease = heapq.heappop(self._lapses)
-            lapsed.append(lease)
-            worker, kind, _, sure_until = self._closed.pop(lease)
-            if sure_until < now and worker in self._roster.connection_of:
-                in_doubt[lease] = sure_until
-            self.reconnecting[kind] -= 1
-            if not self.reconnecting[kind]:
-                del self.reconnecting[kind]
-        if in_doubt:
-            self.undelivered.append((np.array(list(in_doubt)), min(in_doubt.values())))
-        return closed + lapsed
+        for lease, worker, kind, counted_until in closed:
+            closing = self.closings[lease]
+            closing.since = min(closing.since, now)
+            if closing.cause is Cause.OWN and now < self.excuse_until:
+                closing.cause = Cause.EXCUSED
+            if closing.cause is Cause.EXCUSED:
+                self.excused_since = max(self.excused_since, closing.since)
+            if closing.cause in self.absent:
+                until = now + (RECONNECT_S if closing.cause is Cause.OWN else KEPT_S)
+                self._absentees[closing.cause].append(_Absentee(until, worker, kind, counted_until))
+                self.absent[closing.cause][kind] += 1
+            self._forget_at.append((now + KEPT_S, lease))
+        return {lease for lease, *_ in closed}
+
+    def _forget_closings(self, now: float) -> None:
+        while self._forget_at and self._forget_at[0][0] <= now:
+            del self.closings[self._forget_at.popleft()[1]]
+        for cause, queue in self._absentees.items():
+            while queue and queue[0].until <= now:
+                counts, kind = self.absent[cause], queue.popleft().kind
+                counts[kind] -= 1
+                if not counts[kind]:
+                    del counts[kind]
 
 
 def connections_of(leases: Leased) -> Leased:

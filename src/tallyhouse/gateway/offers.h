@@ -3,7 +3,7 @@
 #pragma once
 #include "../wire/boxes.h"
 
-typedef struct { uint32_t seat; uint16_t offer, connection; } Given;
+typedef struct { uint16_t seat, attempt, offer, connection; } Given;
 typedef struct { uint16_t shard; unsigned long long key; Encoded encoded; unsigned due_ms; } Offer;
 
 /* Returns -1 with an exception. */
@@ -17,6 +17,6 @@ static inline int read_offers(PyObject *list, Offer *offers) {
     return 0;
 }
 
-static inline Ticket unsigned_ticket(const Offer *offer, uint32_t seat) {
-    return (Ticket){offer->key >> 32, offer->key, seat, offer->shard, 0};
+static inline Ticket unsigned_ticket(const Offer *offer, Given given) {
+    return (Ticket){offer->key >> 32, offer->key, given.seat, offer->shard | given.attempt << SHARD_BITS, 0};
 }

@@ -7,20 +7,20 @@ from tallyhouse.gateway.relays import Relays, Rhythm
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
+from tallyhouse.timers import GATEWAY_BEAT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.mesh import HURRY_S, RESULT
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import GATEWAY_BEAT_S, HURRY
+from tallyhouse.wire.worker import HURRY
 
 LOOK_S = 0.04  # between looks for workers that are due a frame
 DUE_S = GATEWAY_BEAT_S - LOOK_S  # after its last one
 PROMPT_WRITES = 2000  # for outcomes alone, in a burst
 PROMPT_WRITES_PER_S = 250
 
-GIVEN = np.dtype(
-    [("seat", "<u4"), ("offer", "<u2"), ("connection", "<u2")]
-)  # as one number, it sorts by connection
+# As one number, a row sorts by connection.
+GIVEN = np.dtype([("seat", "<u2"), ("attempt", "<u2"), ("offer", "<u2"), ("connection", "<u2")])
 _HURRY = frame(HURRY)
 
 
@@ -34,9 +34,10 @@ class Outbox:
         self._boxes, self._filled = np.zeros(size * _mail.BOX_BYTES, "u1"), np.zeros(size, "u1")
         self._allowance, self._allowed, self._looked = float(PROMPT_WRITES), 0.0, 0.0
 
-    def send(self, connection: int, data: bytes, now: float) -> None:
-        self.writes.append(Spans.of([(connection, data)]))
-        self._due[connection] = now + DUE_S
+    def send(self, frames: dict[int, bytes], now: float) -> None:
+        """One frame for each of these connections."""
+        self.writes.append(Spans.of(frames.items()))
+        self._due[list(frames)] = now + DUE_S
 
     def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes, int]], now: float) -> int:
         """Each GIVEN row names one of the offers. Returns about how many writes that takes.

@@ -21,11 +21,11 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.count import DESERTED_S
 from tallyhouse.liveness.detector import CAP_S
+from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import GATEWAY_SILENT_S
 
 LAG_S = 0.1  # past the time that a relay promised, its link lags
 # A gateway that has lately been late with its pulses promises less, or its relays would all leave it, and the
@@ -40,7 +40,6 @@ LINK = np.dtype(
         ("promised", "f8"),  # when the next STATE is due
         ("arrived", "f8"),  # when its last bytes did
         ("arrived_late", "f8"),  # and when any last did long after they were promised
-        ("acknowledged", "f8"),  # the relay has had all that was written until then
         ("written", "f8"),
         ("pulse_by", "f8"),
         ("taken", "u8"),  # bytes of bulky values
@@ -54,12 +53,15 @@ LINK = np.dtype(
 ROUTE = np.dtype([("serial", "u4"), ("link", "u2"), ("number", "u2")])
 
 
+Note = tuple[int, int, int, bytes]  # a frame: its link's connection, and its type, count and payload
+
+
 class Taken(NamedTuple):
     """What `_relays.parse` returns."""
 
     sent: bytes
     blobs: list[bytes]
-    notes: list[tuple[int, int, int, bytes]]  # other frames: the link's connection, type, count and payload
+    notes: list[Note]  # the other frames
     rests: bytes
     faults: dict[int, str]
     has_news: bool  # some worker's flags have changed
@@ -103,7 +105,6 @@ class Relays:
             -math.inf,
             now,
             now,
-            now,
             0,
             0,
             connection,
@@ -133,10 +134,6 @@ class Relays:
     def lost_since(self, connection: int) -> float:
         """When a link that has closed began to be missed."""
         return float(_lost_since(self._links[self._link_at[connection]]))
-
-    def acknowledged(self, connection: int) -> float:
-        """A task that was sent on the link later than this may not have reached the relay."""
-        return float(self._links["acknowledged"][self._link_at[connection]])
 
     def carrier(self, member: int) -> int:
         """The connection of the link that a relayed worker is on."""
@@ -168,7 +165,7 @@ class Relays:
 
     def parse(self, reads: Spans, between_frames: Column, now: float) -> Taken:
         roster = self._roster
-        workers = roster.done, roster.leaving, self._flags, roster.detector.heard
+        workers = roster.done, roster.received, roster.leaving, self._flags, roster.detector.heard
         links = self._link_at, self._links, self._members
         return Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, now))
 
@@ -263,6 +260,10 @@ def _is_lagging(links: Column, now: float) -> Column:
 
 
 def _lost_since(links: Column) -> Column:
-    """A link that lags is not lost while its bytes still arrive, however old their news."""
-    since: Column = np.maximum(links["promised"], links["arrived"])
+    """A link that lags is not lost while its bytes still arrive, however old their news.
+
+    Each change means a report of its workers' rounds, so the time of arrival is rounded up.
+    """
+    is_arriving = links["arrived"] > links["promised"]
+    since: Column = np.where(is_arriving, np.ceil(links["arrived"] / LAG_S) * LAG_S, links["promised"])
     return since

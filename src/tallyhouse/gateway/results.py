@@ -81,12 +81,8 @@ class ResultQueue:
     def grant(self, fresh_bytes: int, late_bytes: int) -> None:
         self._granted = fresh_bytes, late_bytes
 
-    @property
-    def unsent_rows(self) -> list[Column]:
-        return [rows for rows, _ in self._fresh]
-
-    def joined(self, connection: int) -> None:
-        self._told[connection] = -math.inf
+    def joined(self, connections: Column) -> None:
+        self._told[connections] = -math.inf
 
     def add(self, batch: Batch) -> None:
         self._fresh.append(batch)
@@ -116,10 +112,9 @@ class ResultQueue:
             ):
                 if len(picked := true_at(outcomes == code.value)):
                     queue.append(take_results(batch, picked))
-        if len(second_seats := true_at(outcomes == Code.SECOND_SEAT.value)):
-            self._assignments.give_back(rows[second_seats])
-        if len(failures := true_at((outcomes >= FIRST_CODE) & (outcomes <= LAST_FAILURE))):
-            self._assignments.fail(rows[failures], outcomes[failures])
+        is_failure = (outcomes >= FIRST_CODE) & (outcomes <= LAST_FAILURE)
+        if len(refused := true_at(is_failure | (outcomes == Code.SECOND_SEAT.value))):
+            self._assignments.refuse(rows[refused], outcomes[refused])
         self._outbox.answer(rows, outcomes)
 
     def wake(self, jobs: Iterable[int]) -> None:

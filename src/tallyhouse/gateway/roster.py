@@ -13,9 +13,8 @@ from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need, check_name
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import BENCHED, LiveWorkers
-from tallyhouse.wire.worker import Hello
+from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
 
-RESUME_S = 0.5  # from its first frame, in which a worker that reconnects sends the results that it has
 ZONES = 200
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
@@ -44,15 +43,17 @@ class Roster:
         self.worker = np.zeros(size, "u8")  # 0 for a number that is not in use
         self.ready = np.zeros(size, bool)  # it has answered the welcome
         self.live = np.zeros(size, bool)
-        self.unsure = np.zeros(size, bool)  # it cannot be judged, for a cause that is not its own
+        self.unsure = np.zeros(size, bool)  # it cannot be judged, since its relay is behind
         self.leaving = np.zeros(size, bool)  # draining, or told to move
         self.moving = np.zeros(size, bool)  # told to move, or returning to its relay
-        self.resuming_until = np.zeros(size)  # its results may be for seats that another gateway gave it
+        self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
         self.wants_keys = np.zeros(size, bool)
         self.zone = np.zeros(size, "u2")
         self.capacity = np.zeros(size, "u2")
         self.given = np.zeros(size, "i8")  # tasks, counting those that it brought
+        self.brought = np.zeros(size, "i8")  # those alone
         self.done = np.zeros(size, "u2")  # modulo 65,536
+        self.received = np.zeros(size, "u2")  # of `given`, as the worker last said; likewise
         self.busy_until = np.zeros(size)  # the last deadline among its tasks since it was last idle
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
         self.benching = Benching(size)
@@ -65,40 +66,50 @@ class Roster:
         self._pools: dict[Kind, int] = {}
         self._last_pool = 0
 
-    def join(self, connection: int, worker: int, hello: Hello, now: float) -> None:
-        self.top = max(self.top, connection + 1)
-        self.hellos[connection], self.worker[connection] = hello, worker
-        self.connection_of[worker] = connection
-        zone = self.zone[connection] = self._zone_number(hello.zone)
-        # Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each.
-        self._place[connection] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
-        self._ring = None
-        self.detector.heard[connection] = now
-        self.resuming_until[connection] = math.inf if hello.identity else -math.inf  # until it is heard
-        self.capacity[connection], self.wants_keys[connection] = hello.slots, hello.keys
-        self.given[connection], self.done[connection] = hello.busy, 0
-        self.busy_until[connection] = now + CAP_S  # until it says which tasks it has brought
-        self.leaving[connection] = self.moving[connection] = False
-        self._last_pool += 1
-        self._pool[connection] = self._pools.setdefault(Kind.of(hello), self._last_pool)
-        for handler, version in hello.handlers:
-            self.versions[handler][version] += 1
-        for need, matches in self._matches.items():
-            matches[connection] = meets(hello, need)
+    def join(self, arrivals: dict[int, tuple[int, Hello]], now: float) -> None:
+        """Each worker's id and hello, by connection. A relay that switches here brings hundreds at once."""
+        by_kind: dict[Kind, list[int]] = defaultdict(list)
+        rows = []
+        for connection, (worker, hello) in arrivals.items():
+            self.hellos[connection], self.connection_of[worker] = hello, connection
+            self.worker[connection] = worker
+            by_kind[Kind.of(hello)].append(connection)
+            zone = self.zone[connection] = self._zone_number(hello.zone)
+            # Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each.
+            self._place[connection] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
+            rows.append((connection, hello.slots, hello.keys, hello.busy, bool(hello.identity)))
+        connections, slots, wants_keys, busy, has_returned = np.array(rows).T
+        self.top, self._ring = max(self.top, max(arrivals) + 1), None
+        self.capacity[connections], self.wants_keys[connections] = slots, wants_keys
+        self.given[connections] = self.brought[connections] = self.received[connections] = busy
+        self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
+        self.detector.heard[connections], self.has_returned[connections] = now, has_returned
+        self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
+        for kind, members in by_kind.items():
+            self._last_pool += 1
+            self._pool[members] = self._pools.setdefault(kind, self._last_pool)
+            for handler, version in kind.handlers:
+                self.versions[handler][version] += len(members)
+            for need, matches in self._matches.items():
+                matches[members] = meets(kind, need)
 
     def leave(self, connection: int) -> None:
         for handler, version in self.hellos.pop(connection).handlers:
-            self.versions[handler] -= Counter([version])
-            if not self.versions[handler]:
+            counts = self.versions[handler]
+            counts[version] -= 1
+            if not counts[version]:
+                del counts[version]
+            if not counts:
                 del self.versions[handler]
         del self.connection_of[int(self.worker[connection])]
         self.benching.leave(connection)
         for column in self.worker, self.ready, self.live, self.unsure, self.unanswered:
             column[connection] = 0
 
-    def time_resumptions(self, now: float) -> None:
-        until = self.resuming_until[: self.top]
-        np.minimum(until, now + RESUME_S, out=until, where=self.ready[: self.top])
+    def acknowledged(self, connection: int) -> int:
+        """Tasks are numbered as `given` counts them. The worker has said that it has those up to this one."""
+        given = int(self.given[connection])
+        return given - ((given - int(self.received[connection])) & 0xFFFF)
 
     def busy_slots(self, connections: Column | slice) -> Column:
         busy: Column = (self.given[connections].astype("u2") - self.done[connections]).view("i2")
@@ -196,12 +207,18 @@ def meets(worker: Hello | Kind, need: Need) -> bool:
     return has_handler and all(tag in worker.tags for tag in need.tags)
 
 
-def check_hello(hello: Hello) -> None:
+def check_hello(hello: Hello, checked: set[tuple[Kind, str]]) -> None:
+    """`checked` has the kinds and zones that have passed, and gains this worker's."""
+    check_name("the worker's name", hello.name)
+    if not (1 <= hello.slots <= limits.SLOTS and 0 <= hello.busy <= limits.SLOTS):
+        raise Invalid(f"slots must be from 1 to {limits.SLOTS:,}, and busy from 0 to that")
+    if not 0 <= hello.held <= 2 * UNANSWERED_ROWS:
+        raise Invalid(f"held must be from 0 to {2 * UNANSWERED_ROWS:,}")
+    if (Kind.of(hello), hello.zone) in checked:
+        return
     limits.check_size("tags", len(hello.tags), limits.TAGS, "tags")
     limits.check_size("handlers", len(hello.handlers), limits.TAGS, "handlers")
-    check_name("the worker's name", hello.name)
     for text in (*hello.tags, *(part for pair in hello.handlers for part in pair), hello.zone or None):
         if text is not None:
             check_name("a tag, handler, version or zone", text)
-    if not (1 <= hello.slots <= limits.SLOTS and 0 <= hello.busy <= limits.SLOTS):
-        raise Invalid(f"slots must be from 1 to {limits.SLOTS:,}, and busy from 0 to that")
+    checked.add((Kind.of(hello), hello.zone))

@@ -22,8 +22,7 @@ from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Update, WorkerCounts
 from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
-UNLED_LOOKS = 2  # censuses in a row with no leader, which is longer than an election
-ADRIFT_LOOKS = 4  # after which workers are sent elsewhere
+ADRIFT_LOOKS = 4  # censuses in a row with no leader, after which workers are sent elsewhere
 
 
 class Server:
@@ -84,7 +83,6 @@ class Server:
 
     def open_or_close(self) -> None:
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
-        self.core.is_led = self._unled < UNLED_LOOKS
         name, rebalancer = self._config.name, self.core.rebalancer
         node = self.mesh.view.nodes.get(name)
         if self.stopping or (node and node.leaving):
@@ -102,6 +100,7 @@ class Server:
         core.relays.stalled_s = self.mesh.patience.extra_s
         self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
+        core.queued_since = sockets.queued_since(now)
         core.receive(reads, monotonic())
         for shard, report in core.step(now):
             self._links[shard].send(report)

@@ -8,11 +8,13 @@ detector's verdicts are current and no fresh result or changed round is left beh
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.msgpack import encode
 
-from tallyhouse.gateway.assignments import Assignment, SeatAssignments
+from tallyhouse.gateway.assignment import Assignment
+from tallyhouse.gateway.assignments import SeatAssignments
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.leases import Leases
 from tallyhouse.gateway.outbox import Outbox
@@ -23,7 +25,7 @@ from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import Need
 from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.batches import Batch
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LEAD_BEAT_S,
@@ -38,6 +40,15 @@ from tallyhouse.wire.mesh import (
 
 REPORT_ROUNDS = 1000  # whose seats one report describes
 TIDY_S = 0.3
+
+
+class Standing(NamedTuple):
+    """What a gateway says of itself to every shard, on its own clock. `Report` describes the last three."""
+
+    judged_at: float  # how current its workers' standings are
+    open_for: float | None
+    joining_since: float
+    excused_since: float
 
 
 class ShardSession:
@@ -56,6 +67,7 @@ class ShardSession:
         self._sent = self._applied = 0  # the serials of the last report and update
         self._out_of_step = False
         self._known_at = self._caught_up_at = -math.inf  # on our clock
+        self._joining_since = math.inf  # as of `_known_at`
         self._supply: dict[Need, Supply] = {}  # as the leader has it
         self._wanted_bytes = 0, 0  # likewise
         self._zones: list[str] = []  # likewise
@@ -80,17 +92,10 @@ class ShardSession:
     def may_report(self, now: float) -> bool:
         return self.id is not None and (self.tick is None or now >= self.report_by)
 
-    def joined(self, connection: int) -> None:
-        self.results.joined(connection)
-        hello = self._roster.hellos.get(connection)  # a relay's link has none
-        if self.id is not None and hello and hello.identity:
-            self._returners.append(int(self._roster.worker[connection]))
-
-    def add_results(self, batch: Batch, now: float) -> None:
-        self.results.add(batch)
-        is_brought = self._roster.resuming_until.take(batch[0]["connection"]) > now
-        if is_brought.any():
-            self.assignments.note_answers(batch[0][is_brought])
+    def joined(self, connections: Column) -> None:
+        self.results.joined(connections)
+        if self.id is not None:
+            self._returners += self._returned(connections)
 
     def update(self, update: Update, now: float) -> None:
         """One from a deposed leader, or one that is repeated, is ignored."""
@@ -125,17 +130,15 @@ class ShardSession:
                 self._follow_seal(round_, sealed, now)
         self.results.wake([*update.ended, *map(job_of, update.opened)])
 
-    def report(
-        self, supplies: Supplies, judged_at: float, open_for: float | None, now: float
-    ) -> Report | None:
-        """Call it only if it `may_report`. `judged_at` is how current the workers' standings are."""
+    def report(self, supplies: Supplies, standing: Standing, now: float) -> Report | None:
+        """Call it only if it `may_report`."""
         assert self.id is not None
         is_due = now >= self.report_by - EARLY_S
         batch = self.results.take_batch()
         if self.tick is not None and now >= self.tick - TICK_SLACK_S:
             # The outcomes will name the next, but may come after our next step.
             self.tick = None if batch is None or self.results.has_unsent else self.tick + TICK_S
-        rounds = self.assignments.take_changes(REPORT_ROUNDS, now)
+        rounds = self.assignments.take_changes(REPORT_ROUNDS, -self.clock.offset, now)
         supply, dropped = self._supply_news(supplies)
         wanted_bytes = self.results.wanted_bytes
         if not (is_due or batch or rounds or supply or dropped or wanted_bytes != self._wanted_bytes):
@@ -143,14 +146,16 @@ class ShardSession:
         self._wanted_bytes = wanted_bytes
         more = bool(self.assignments.changed)
         if not more and not self.results.has_fresh:
-            self._known_at = judged_at
+            self._known_at, self._joining_since = standing.judged_at, standing.joining_since
             self._caught_up_at = min(now, self._dispatch.behind_since)
         self._sent, self._reported = self._sent + 1, now
         report = Report(
             session=self.id,
             serial=self._sent,
             known_at=self.clock.read(self._known_at),
-            open_for=open_for,
+            open_for=standing.open_for,
+            joining_since=self.clock.read(self._joining_since),
+            excused_since=self.clock.read(standing.excused_since),
             caught_up_at=self.clock.read(self._caught_up_at),
             applied=self._applied,
             out_of_step=self._out_of_step,
@@ -183,12 +188,13 @@ class ShardSession:
         self._reported = self._known_at = -math.inf
         self.results.restart()
         self.assignments.restart(open_rounds)
-        roster, self._zones = self._roster, []
-        has_returned = (roster.resuming_until[: roster.top] > -math.inf) & (roster.worker[: roster.top] != 0)
-        self._returners = roster.worker[: roster.top][has_returned].tolist()
-        if self._returners and (unsent := self.results.unsent_rows):
-            rows = np.concatenate(unsent)
-            self.assignments.note_answers(rows[has_returned.take(rows["connection"])])
+        self._zones = []
+        self._returners = self._returned(true_at(self._roster.worker[: self._roster.top] != 0))
+
+    def _returned(self, connections: Column) -> list[int]:
+        """The ids of those of these workers that have had an earlier connection."""
+        workers: list[int] = self._roster.worker[connections[self._roster.has_returned[connections]]].tolist()
+        return workers
 
     def _supply_news(self, supplies: Supplies) -> tuple[list[tuple[Need, Supply]], list[Need]]:
         """What has changed since the leader was last told, and what is no longer counted."""

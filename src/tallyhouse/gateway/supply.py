@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.gateway.roster import Roster, meets
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.wire.mesh import ROOM_DEPTHS, Supply
@@ -24,7 +24,7 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
     has_slot = free_slots > 0
     room = np.maximum(np.minimum(free_slots, DEEPEST), roster.busy_until[top] < now)
     live, able = roster.live[top], roster.able()
-    unsure = roster.unsure[top] | (roster.moving[top] & live)
+    moving = roster.moving[top] & live & ~roster.unsure[top]
 
     def count(need: Need) -> Supply:
         deadlines = roster.benching.deadlines(need)
@@ -35,14 +35,18 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
         matches = roster.matches(need)
         matching_able, matching_live = roster.unbenched(matches & able, need), matches & live
         workers_by_room = np.bincount(room[matching_able], minlength=DEEPEST + 1)
-        reconnecting = sum(workers for kind, workers in leases.reconnecting.items() if meets(kind, need))
+        absent = {
+            cause: sum(workers for kind, workers in kinds.items() if meets(kind, need))
+            for cause, kinds in leases.absent.items()
+        }
         return Supply(
             live=int(np.count_nonzero(matching_live)),
             able=int(np.count_nonzero(matching_able)),
             free=int(np.count_nonzero(matching_able & has_slot)),
-            unsure=int(np.count_nonzero(matches & unsure)) + reconnecting,
+            unsure=int(np.count_nonzero(matches & moving)) + absent[Cause.OWN],
             room=tuple((workers_by_room @ _SEATS_BY_FREE_SLOTS).tolist()),
             given=int(roster.given[top] @ matching_live),
+            excused=int(np.count_nonzero(matches & roster.unsure[top])) + absent[Cause.EXCUSED],
         )
 
     supplies: Supplies = {}
@@ -60,5 +64,6 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
 def _versions(roster: Roster, leases: Leases, handler: str) -> list[str | None]:
     """The commonest among the workers here, and then those of workers that are reconnecting."""
     here = roster.versions[handler].most_common() if handler in roster.versions else []
-    away = [version for kind in leases.reconnecting for name, version in kind.handlers if name == handler]
+    absent = (kind for kinds in leases.absent.values() for kind in kinds)
+    away = [version for kind in absent for name, version in kind.handlers if name == handler]
     return list(dict.fromkeys([version for version, _ in here] + away))[: limits.VERSIONS]

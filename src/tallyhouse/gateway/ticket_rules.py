@@ -20,7 +20,7 @@ class Ticket(NamedTuple):
     job: int
     origin: int
     seat: int
-    shard: int
+    shard: int  # and, above wire.mesh.SHARD_BITS, its attempt
     mac: bytes = b""
 
 

@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from tallyhouse.errors import Unauthorized
 from tallyhouse.model.seal import SERIAL_BITS
+from tallyhouse.wire.columns import Column
 
 
 class Tickets:
@@ -35,8 +36,10 @@ class Tickets:
             raise Unauthorized("this worker's identity was not given by this cluster")
         return int.from_bytes(identity[:8])
 
-    def seed(self, connection: int, worker: int) -> None:
-        self.seeds[connection] = self.encrypt(worker.to_bytes(16))
+    def seed(self, connections: Column, workers: Column) -> None:
+        blocks = np.zeros((len(workers), 2), ">u8")
+        blocks[:, 1] = workers
+        self.seeds[connections] = np.frombuffer(self.encrypt(blocks.tobytes()), self.seeds.dtype)
 
     def _sign(self, worker: bytes) -> bytes:
         return worker + hmac.digest(self._secret, b"worker" + worker, "sha256")[:16]

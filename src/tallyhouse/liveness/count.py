@@ -16,10 +16,10 @@ import numpy as np
 from msgspec import Struct
 
 from tallyhouse.liveness.detector import CAP_S, PROMPT_S
+from tallyhouse.timers import GATEWAY_SILENT_S, RECONNECT_S
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.mesh import BENCHED, CENSUS_S, LiveWorkers
-from tallyhouse.wire.worker import GATEWAY_SILENT_S, RECONNECT_S
 
 UNHEARD_S = 1.75  # no worker is counted longer after its last frame, which leaves 0.25 s of the promised two
 FRESH_S = UNHEARD_S - CAP_S  # the age up to which all of a census counts,

@@ -10,8 +10,8 @@ import math
 import numpy as np
 
 from tallyhouse.liveness import _detector
+from tallyhouse.timers import BEAT_S
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.worker import BEAT_S
 
 CAP_S = 1.0  # no silence is forgiven past this, which leaves the live count its two seconds
 PROMPT_S = 0.35  # a worker heard this lately has missed no beat

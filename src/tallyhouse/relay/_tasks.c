@@ -8,6 +8,7 @@
 #define KEY_BYTES 12               /* a ticket's job, round and seat */
 #define ENTRY_BYTES 160            /* what Python spends on a kept task, besides its blob */
 #define FRAME_BLOB_BYTES (2 << 20) /* a ROWS frame ends with the blob that takes it past this */
+#define BULKY_WAIT_MS 10000         /* in the HELD for a bulky result, whose deadline is not kept */
 #define LONGEST_MS (1ull << 40)
 
 typedef struct {
@@ -74,6 +75,40 @@ static void end_rows(Buffer *frames, Buffer *rows, Buffer *blobs) {
     rows->size = blobs->size = 0;
 }
 
+static void add_row(Buffer *frames, Buffer *rows, Buffer *blobs, Sent one, const char *blob, size_t blob_bytes) {
+    append(rows, &one, sizeof one);
+    if (blob_bytes) append(blobs, blob, blob_bytes);
+    if (rows->size == FRAME_ROWS * sizeof(Sent) || blobs->size > FRAME_BLOB_BYTES) end_rows(frames, rows, blobs);
+}
+
+static PyObject *inventory(PyObject *module, PyObject *args) {
+    PyObject *all_tasks;
+    double now;
+    if (!PyArg_ParseTuple(args, "O!d", &PyList_Type, &all_tasks, &now)) return NULL;
+    BUFFER(frames); BUFFER(rows); BUFFER(blobs);
+    OWNED bulky = PyList_New(0);
+    if (!bulky) return NULL;
+    uint64_t now_ms = now * 1000;
+    for (Py_ssize_t number = 0; number < PyList_GET_SIZE(all_tasks); number++) {
+        PyObject *tasks = tasks_of(all_tasks, number), *entry;
+        if (!tasks) return NULL;
+        for (Py_ssize_t place = 0; PyDict_Next(tasks, &place, NULL, &entry);) {
+            REQUIRE(PyBytes_Check(entry) && (size_t)PyBytes_GET_SIZE(entry) >= sizeof(Row));
+            Sent one = {*(Row *)PyBytes_AS_STRING(entry), number};
+            size_t blob_bytes = PyBytes_GET_SIZE(entry) - sizeof(Row);
+            if (one.row.kind == KIND_HELD) one.row.word = one.row.word > now_ms ? one.row.word - now_ms : 0;
+            if (blob_bytes > BULKY_BYTES) {
+                OWNED item = Py_BuildValue("IOO", one.sender, entry, Py_False);
+                if (!item || PyList_Append(bulky, item)) return NULL;
+                one.row.kind = KIND_HELD, one.row.word = BULKY_WAIT_MS, blob_bytes = 0;
+            }
+            add_row(&frames, &rows, &blobs, one, PyBytes_AS_STRING(entry) + sizeof(Row), blob_bytes);
+        }
+    }
+    end_rows(&frames, &rows, &blobs);
+    return Py_BuildValue("y#O", BYTES(frames), bulky);
+}
+
 static PyObject *take_rows(PyObject *module, PyObject *args) {
     BORROWED(sent); BORROWED(workers);
     PyObject *all_blobs, *all_tasks;
@@ -104,10 +139,7 @@ static PyObject *take_rows(PyObject *module, PyObject *args) {
         if (kept.kind == KIND_HELD) kept.word = Py_MIN(kept.word, LONGEST_MS) + (uint64_t)(now * 1000);
         if (kept.kind == KIND_RELEASED ? forget(tasks, worker, &kept, 1) : keep(tasks, worker, kept, blob, blob_bytes))
             return NULL;
-        if (!worker->welcomed) continue;
-        append(&rows, &one, sizeof one);
-        if (blob_bytes) append(&blobs, blob, blob_bytes);
-        if (rows.size == FRAME_ROWS * sizeof(Sent) || blobs.size > FRAME_BLOB_BYTES) end_rows(&frames, &rows, &blobs);
+        if (worker->welcomed) add_row(&frames, &rows, &blobs, one, blob, blob_bytes);
     }
     end_rows(&frames, &rows, &blobs);
     return Py_BuildValue("y#O", BYTES(frames), bulky);
@@ -204,16 +236,17 @@ static PyObject *collect(PyObject *module, PyObject *args) {
 }
 
 static PyObject *describe(PyObject *module, PyObject *args) {
-    BORROWED(workers); BORROWED(done); BORROWED(draining); BORROWED(ready); BORROWED(live); BORROWED(heard);
-    BORROWED(states);
+    BORROWED(workers); BORROWED(done); BORROWED(received); BORROWED(draining); BORROWED(ready); BORROWED(live);
+    BORROWED(heard); BORROWED(states);
     Py_ssize_t top;
     double now;
-    if (!PyArg_ParseTuple(args, "ny*y*y*y*y*y*w*d", &top, &workers, &done, &draining, &ready, &live, &heard, &states, &now))
+    if (!PyArg_ParseTuple(args, "ny*y*y*y*y*y*y*w*d", &top, &workers, &done, &received, &draining, &ready, &live, &heard,
+                          &states, &now))
         return NULL;
     size_t most = COUNT(workers, Worker);
     REQUIRE((size_t)top <= most && COUNT(done, uint16_t) == most && COUNT(heard, double) == most);
     REQUIRE((size_t)draining.len == most && ready.len == draining.len && live.len == draining.len);
-    REQUIRE(COUNT(states, WorkerState) == most);
+    REQUIRE(COUNT(states, WorkerState) == most && received.len == done.len);
     int changed = 0;
     long long kept_bytes = 0;
     for (Py_ssize_t number = 0; number < top; number++) {
@@ -222,6 +255,7 @@ static PyObject *describe(PyObject *module, PyObject *args) {
         if (worker->welcomed) {
             double silence = (now - AT(heard, double, number)) * SILENCE_UNITS_PER_S;
             state.done = AT(done, uint16_t, number) - worker->done_at_join;
+            state.received = AT(received, uint16_t, number) - worker->done_at_join;
             state.silence = silence > 0 ? Py_MIN(silence, UINT8_MAX) : 0;
             state.flags = WELCOMED | (AT(ready, uint8_t, number) ? READY : 0) | (AT(live, uint8_t, number) ? LIVE : 0) |
                           (AT(draining, uint8_t, number) ? DRAINING : 0);
@@ -234,6 +268,7 @@ static PyObject *describe(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef functions[] = {
+    {"inventory", inventory, METH_VARARGS, NULL},
     {"take_rows", take_rows, METH_VARARGS, NULL},
     {"take_answers", take_answers, METH_VARARGS, NULL},
     {"take_offers", take_offers, METH_VARARGS, NULL},

@@ -12,6 +12,9 @@ Kept = list[dict[bytes, bytes]]
 
 BOX_BYTES: int
 
+def inventory(tasks: Kept, now: float, /) -> tuple[bytes, list[tuple[int, bytes, bool]]]:
+    """All that is kept, as `take_rows` returns it. A bulky result has a HELD among the frames."""
+
 def take_rows(
     sent: bytes, blobs: list[bytes], workers: Column, tasks: Kept, now: float, /
 ) -> tuple[bytes, list[tuple[int, bytes, bool]]]:
@@ -52,6 +55,7 @@ def describe(
     top: int,
     workers: Column,
     done: Column,
+    received: Column,
     draining: Column,
     ready: Column,
     live: Column,
@@ -60,4 +64,4 @@ def describe(
     now: float,
     /,
 ) -> tuple[bool, int]:
-    """Rewrites each WORKER_STATE. Returns whether more than silences changed, and the bytes kept in all."""
+    """Rewrites each WORKER_STATE. Returns whether a flag or `done` changed, and the bytes kept in all."""

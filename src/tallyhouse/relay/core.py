@@ -143,7 +143,7 @@ class Relay:
             raise errors.ProtocolError("a pulse's times are out of range")
         # The pulse that was held up least gives the largest offset.
         link.offset = max(clock - now, link.offset - DRIFT * (now - link.pulsed))
-        link.pulsed, link.echo = now, clock
+        link.pulsed = now
         if link is self.links.active:
             self._gather_s = gather_s
             self.workers.bulky.taken_bytes = taken_bytes if link is self._carrier else 0
@@ -153,7 +153,7 @@ class Relay:
         workers, active = self.workers, self.links.active
         if active is not self._carrier:
             self._carrier, self._tick = active, math.nan
-            workers.relink()
+            workers.relink(active is not None, now)
         workers.is_linked = active is not None and now < active.heard + active.within + STALL_S
         if active:
             self._linked = now
@@ -176,7 +176,8 @@ class Relay:
         if active:
             active.outbox += upward
             within = self._report_within()
-            if current and (upward or changed or now - active.reported > within - LOOK_S / 2):
+            is_due = now - active.reported > min(within, active.promised_s) - LOOK_S / 2
+            if current and (upward or changed or is_due):
                 self._send_state(active, states, within, now)
         if standby and standby.node and now - standby.reported > EMPTY_REPORT_S:
             self._send_state(standby, b"", EMPTY_REPORT_S, now)
@@ -193,9 +194,9 @@ class Relay:
     def _send_state(self, link: Link, states: bytes, within: float, now: float) -> None:
         if link.offset == -math.inf:
             return
-        link.reported = now
+        link.reported, link.promised_s = now, within
         stamp = self.workers.current_at + link.offset
-        head = wire.STATE_HEAD.pack(stamp, link.echo, within, within == BUSY_REPORT_S)
+        head = wire.STATE_HEAD.pack(stamp, within, within == BUSY_REPORT_S)
         link.outbox.append(frame(wire.STATE, head + states, len(states) // wire.WORKER_STATE.size))
 
     def _plan(self, now: float) -> None:

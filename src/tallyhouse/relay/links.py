@@ -16,10 +16,11 @@ from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.timers import CONNECT_S, GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.relay import IDLE_PULSE_S, LINK, PING, LinkHello
-from tallyhouse.wire.worker import GATEWAY_SILENT_S, Welcome
-from tallyhouse.worker.dialer import CONNECT_S, Dial, Dialer, Moved, NoWelcome
+from tallyhouse.wire.worker import Welcome
+from tallyhouse.worker.dialer import Dial, Dialer, Moved, NoWelcome
 
 LEAST_PATIENCE_S = 0.08  # past the promised time, before a switch
 MOST_PATIENCE_S = 0.64  # which still moves the workers before they leave the live count
@@ -39,8 +40,8 @@ class Link:
     within: float = IDLE_PULSE_S  # of that, the gateway has promised another frame
     offset: float = -math.inf  # the gateway's clock less ours, and less the time that its frames take
     pulsed: float = 0.0  # when that was last worked out
-    echo: float = 0.0  # the gateway's clock in that pulse
-    reported: float = -math.inf  # when it was last sent a STATE
+    reported: float = -math.inf  # when it was last sent a STATE,
+    promised_s: float = 0.0  # and how soon that said the next would come
 
 
 class Links:

@@ -1,18 +1,18 @@
 """A relay's own workers: who they are, whether they live, and the tasks that they have in hand.
 
-A worker is *greeted* once it has had its first WELCOME, and *welcomed* while the gateway on the active link
-knows it. Only a welcomed worker's rows go up, and only it gets tasks.
+A worker is *greeted* once it has had its first WELCOME, and *welcomed* while it is greeted and the relay has
+an active link. Only a welcomed worker's rows go up, and only it gets tasks.
 
 Invariant: for each worker, `_tasks` holds exactly what the worker itself would send on a new connection,
 which is a HELD for each running task and each result that has no outcome. So when the link changes, the relay
-joins and resends on the worker's behalf, and the worker's connection and count carry on untouched.
+joins and sends that inventory on the worker's behalf, and the worker's connection and counts carry on.
 """
 
 import itertools
 import math
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.msgpack import Decoder, encode
@@ -23,7 +23,7 @@ from tallyhouse.gateway import _intake
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.relay import _tasks
 from tallyhouse.relay.bulky import Bulky
-from tallyhouse.values import BLOB
+from tallyhouse.timers import GATEWAY_BEAT_S
 from tallyhouse.wire import relay as link
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.columns import Column, true_at
@@ -32,12 +32,11 @@ from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.streams import Streams
 
-DUE_S = wire.GATEWAY_BEAT_S - 0.15  # after its last frame, a worker gets another at the relay's next look
+DUE_S = GATEWAY_BEAT_S - 0.15  # after its last frame, a worker gets another at the relay's next look
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
 STALL_S = 0.25  # a gap in the relay's own looking
 CROWD_LEAST = 3  # no network lies between a relay and its workers, so a few silences confirm each other
-BULKY_WAIT_MS = 10_000
 PARTIAL_BYTES = 64 * limits.MIB  # of all workers' frames that are cut short
 
 WORKER = np.dtype(
@@ -53,6 +52,7 @@ WORKER = np.dtype(
     align=True,
 )
 
+_HURRY = frame(wire.HURRY)
 _hello = Decoder(wire.Hello)
 _welcome = Decoder(wire.Welcome)
 _values = Decoder(tuple[bytes, list[bytes]]).decode
@@ -80,6 +80,7 @@ class Workers:
         self._ready = np.zeros(size, bool)  # it has answered its first welcome
         self._unready: set[int] = set()  # greeted, and has not
         self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
+        self._received = np.zeros(size, "u2")
         self._everyone = np.ones(size, bool)
         self._boxes = np.zeros(size * _tasks.BOX_BYTES, "u1")
         self._states = bytearray(size * link.WORKER_STATE.size)
@@ -150,9 +151,8 @@ class Workers:
     def describe(self, backlogged: Sequence[int], now: float) -> tuple[bool, bytes]:
         """Each worker's WORKER_STATE, and before that whether a gateway would act on a change in them."""
         top, heard = self.numbers.top, self._detector.heard
-        changed, self.kept_bytes = _tasks.describe(
-            top, self._rows, self._done, self._draining, self._ready, self.live, heard, self._states, now
-        )
+        columns = self._rows, self._done, self._received, self._draining, self._ready, self.live, heard
+        changed, self.kept_bytes = _tasks.describe(top, *columns, self._states, now)
         if self.kept_bytes > limits.RELAY_KEPT_BYTES:
             largest = int(self._rows["kept_bytes"].argmax())
             self.reject(largest, Overloaded("the relay holds too many results that await outcomes"))
@@ -183,8 +183,10 @@ class Workers:
             self.counters["rejected"] += 1
             self._dismiss(number, told)
             return
-        if kind == wire.WELCOME and not self._welcomed[number]:
-            told += self._seat(number, decode(_welcome, told[HEADER.size :]), now)
+        if kind == wire.WELCOME and self._greeted[number]:
+            told += _HURRY  # one may have gone to the last link
+        elif kind == wire.WELCOME:
+            self._greet(number, decode(_welcome, told[HEADER.size :]), now)
         self.writes.append(Spans.of([(number, told)]))
 
     def flush(self, prompt: bool, now: float) -> None:
@@ -195,12 +197,13 @@ class Workers:
         if table:
             self.writes.append(Spans(table, data))
 
-    def relink(self) -> None:
+    def relink(self, has_link: bool, now: float) -> None:
         """The active link has changed. Whatever was meant for the last one is in `_tasks` too."""
         self.upward, self.bulky = [], Bulky()
-        self._welcomed[:] = False
-        for number in self.hellos:
-            self._join(number)
+        self._welcomed[:] = self._greeted & has_link
+        if has_link:
+            self._join(list(self.hellos))
+            self._send_rows(*_tasks.inventory(self._tasks, now))
 
     def upkeep(self, now: float) -> None:
         top = self.numbers.top
@@ -211,7 +214,7 @@ class Workers:
 
     def _take(self, reads: Spans, between_frames: Column, now: float) -> tuple[bytes, Spans]:
         """Take whole frames in bulk. Returns the numbers that were heard, and the bytes that are left."""
-        columns = self._done, self._draining, self._draining  # here, moving is one more way of draining
+        columns = self._done, self._received, self._draining, self._draining  # moving is a way of draining
         heard, sent, blobs, rests, faults = _intake.parse(
             reads.table, reads.data, between_frames, limits.WORKER_FRAME_BYTES, _values, *columns
         )
@@ -219,13 +222,12 @@ class Workers:
             blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
         if sent:
             self.counters["rows"] += len(sent) // link.SENT.size
-            self._send_rows(sent, blobs, now)
+            self._send_rows(*_tasks.take_rows(sent, blobs, self._rows, self._tasks, now))
         for number, fault in faults.items():
             self.reject(number, ProtocolError(fault))
         return heard, Spans(rests, reads.data)
 
-    def _send_rows(self, sent: bytes, blobs: list[bytes], now: float) -> None:
-        frames, bulky = _tasks.take_rows(sent, blobs, self._rows, self._tasks, now)
+    def _send_rows(self, frames: bytes, bulky: list[tuple[int, bytes, bool]]) -> None:
         if frames:
             self.upward.append(frames)
         for result in bulky:
@@ -260,46 +262,27 @@ class Workers:
         if not 0 <= hello.busy <= limits.SLOTS:
             raise ProtocolError(f"busy must be from 0 to {limits.SLOTS:,}")
         self.hellos[number] = hello
-        self._rows["given"][number] = hello.busy
+        self._rows["given"][number] = self._received[number] = hello.busy
         self.counters["joined"] += 1
-        self._join(number)
+        self._join([number])
 
-    def _join(self, number: int) -> None:
-        hello, row, done = self.hellos[number], self._rows[number], int(self._done[number])
-        running = (int(row["given"]) - done) & 0xFFFF
-        hello.busy = running if running <= limits.SLOTS else 0
-        row["done_at_join"] = done
-        serial = self._serials[number] = link.SERIAL.pack(next(self._serial) & 0xFFFFFFFF)
-        self.upward.append(frame(link.JOIN, serial + encode(hello), number))
+    def _join(self, numbers: list[int]) -> None:
+        done = self._rows["done_at_join"][numbers] = self._done[numbers]
+        busy, ready = (self._rows["given"][numbers] - done).tolist(), self._ready[numbers].tolist()
+        for number, running, is_ready in zip(numbers, busy, ready, strict=True):
+            hello = self.hellos[number]
+            hello.busy = running if running <= limits.SLOTS else 0
+            if is_ready:  # its inventory is then all that comes before the next STATE
+                hello.held = 0
+            serial = self._serials[number] = link.SERIAL.pack(next(self._serial) & 0xFFFFFFFF)
+            self.upward.append(frame(link.JOIN, serial + encode(hello), number))
 
-    def _seat(self, number: int, welcome: wire.Welcome, now: float) -> bytes:
-        """The gateway now knows this worker. Returns what else the worker must be told."""
-        self._welcomed[number] = True
-        self._rows["written"][number] = now
-        if self._greeted[number]:
-            self._resend(number, reversed(self._tasks[number].values()), now)
-            return frame(wire.HURRY)  # one may have gone to the last link
+    def _greet(self, number: int, welcome: wire.Welcome, now: float) -> None:
         self._streams.trust(number)
         self.hellos[number].identity = welcome.identity
-        self._greeted[number] = True
+        self._greeted[number] = self._welcomed[number] = True
         self._unready.add(number)
-        self._detector.heard[number] = self.stirred_at = now
-        return b""
-
-    def _resend(self, number: int, kept: Iterable[bytes], now: float) -> None:
-        sent: list[bytes] = []
-        blobs: list[bytes] = []
-        for entry in kept:
-            ticket, kind, word = wire.ROW.unpack_from(entry)
-            if kind == wire.HELD:
-                word = max(0, word - int(now * 1000))
-            elif kind >= BLOB:
-                word = len(blobs)
-                blobs.append(entry[wire.ROW_BYTES :])
-                if len(blobs[-1]) > link.BULKY_BYTES:  # the gateway must know of its seat while it waits
-                    sent.append(link.SENT.pack(ticket, wire.HELD, BULKY_WAIT_MS, number))
-            sent.append(link.SENT.pack(ticket, kind, word, number))
-        self._send_rows(b"".join(sent), blobs, now)
+        self._rows["written"][number] = self._detector.heard[number] = self.stirred_at = now
 
     def _dismiss(self, number: int, last_words: bytes) -> None:
         if number in self._streams:

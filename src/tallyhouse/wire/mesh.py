@@ -20,6 +20,8 @@ RESULT = np.dtype(
         ("connection", "<u2"),
     ]
 )
+SHARD_BITS = 10  # of a ticket's 16 for its shard and, above that, its attempt
+LAST_ATTEMPT = (1 << 16 - SHARD_BITS) - 1
 NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 
 LEAD_BEAT_S = 0.04  # how often a front hears a leader, and a leader with open rounds hears a gateway
@@ -95,7 +97,7 @@ class FillSeats(Struct, array_like=True, gc=False):
     terms: Terms | None = None  # only with a round's first seats in a session, so an input is sent once
     withdraw: bytes = b""  # seats to give back, unless they have found workers
     answered: bytes = b""  # 64-bit ids of workers that have come here since they answered the round
-    void: bytes = b""  # seats that were offered here, and that their workers have handed back elsewhere
+    attempts: list[tuple[int, bytes]] = []  # of the added seats, those past attempt 0, under each number
 
 
 class Sealed(Struct, array_like=True, gc=False):
@@ -125,6 +127,24 @@ class Update(Notice):
     grant: tuple[int, int] | None = None  # bytes of bulky results that the next report may carry: fresh, late
 
 
+class Progress(Struct, array_like=True, gc=False):
+    """How far the offers of one attempt have got: see rounds/leading/attempts.py."""
+
+    attempt: int
+    sent: bytes = b""
+    reached: bytes = b""
+    dropped: bytes = b""
+    handed_back: bytes = b""
+
+
+class Absence(Struct, array_like=True, gc=False):
+    """Seats whose workers lost their way to this gateway together. The leader gives them their grace."""
+
+    since: float
+    is_excused: bool  # by the trouble of a gateway or relay. If not, a worker's own connection closed.
+    seats: bytes
+
+
 class RoundSeats(Struct, array_like=True, gc=False):
     """All that one gateway knows of one round's seats. It replaces what the gateway said of it before."""
 
@@ -132,12 +152,11 @@ class RoundSeats(Struct, array_like=True, gc=False):
     fills: int = 0  # how many of this session's FillSeats for the round it reflects
     waiting: bytes = b""  # for a worker to come free
     running: bytes = b""  # held by a live worker, who may have answered already
-    unsure: bytes = b""  # held by a worker that the gateway cannot judge, such as one that is reconnecting
-    offered: bytes = b""  # given to a worker, who has not given it back
-    returned: bytes = b""  # given back by a worker that could not take it, as it has another in the round
     withdrawn: bytes = b""  # given back to the leader without having found a worker
     seated: int = 0  # the workers in `Supply.able` that have had a seat in the round
     zones: dict[str, bytes] = {}  # the seats of each zone's workers
+    progress: list[Progress] = []
+    absences: list[Absence] = []
 
 
 class Supply(Struct, array_like=True, frozen=True, gc=False):
@@ -146,11 +165,12 @@ class Supply(Struct, array_like=True, frozen=True, gc=False):
     live: int = 0
     able: int = 0  # the live ones that could take a seat once free: not draining, and not benched
     free: int = 0  # the able ones that have a free slot
-    unsure: int = 0  # workers that are between two connections, or cannot be judged
+    unsure: int = 0  # workers that are between two connections
     # For each of ROOM_DEPTHS, the seats that so many new rounds could have at once. A worker that is full of
     # tasks past their deadlines counts as having one slot, since no round should wait to start for those.
     room: tuple[int, ...] = (0,) * len(ROOM_DEPTHS)
     given: int = 0  # tasks that the live ones have had, from any shard
+    excused: int = 0  # workers that are absent through the trouble of this gateway or of a relay
     # For each deadline that some are benched for missing, the shortest first: the supply up to that deadline.
     by_deadline: "tuple[tuple[float, Supply], ...]" = ()
 
@@ -170,6 +190,8 @@ class Report(Notice):
     known_at: float
     open_for: float | None  # seconds for which it has taken workers without a break; None while it does not
     caught_up_at: float = math.inf  # when no task or fresh result last had to wait in it; likewise
+    joining_since: float = math.inf  # when the first connection came whose inventory is still awaited
+    excused_since: float = -math.inf  # when the last of the workers in `Supply.excused` left
     applied: int = 0  # the serial of the last update that it has applied
     out_of_step: bool = False  # it missed an update, and needs a new session
     results: bytes = b""

@@ -11,8 +11,8 @@ enum { WELCOMED = 1, READY = 2, LIVE = 4, DRAINING = 8 };
 #define BULKY_BYTES 2048
 #define LINK_OFFERS 64 /* in one OFFERS frame */
 
-typedef struct PACKED { double stamp, echo; float within; uint32_t busy; } StateHead;
-typedef struct PACKED { uint16_t done; uint8_t silence, flags; } WorkerState;
+typedef struct PACKED { double stamp; float within; uint32_t busy; } StateHead;
+typedef struct PACKED { uint16_t done, received; uint8_t silence, flags; } WorkerState;
 typedef struct PACKED { uint32_t size, due_ms; } OfferHead;
 typedef struct PACKED { uint16_t number, offer; Ticket ticket; } LinkTask;
 typedef struct PACKED { uint16_t number; Outcome outcome; } Answer;

@@ -4,6 +4,9 @@ A link uses the workers' port and frame header. The relay numbers its workers fr
 again once it has sent LEAVE. A gateway says nothing to a number between LEAVE and the next WELCOME, and a
 serial tells that WELCOME from one meant for the number's last owner.
 
+A gateway takes a link's frames strictly in order. So a relay that switches sends its workers' JOINs, their
+inventories and a STATE in one write, and waits for no answer.
+
 Nothing on a link is sent for one worker, except when it joins, leaves or is told something rare. Each side's
 regular frame (STATE, PULSE) promises when the next will come, so silence is judged against that promise
 and a link with no work can be nearly quiet.
@@ -13,7 +16,7 @@ import struct
 
 from msgspec import Struct
 
-RELAY_PROTOCOL = 1
+RELAY_PROTOCOL = 2
 
 # From a relay.
 LINK = 32  # LinkHello. It is answered as a worker's HELLO is, and MOVE and REJECT mean the same too.
@@ -29,11 +32,11 @@ ANSWERS = 50  # ANSWER rows
 PULSE = 51  # PULSE_BODY. It ends each write.
 
 SERIAL = struct.Struct("<I")
-# When the verdicts were current, on the gateway's clock as the relay counts it on from pulses; that clock in
-# the last PULSE, which shows what has arrived; the seconds to the next STATE at most; whether it has work.
-STATE_HEAD = struct.Struct("<ddfI")
-# The count in the worker's last frame, from its JOIN; its silence in SILENCE_UNIT_S; flags.
-WORKER_STATE = struct.Struct("<HBB")
+# When the verdicts were current, on the gateway's clock as the relay counts it on from pulses; the seconds to
+# the next STATE at most; whether it has work.
+STATE_HEAD = struct.Struct("<dfI")
+# The worker's counts of tasks done and received, as from its JOIN; its silence in SILENCE_UNIT_S; flags.
+WORKER_STATE = struct.Struct("<HHBB")
 SENT = struct.Struct("<22sHQI")  # a worker's row (ticket, kind and word), then its number
 NUMBER = struct.Struct("<I")  # the same alone
 OFFER_HEAD = struct.Struct("<II")  # the bytes of the encoded Offer; the milliseconds to its round's deadline

@@ -6,6 +6,7 @@ backlog, and is encrypted only as the socket takes it, so that an input for many
 
 import asyncio
 import contextlib
+import math
 import resource
 import select
 import socket
@@ -17,6 +18,7 @@ from collections.abc import Callable, Sequence
 from time import monotonic
 
 from tallyhouse import limits
+from tallyhouse.timers import MOST_PATIENCE_S
 from tallyhouse.wire import _bulk
 from tallyhouse.wire.encryption import Encryption, Handshake
 from tallyhouse.wire.numbers import Numbers
@@ -92,7 +94,7 @@ class Sockets:
         self._backlogs: dict[int, Backlog] = {}
         self._encryption = Encryption(numbers.limit) if tls() else None
         self._write_budget = WRITE_BUDGET_BYTES
-        self._polled = 0.0
+        self._polled = self._emptied = 0.0  # the second is when no connection last waited to be accepted
         self._backlog_bytes = 0
         self._modes = bytearray(numbers.limit)
         self._descriptors = array("i", [0]) * numbers.limit
@@ -105,6 +107,12 @@ class Sockets:
     def backlogged(self) -> list[int]:
         """The connections that have unsent bytes."""
         return list(self._backlogs)
+
+    def queued_since(self, now: float) -> float:
+        """When the first connection came that still waits to be accepted, or for its handshake."""
+        shaking = (each.began for each in self._shaking.values() if each.began > now - MOST_PATIENCE_S)
+        unaccepted = max(self._emptied, now - QUEUED_S) if self._emptied < self._polled else math.inf
+        return min(unaccepted, next(shaking, math.inf))
 
     def watch(self, action: Callable[[], object] | None) -> None:
         """Have the running loop call it once, when there is something to poll.
@@ -239,6 +247,8 @@ class Sockets:
         least_s, most_s = HANDSHAKE_BUDGET_S
         ends = monotonic() + min(max(least_s, (now - self._polled) / 2), most_s)
         self._polled = now
+        if LISTENER not in ready:
+            self._emptied = now
         for connection in sorted(ready, key=lambda connection: connection not in self._shaking):
             if connection not in self._shaking:
                 self._accept(now, ends)
@@ -262,6 +272,7 @@ class Sockets:
                     sock.close()
                     continue
             except OSError:
+                self._emptied = now
                 return
             if not (connection := self._numbers.take()):
                 sock.close()

@@ -2,6 +2,9 @@
 
 In each frame from a worker, the header's count is the number of tasks that it has finished or dropped on
 this connection, modulo 65,536. The gateway takes the worker's free slots from that.
+
+Two facts keep seats exact. A worker that reconnects begins with its **inventory**: a HELD row for each task
+that has no outcome. And each of its writes **acknowledges** the tasks that have reached it.
 """
 
 import struct
@@ -10,7 +13,7 @@ from msgspec import Struct
 
 # From a worker.
 HELLO = 1  # Hello. Nothing else may be sent before WELCOME, and some frame must follow WELCOME at once.
-BEAT = 2  # empty; also sent by the gateway
+BEAT = 2  # RECEIVED, or empty. The gateway sends it too, empty.
 NUMBERS = 3  # rows of kind FLOAT, INT, HELD or RELEASED
 VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR or ABSTAINED, with one blob each
 DRAIN = 5  # offer me nothing more. Empty if I am leaving for good, and MOVING if I will connect elsewhere.
@@ -23,18 +26,15 @@ MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: 
 HURRY = 21  # empty: a round is slower than usual, so the tasks that you have now get no lull
 
 MOVING = b"\x01"
+RECEIVED = struct.Struct("<H")  # `Hello.busy` and the tasks that have come since, modulo 65,536
 
-BEAT_S = 0.25  # a worker sends some frame at least this often
-GATEWAY_BEAT_S = 0.9  # and a gateway this often
-GATEWAY_SILENT_S = 1.5  # after which a worker tries another node
-RECONNECT_S = 0.75  # in which a worker whose connection has closed may be on its way to another node
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
 
 # Row kinds beyond the values' FLOAT, INT and BLOB.
 ERROR = 4  # the blob is UTF-8 text
 ABSTAINED = 5  # the blob is UTF-8 text
-HELD = 6  # after a reconnect: I still work on this seat. The word is the milliseconds to its deadline.
+HELD = 6  # after a reconnect: I still have this seat. The word is the milliseconds to its deadline.
 RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
 
 # A row is the task's ticket, unchanged, with a kind and a value after it.
@@ -52,6 +52,7 @@ class Hello(Struct, kw_only=True):
     zone: str = ""
     slots: int = 32
     busy: int = 0  # tasks still running from an earlier connection
+    held: int = 0  # the HELD and RELEASED rows of its inventory, which will follow the Welcome
     identity: bytes = b""  # from the first Welcome, so that a worker that reconnects stays the same worker
     keys: bool = False  # asks for each round's key in its offers
 

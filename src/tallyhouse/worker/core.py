@@ -17,12 +17,12 @@ from math import inf
 
 import msgspec
 
-from tallyhouse import errors, limits
+from tallyhouse import errors, limits, timers
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, decode, frame
 from tallyhouse.worker import results
-from tallyhouse.worker.dialer import RELAY, Moved, NoWelcome
+from tallyhouse.worker.dialer import RELAY, Lost, Moved, NoWelcome
 from tallyhouse.worker.results import NO_WORD, Result, pack_row
 from tallyhouse.worker.task import Task
 
@@ -34,7 +34,8 @@ FEW_TASKS = 4  # an idle worker with fewer than this, unanswered ones included, 
 SHARED_OFFERS_BYTES = 16 << 10
 
 _CANCELLED = int(Code.CANCELLED)
-_PLAIN_BEAT = frame(wire.BEAT)[:6]
+_beat = struct.Struct(HEADER.format + wire.RECEIVED.format[1:])
+_PLAIN_BEAT = _beat.pack(wire.RECEIVED.size, wire.BEAT, 0, 0)[:6]
 _offers = msgspec.msgpack.Decoder(list[wire.Offer])
 _welcome = msgspec.msgpack.Decoder(wire.Welcome)
 _reject = msgspec.msgpack.Decoder(wire.Reject)
@@ -50,7 +51,7 @@ def _shared_offers(encoded: bytes) -> list[wire.Offer]:
 
 def is_plain_beat(data: bytes) -> bool:
     """Whether what `flush` returned is a heartbeat and nothing more."""
-    return data[:6] == _PLAIN_BEAT
+    return len(data) == _beat.size and data[:6] == _PLAIN_BEAT
 
 
 class WorkerCore:
@@ -58,8 +59,8 @@ class WorkerCore:
 
     __slots__ = (
         "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at", "_on_welcome",
-        "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "running",
-        "tasks", "wake_at", "welcome",
+        "_received", "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried",
+        "lingering", "running", "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -80,6 +81,7 @@ class WorkerCore:
         self.wake_at = self._give_up_at = self._move_at = inf
         self._splitter = Splitter(limits.LINK_FRAME_BYTES)
         self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
+        self._received = 0  # see wire.RECEIVED
         self._controls: list[bytes] = []  # HELD and RELEASED rows
         self._fresh: list[Task] = []
         self._late: deque[Task] = deque()
@@ -88,12 +90,13 @@ class WorkerCore:
         """The first bytes of a new connection, which must be welcomed by `give_up_at`."""
         self._reset()
         self.wake_at = self._give_up_at = give_up_at
-        self.hello.busy = min(self.running + self.lingering, limits.SLOTS)
+        self.hello.busy = self._received = min(self.running + self.lingering, limits.SLOTS)
+        self.hello.held = len(self.tasks)  # any that ends before the Welcome is RELEASED
         return frame(wire.HELLO, msgspec.msgpack.encode(self.hello))
 
     def disconnect(self) -> errors.TallyhouseError:
         """Forget the connection, and say why it ended. Tasks run on, and results wait for the next."""
-        why = self.hangup or errors.Unavailable("the connection was lost")
+        why = self.hangup or Lost("the connection was lost")
         self._reset()
         return why
 
@@ -112,7 +115,7 @@ class WorkerCore:
         except errors.TallyhouseError as error:
             self.hangup = error
         if self.welcome is not None:
-            self._give_up_at = now + wire.GATEWAY_SILENT_S
+            self._give_up_at = now + timers.GATEWAY_SILENT_S
         return started, ended
 
     def finish(self, task: Task, result: Result, now: float) -> None:
@@ -156,7 +159,7 @@ class WorkerCore:
         if now > self.wake_at + STALL_S:
             self._give_up_at = max(self._give_up_at, now + STALL_S)
         elif now >= self._give_up_at:
-            self.hangup = errors.Unavailable("the node went silent") if self.welcome else NoWelcome()
+            self.hangup = Lost("the node went silent") if self.welcome else NoWelcome()
         if now >= self._move_at:
             self.hangup = Moved([RELAY])
         self.first_sent = []
@@ -165,11 +168,11 @@ class WorkerCore:
             return b""
         self._told = self._done
         done = self._done & 0xFFFF
+        data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)
         if self._fresh or self._late or self._controls:
-            data = self._result_frames(done)
-        else:
-            data = HEADER.pack(0, wire.BEAT, done)
-        wake_at = now + (LATE_GAP_S if self._late else wire.BEAT_S)
+            numbers, values = self._result_frames(done)
+            data = numbers + data + values  # a task that is declined must not first pass for one that is held
+        wake_at = now + (LATE_GAP_S if self._late else timers.BEAT_S)
         self.wake_at = wake_at if wake_at < self._give_up_at else self._give_up_at
         if self._move_at < inf:
             self.wake_at = min(self.wake_at, self._move_at)
@@ -222,6 +225,7 @@ class WorkerCore:
         if len(offers) != count or self.welcome is None:
             raise errors.ProtocolError("tasks came before the Welcome, or do not match their tickets")
         tasks = self.tasks
+        self._received += count
         room = 0 if self.draining else wire.UNANSWERED_ROWS
         at = 0
         for offer in offers:
@@ -294,23 +298,20 @@ class WorkerCore:
         self._on_welcome(welcome)
 
     def _resume(self, now: float) -> None:
-        """Tell a new gateway of every seat held and every result unanswered."""
+        """The inventory goes first, since a result may take long to follow."""
         if self.tasks:
             self.hurried = now  # a HURRY may have gone to the last connection
         for task in self.tasks.values():
             left_ms = max(0, int((task.deadline - now) * 1000))
-            if not task.row:
-                self._controls.append(pack_row(task.ticket, wire.HELD, left_ms.to_bytes(8, "little")))
-            elif left_ms:
-                self._fresh.append(task)
-            else:
-                self._late.append(task)
+            self._controls.append(pack_row(task.ticket, wire.HELD, left_ms.to_bytes(8, "little")))
+            if task.row:
+                (self._fresh if left_ms else self._late).append(task)
 
     def _hurry(self, now: float) -> None:
         if self.welcome is not None and now < self.wake_at:
             self.wake_at = now
 
-    def _result_frames(self, done: int) -> bytes:
+    def _result_frames(self, done: int) -> tuple[bytes, bytes]:
         """Fresh results, then one load of late ones, so that a backlog never stands in the way."""
         going, self._fresh = self._fresh, []
         rows, self._controls = self._controls, []
@@ -327,5 +328,5 @@ class WorkerCore:
             if not task.sent:
                 task.sent = True
                 self.first_sent.append(task)
-        data = results.numbers_frames(rows, done) if rows else b""
-        return data + results.values_frames(blobs, done) if blobs else data
+        numbers = results.numbers_frames(rows, done) if rows else b""
+        return numbers, results.values_frames(blobs, done) if blobs else b""

@@ -2,6 +2,9 @@
 
 A worker that has a relay dials it first, and dials the nodes while it fails. It then probes the relay now
 and then on a second connection, so that it gives up a working node only for a relay that is serving.
+
+The nodes are tried in a random order that is then kept, so a frozen one costs its patience once in each pass.
+timers.py has the budget that the whole way back must fit.
 """
 
 from collections.abc import Mapping
@@ -14,14 +17,17 @@ from msgspec.structs import replace
 from tallyhouse.config.addresses import relay_endpoint
 from tallyhouse.errors import Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.view import WORKER_PORT, endpoint
+from tallyhouse.timers import (
+    FIRST_PATIENCE_S,
+    FIRST_PAUSE_S,
+    MOST_BAD_NODES,
+    MOST_PATIENCE_S,
+    MOST_PAUSE_S,
+    RELAY_PATIENCE_S,
+)
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import BEAT, Welcome
 
-CONNECT_S = 1.0  # for TCP alone: a new attempt beats the kernel's ever slower retries
-FIRST_PATIENCE_S = 1.0  # for TLS and the Welcome. A frozen node accepts TCP and then says nothing...
-MOST_PATIENCE_S = 8.0  # ...but so does a crowded one, and leaving its queue wastes a handshake
-FIRST_PAUSE_S = 0.3
-MOST_PAUSE_S = 1.0
 MOVE_PAUSE_S = 0.02
 FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or take a half...
 MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it passes a probe and then gives no Welcome
@@ -36,6 +42,10 @@ class Moved(Unavailable):
     def __init__(self, nodes: list[str]) -> None:
         super().__init__("the node sent this worker elsewhere")
         self.nodes = nodes
+
+
+class Lost(Unavailable):
+    """The connection broke or went silent, and no reason was given."""
 
 
 class NoWelcome(Unavailable):
@@ -57,8 +67,8 @@ class Dialer:
     """`dial` is the attempt to make, or the one in use."""
 
     __slots__ = (
-        "_failures", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at", "_relay_pause_s",
-        "_returning", "_tried", "avoid", "dial", "probe_at", "profile", "relay",
+        "_failures", "_is_welcomed", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at",
+        "_relay_pause_s", "_returning", "_tried", "avoid", "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
 
     dial: Dial
@@ -76,11 +86,13 @@ class Dialer:
         self._relay_at = now  # from then the relay is worth another try
         self._relay_pause_s = FIRST_RELAY_PAUSE_S
         self._returning = False  # the relay has passed a probe, and given no Welcome since
+        self._is_welcomed = False  # on the attempt in use
+        self._tried: list[str] = []  # the nodes that have failed, in the order in which they last did
         self._forgive()
-        self._plan([], now)
+        self.dial = self.relay or self._plan([], now)
 
     def welcomed(self, welcome: Welcome) -> None:
-        self._nodes = welcome.nodes
+        self._nodes, self._is_welcomed = welcome.nodes, True
         self._forgive()
         if self.dial.node == RELAY:
             self._relay_pause_s, self._returning = FIRST_RELAY_PAUSE_S, False
@@ -102,28 +114,52 @@ class Dialer:
         One refusal is not enough, since another cluster's node may have taken over an old address.
         """
         self.probe_at = inf
-        if self.dial.node == RELAY:
-            return self._leave_relay(why, now)
-        self._tried.add(self.dial.node)
-        if not isinstance(why, Unavailable | Overloaded):
-            self._refusers.add(self.dial.node)
-            if 2 * len(self._refusers) > len({**self._nodes, **self.profile}):
-                raise why
-        if isinstance(why, NoWelcome):
-            self._patience_s = min(2 * self._patience_s, MOST_PATIENCE_S)
-        self._failures += 1
+        was_welcomed, self._is_welcomed = self._is_welcomed, False
+        if self.dial.node != RELAY:
+            self._blame_node(why)
+        elif was_welcomed and isinstance(why, Lost):  # one more try spares the nodes a machine's handshakes
+            self._patience_s /= self._bad_nodes
+            return self._dial_relay(now)
+        else:
+            self._leave_relay(now)
+        if self.relay and (now >= self._relay_at or (isinstance(why, Moved) and RELAY in why.nodes)):
+            return self._dial_relay(now)
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
-        pause_s = min(FIRST_PAUSE_S * self._failures, MOST_PAUSE_S)
-        return self._plan([], now + self._random.uniform(0, pause_s))
+        pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * max(1, self._failures), MOST_PAUSE_S))
+        return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
 
-    def _leave_relay(self, why: TallyhouseError, now: float) -> Dial:
+    @property
+    def _addresses(self) -> dict[str, str]:
+        return {**self._nodes, **self.profile}
+
+    @property
+    def _bad_nodes(self) -> int:
+        """How many may be frozen while the cluster serves."""
+        return min(MOST_BAD_NODES, max(1, (len(self._addresses) - 1) // 2))
+
+    def _blame_node(self, why: TallyhouseError) -> None:
+        node, count = self.dial.node, len(self._addresses)
+        self._tried = [*(name for name in self._tried if name != node and name in self._addresses), node]
+        if not isinstance(why, Unavailable | Overloaded):
+            self._refusers.add(node)
+            if 2 * len(self._refusers) > count:
+                raise why
+        self._failures += 1
+        if isinstance(why, NoWelcome) and self._failures >= count:
+            self._patience_s = MOST_PATIENCE_S / self._bad_nodes
+
+    def _leave_relay(self, now: float) -> None:
         """A relay's refusal is never final. If the cluster meant it, the nodes will say the same."""
         if self._returning:
             self._relay_pause_s, self._returning = min(2 * self._relay_pause_s, MOST_RELAY_PAUSE_S), False
         self._rest_relay(now)
-        pause_s = MOVE_PAUSE_S if isinstance(why, Moved) else FIRST_PAUSE_S
-        return self._plan([], now + self._random.uniform(0, pause_s))
+
+    def _dial_relay(self, now: float) -> Dial:
+        assert self.relay
+        patience_s = FIRST_PATIENCE_S if self._returning else RELAY_PATIENCE_S
+        self.dial = replace(self.relay, at=now, patience_s=patience_s)
+        return self.dial
 
     def _rest_relay(self, now: float) -> None:
         self._relay_at = now + self._relay_pause_s * self._random.uniform(0.5, 1.5)
@@ -131,19 +167,13 @@ class Dialer:
     def _forgive(self) -> None:
         self._failures = 0
         self._patience_s = FIRST_PATIENCE_S
-        self._tried: set[str] = set()
         self._refusers: set[str] = set()
 
     def _plan(self, wanted: list[str], at: float) -> Dial:
-        """Any node at random, which spreads a fleet evenly, but each one once before any is tried again."""
-        if self.relay and (RELAY in wanted or at >= self._relay_at):
-            self.dial = replace(self.relay, at=at)
-            return self.dial
-        nodes = {**self._nodes, **self.profile}
+        """A node that has never failed, at random, which spreads a fleet evenly. Then the longest untried."""
+        nodes = self._addresses
         usual = nodes.keys() - {self.avoid} or set(nodes)
-        if self._tried.issuperset(usual):
-            self._tried = {self.dial.node} if len(usual) > 1 else set()
-        names = [name for name in wanted if name in nodes] or sorted(usual - self._tried)
-        node = self._random.choice(names)
+        names = [name for name in wanted if name in nodes] or sorted(usual.difference(self._tried))
+        node = self._random.choice(names) if names else next(name for name in self._tried if name in usual)
         self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s)
         return self.dial

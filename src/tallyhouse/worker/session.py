@@ -12,9 +12,10 @@ from time import monotonic
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
+from tallyhouse.timers import CONNECT_S
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
+from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import log, private
 from tallyhouse.worker.slots import Runners, Slots

@@ -3,7 +3,8 @@
 import asyncio
 
 from tallyhouse.relay.server import RelayServer
-from tallyhouse.worker.dialer import CONNECT_S, Moved
+from tallyhouse.timers import CONNECT_S
+from tallyhouse.worker.dialer import Moved
 from tests.sim.system.node import Machine
 
 PORT = 7

@@ -147,6 +147,9 @@ class Sockets:
         self._open, self._waiting, self._watcher = {}, [], None
         here().network.listen(here(), listener.port, self._accept, lambda action, *more: action(*more))
 
+    def queued_since(self, now):
+        return math.inf  # each poll opens every connection that waits
+
     def poll(self, now):
         reads = []
         for slot, socket in list(self._open.items()):

@@ -6,11 +6,12 @@ from functools import partial
 
 from tallyhouse import values
 from tallyhouse.model.outcome import FIRST_CODE, Code
+from tallyhouse.timers import CONNECT_S
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, Moved
+from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, Moved
 from tallyhouse.worker.session import PROBE_POLL_S
 from tallyhouse.worker.task import Task
 from tests.sim.system.node import Machine

@@ -8,9 +8,10 @@ from time import monotonic
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.site import Site
+from tallyhouse.timers import CONNECT_S
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import CONNECT_S, PROBE, RELAY, Dialer, NoWelcome
+from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, NoWelcome
 
 PROBE_POLL_S = 0.05
 

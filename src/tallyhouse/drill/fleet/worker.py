@@ -112,7 +112,7 @@ class Worker(Link):
                 self._held_up += sent
         if self._resends and data and self._working:
             data += self._resend(HEADER.unpack_from(data)[2], now)
-        if data and not (now < self._muted_until and len(data) == HEADER.size and is_plain_beat(data)):
+        if data and not (now < self._muted_until and is_plain_beat(data)):
             self.write(data, now)
         if core.draining and not core.tasks:
             self.loop.at(now, self._leave)

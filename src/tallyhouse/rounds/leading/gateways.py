@@ -4,8 +4,11 @@ import math
 import random
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from tallyhouse import limits
 from tallyhouse.model.job import Need
+from tallyhouse.timers import grace_s
 from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Supply, Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
@@ -41,6 +44,9 @@ class Session:
     is_prompt: bool = True
     has_told_all: bool = False  # of the seats that it had when the session began
     opened_at: float | None = None  # since when it has been taking workers
+    joining_since: float = math.inf  # these two are as last reported
+    excused_since: float = -math.inf
+    excused_for_s: float = math.inf  # how much of their grace its excused workers have had
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
@@ -57,7 +63,7 @@ class Session:
 
     @property
     def has_workers(self) -> bool:
-        return any(supply.live or supply.unsure for supply in self.supply.values())
+        return any(supply.live or supply.unsure or supply.excused for supply in self.supply.values())
 
     @property
     def extra_patience_s(self) -> float:
@@ -80,6 +86,7 @@ class Session:
         self.known_at = max(self.known_at, min(clock, report.known_at))
         self.caught_up_at = max(self.caught_up_at, min(clock, report.caught_up_at))
         self.distance_s = min(self.distance_s, clock - self.caught_up_at)
+        self.joining_since, self.excused_since = report.joining_since, report.excused_since
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
         self.fresh_bytes, self.late_bytes = report.wanted_bytes
@@ -109,6 +116,8 @@ class Session:
     def offers(self, need: Need) -> Supply:
         """The workers of a gateway that is closing are on their way to others."""
         supply = self.supply.get(need.untimed, NO_SUPPLY).within(need.deadline)
+        if supply.excused and self.excused_for_s < grace_s(need.deadline):
+            supply = replace(supply, unsure=supply.unsure + supply.excused)
         return (
             supply if self.opened_at is not None else Supply(supply.live, unsure=supply.able + supply.unsure)
         )

@@ -13,8 +13,11 @@ A seat takes the first label that fits:
     waiting     it needs a worker, and a live one with no seat in the round could take it
     unknown     it needs a worker, and one that could take it may be on its way back
     failed      it was offered again after failing, and nobody owes it now
-    silent      a worker had it
+    silent      a worker had it, or may have had it and no other could take it
     unoffered   no worker had it, and none could
+
+A seat **needs a worker** unless one is known to have taken its current attempt (see attempts.py). So a task
+that the coordinator lost on its way is dealt again, and nobody guesses whether it arrived.
 
 Running, waiting and unknown seats are owed, and so are in the quorum's base. A seat is silent or unoffered
 only when none of the coordinator's own trouble could explain why nobody owes it.
@@ -29,11 +32,12 @@ class Evidence(NamedTuple):
     seats: Bitmap  # all of the round's
     fresh: Bitmap = 0
     failed: Bitmap = 0  # by any of its workers
-    retried: Bitmap = 0  # dealt again after a worker may have had it
+    retried: Bitmap = 0  # dealt again after a worker had it
     running: Bitmap = 0
     doubted: Bitmap = 0  # its worker, or the gateway that it was dealt to, cannot be judged
     queued: Bitmap = 0  # dealt to a gateway, which has not said that it found a worker
-    offered: Bitmap = 0
+    offered: Bitmap = 0  # a worker may have had it
+    taken: Bitmap = 0  # a worker had it, in its current attempt
     spent: Bitmap = 0  # has had all of its attempts
     candidates: int = 0  # live, matching, unbenched workers with no seat in the round
     absentees: int = 0  # at most so many more such workers may be reconnecting
@@ -63,7 +67,7 @@ def label(evidence: Evidence) -> Labels:
     rest &= ~running
 
     # A seat that is out of attempts, though no worker is known to have had it, was lost by the coordinator.
-    vacant = rest & ~(evidence.offered | evidence.failed | evidence.queued)
+    vacant = rest & ~(evidence.taken | evidence.queued)
     unknown = rest & evidence.doubted | vacant & evidence.spent
     rest &= ~unknown
 

@@ -31,9 +31,9 @@ from tallyhouse.rounds.leading.verdicts import Routes, decide
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Command, Entry, Open
 from tallyhouse.rounds.replicated.machine import Answer, Machine
 from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.timers import RECONNECT_S
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Update, job_of
-from tallyhouse.wire.worker import RECONNECT_S
 
 RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 IDLE_UPDATE_S = 2.0

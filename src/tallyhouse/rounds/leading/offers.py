@@ -3,7 +3,7 @@
 Seats go first to gateways with idle workers, and then to any that has a worker with no seat in the round.
 A seat is dealt once, and then costs nothing while it waits. It is dealt again only if:
 
-- its gateway was lost, or gave it back because another gateway has an idle worker;
+- its gateway gave it back because another has an idle worker, or no worker is known to have taken it;
 - it failed, and the quorum's slack cannot cover the round's failures. In a job with no period, a round
   that carries no late work is its input's only chance, so there a silent seat counts as a failure; or
 - it failed or its worker went silent, and the floor needs it.
@@ -30,6 +30,7 @@ from tallyhouse.wire.mesh import FillSeats, Terms, job_of
 
 FLOOR_MARGIN = 1.03
 WITHDRAW_S = 0.05  # in which no idle worker is the reason for more than one seat to be withdrawn
+PASS_OVER_S = 0.2  # for which a gateway that gave seats back is dealt only as many as it is sure to fill
 
 Orders = list[tuple[Session, FillSeats]]
 
@@ -59,8 +60,8 @@ class Offers:
 
     def labels(self, open_round: OpenRound, doubtful: int = 0) -> Labels:
         """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
-        evidence = open_round.seats.evidence(self._sessions.outlook, 0, 0)
-        if evidence.queued or evidence.seats & ~evidence.offered:
+        evidence = open_round.seats.evidence(self._sessions.outlook)
+        if evidence.queued or evidence.seats & ~(evidence.taken | evidence.running | evidence.fresh):
             candidates, absentees = self._unseated(open_round)
             doubtful += sum(share.strangers for share in open_round.seats.shares.values())
             doubtful = min(doubtful, candidates)
@@ -95,7 +96,7 @@ class Offers:
             return 0
         if round_.due - clock < min(hold_s(self._machine.jobs[job_of(round_.key)]), spec.deadline / 4):
             return 0
-        may_retry = ~(seats.spent | seats.failed_for_good)
+        may_retry = ~(seats.attempts.spent | seats.failed_for_good)
         tries = bitmaps.lowest(labels.failed & may_retry, max(past_slack, for_floor))
         wanted = max(past_slack, for_floor) if lost else for_floor
         return tries | bitmaps.lowest(labels.silent & may_retry, wanted - tries.bit_count())
@@ -132,6 +133,7 @@ class Offers:
                     session.count_input(size)
                 session.promised[need] = session.promised.get(need, 0) + count
                 order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
+                order.attempts = list(table.attempts.later_attempts(part))
                 orders.append((session, order))
         return orders
 
@@ -152,7 +154,7 @@ class Offers:
                 count = seats.bit_count()
                 spare, idle = spare - count, idle - count
                 self._withdrawn[need] = self._withdrawn.get(need, 0) + count
-                table.withdraw(session.number, seats)
+                table.withdraw(session.number, seats, clock)
                 session.next_update.fills.append(
                     FillSeats(open_round.round.key, withdraw=bitmaps.pack(seats))
                 )
@@ -163,8 +165,8 @@ class Offers:
         if self._sessions.outlook.expects_workers(spec.deadline):
             return Workers(candidates, spec.fanout)
         unsure = self._fleet.total(need.at(ANY_VERSION) if need.version == UNDECIDED else need).unsure
-        seated = open_round.seats.awaited.bit_count() if unsure else 0
-        return Workers(candidates, unsure - seated)
+        seated = open_round.seats.awaited(self._sessions.outlook).bit_count() if unsure else 0
+        return Workers(candidates, max(0, unsure - seated))
 
     def _candidates(self, open_round: OpenRound, session: Session) -> int:
         share = open_round.seats.shares.get(session.number, _NO_SHARE)
@@ -176,11 +178,13 @@ class Offers:
         return max(0, self._candidates(open_round, session) - share.queued.bit_count())
 
     def _idle(self, open_round: OpenRound, session: Session) -> int:
-        """Where a round's seats have had to wait, the idle workers are those that already have one."""
+        """Where a round's seats have just had to wait, the idle workers may already have one."""
         share = open_round.seats.shares.get(session.number, _NO_SHARE)
-        if share.waiting or share.withdrawn:
+        if share.waiting:
             return 0
         idle = session.idle_workers(open_round.need)
+        if share.withdrawn and self._sessions.judged_at < share.withdrawn_at + PASS_OVER_S:
+            idle = max(0, idle - share.seated)
         return idle if share is _NO_SHARE else min(self._spare(open_round, session), idle)
 
     def _awaits_window(self, open_round: OpenRound, able: list[Session]) -> bool:

@@ -11,16 +11,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from tallyhouse.model.job import Need
-from tallyhouse.model.outcome import FIRST_CODE
+from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.rounds.leading.gateways import Session
-from tallyhouse.rounds.leading.outlook import HORIZON_SLACK_S, loss_grace_s, pause_grace_s
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
 from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import FillSeats, Report, RoundSeats
-from tallyhouse.wire.worker import RECONNECT_S
+from tallyhouse.wire.mesh import Report, RoundSeats
 
 LOOKS = 1000  # for one entry, besides those at rounds whose timers have run out
 
@@ -68,13 +66,13 @@ class OpenRounds:
 
     def add(self, round_: Round) -> OpenRound:
         spec = round_.spec
-        seats = SeatTable(spec.fanout, spec.attempts)
+        seats = SeatTable(spec.fanout, spec.attempts, spec.deadline)
         open_round = self.by_key[round_.key] = OpenRound(round_, seats, spec.need.at(round_.version))
         return open_round
 
     def inherit(self, round_: Round, results: _sheet.RoundResults, clock: float) -> OpenRound:
         open_round = self.add(round_)
-        open_round.seats.inherit(round_.seat_log, results, clock + loss_grace_s(round_.spec.deadline))
+        open_round.seats.inherit(round_.seat_log, results, clock)
         self.touch([round_.key])
         return open_round
 
@@ -108,36 +106,21 @@ class OpenRounds:
             self._changed.pop(key, None)
         return [self.by_key[key] for key in keys]
 
-    def hear(
-        self, session: int, reports: list[RoundSeats], is_steady: bool, clock: float
-    ) -> list[tuple[int, FillSeats]]:
-        """A gateway that is not steady has just stalled or closed, and its workers left for that reason.
-
-        Returns orders for other gateways, by session.
-        """
-        orders = []
+    def hear(self, session: int, reports: list[RoundSeats], clock: float) -> None:
         for report in reports:
             if open_round := self.by_key.get(report.key):
-                deadline, doubt_until = open_round.round.spec.deadline, clock - HORIZON_SLACK_S
-                if not is_steady:  # their leases have given them part of the grace
-                    doubt_until = clock + max(0.0, loss_grace_s(deadline) - RECONNECT_S)
-                news = open_round.seats.hear(session, report, doubt_until)
-                open_round.seats.doubt(news.suspected, doubt_until + pause_grace_s(deadline))
-                open_round.seats.doubt(news.returned, clock + loss_grace_s(deadline))  # it may have arrived
-                for other, seats in open_round.seats.void_offers():
-                    orders.append((other, FillSeats(report.key, void=bitmaps.pack(seats))))
-                if news.has_offers:
+                news = open_round.seats.hear(session, report, clock)
+                if news.is_for_log:
                     self._unlogged[report.key] = None
                 open_round.note_losses(news.lost)
                 frees_admission = news.confirms_deal and open_round.round.spec.every is None
                 needs_workers = news.of_queue or open_round.lacks or open_round.seats.retried
                 if frees_admission or needs_workers or (news.lost and open_round.is_near):
                     self._changed[report.key] = None
-        return orders
 
     def lose(self, session: int, lost_at: float) -> None:
         for key, open_round in self.by_key.items():
-            if open_round.seats.lose(session, lost_at + loss_grace_s(open_round.round.spec.deadline)):
+            if open_round.seats.lose(session, lost_at):
                 self._changed[key] = None
 
     def settle(self, runs: bytes, reports: Iterable[tuple[tuple[Session, Report], bytes]]) -> None:
@@ -146,13 +129,15 @@ class OpenRounds:
         for key, outcome, packed in _sheet.seats_by_outcome(runs, self.by_key):
             open_round, seats = self.by_key[key], bitmaps.unpack(packed)
             table = open_round.seats
+            if unsettled := table.unplaced(seats):
+                unplaced[key], self._unlogged[key] = unplaced.get(key, 0) | unsettled, None
             table.settle(outcome, seats)
+            if outcome == Code.SECOND_SEAT:
+                self._changed[key] = self._unlogged[key] = None
             if outcome >= FIRST_CODE:
                 open_round.note_losses(seats)
             if open_round.is_near:
                 self._changed[key] = None
-            if seats := table.unplaced(seats):
-                unplaced[key], self._unlogged[key] = unplaced.get(key, 0) | seats, None
         for (session, report), outcomes in reports if unplaced else ():
             for key, seat, outcome, zone in answers_zones(unplaced, session, report, outcomes):
                 self.by_key[key].seats.place(seat, outcome, zone)

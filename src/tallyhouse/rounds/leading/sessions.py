@@ -12,10 +12,10 @@ from collections.abc import Iterable, Iterator
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.gateways import Name, Session
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
-from tallyhouse.rounds.leading.outlook import LAG_S, OUTAGE_GRACE_S, Outlook
+from tallyhouse.rounds.leading.outlook import LAG_S, Outlook
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S
 from tallyhouse.wire.mesh import IDLE_BEAT_S, IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
-from tallyhouse.wire.worker import GATEWAY_SILENT_S
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to report the seats of open rounds,
 TAKEOVER_STEP_S = 0.01  # then, at a time, for those that are only slow,
@@ -30,7 +30,6 @@ PROMPT_S = 0.1  # a gateway that has been silent for longer is dealt seats only 
 # A gateway that has lately lagged by more than both of these is dealt fewer seats, and none at twice as much.
 TRUSTED_LAG_S = 0.12
 TRUSTED_TIMES = 2  # the median gateway's lag
-STEADY_S = 2.0  # for which a gateway must have been taking workers, for their leaving to be their own doing
 FOUNDING_S = 0.5  # gateways of a new cluster that open this close together are not returning from an outage
 
 
@@ -42,7 +41,7 @@ class Sessions:
     ) -> None:
         self.needs: list[Need] = []  # what gateways report their supply for
         self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
-        self.outlook = Outlook(-math.inf, taking_over=True)  # as of the last `judge`
+        self.outlook = Outlook(-math.inf, -math.inf, taking_over=True)  # as of the last `judge`
         self.lag_s = 0.0  # by which most gateways are behind, as of then too
         self._term, self._rounds, self._surroundings = term, rounds, surroundings
         self._named: dict[Name, Session] = {}
@@ -54,6 +53,10 @@ class Sessions:
 
     def __iter__(self) -> Iterator[Session]:
         return (session for session in self._named.values() if not session.lost)
+
+    @property
+    def judged_at(self) -> float:
+        return self._looked
 
     def __len__(self) -> int:
         return len(self._named)
@@ -75,6 +78,7 @@ class Sessions:
                 session.was_lost = old.lost or (old.was_lost and not old.has_told_all)
             if old and not old.lost:
                 session.heard, session.known_at = old.heard, old.known_at
+                session.joining_since = old.joining_since
                 self._end(old, clock)
             self._named[name] = session
         self._named = dict(sorted(self._named.items()))
@@ -102,11 +106,7 @@ class Sessions:
         session.is_stale = -math.inf < report.known_at < clock - LAG_S
         if report.open_for is None and session.has_workers:
             self._lost_at = clock
-        is_steady = report.open_for is not None and report.open_for >= STEADY_S
-        if orders := self._rounds.hear(session.number, report.rounds, is_steady, clock):
-            numbered = {each.number: each for each in self}
-            for number, order in orders:
-                numbered[number].next_update.fills.append(order)
+        self._rounds.hear(session.number, report.rounds, clock)
         return True
 
     def expects_gateways(self, start: float, clock: float) -> bool:
@@ -142,13 +142,17 @@ class Sessions:
         if self.takeover_ends is not None:
             self._take_over(self.takeover_ends + stalled, clock)
         horizon = min((session.known_at for session in self), default=-math.inf)
+        greeted = min([horizon, read_until, *(session.joining_since for session in self)])
+        for session in self:
+            session.excused_for_s = greeted - session.excused_since
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
+            greeted=greeted,
             lagging={
                 session.number for session in self if session.is_stale or session.known_at < clock - LAG_S
             },
             lost_at=self._lost_at,
-            outage=horizon < self._outage_ends() or any(s.was_lost and not s.has_told_all for s in self),
+            outage=greeted < self._outage_ends() or any(s.was_lost and not s.has_told_all for s in self),
             taking_over=self.takeover_ends is not None,
         )
 
@@ -188,7 +192,7 @@ class Sessions:
         since = times[most] if len(times) > most else max(times[-1], self._lost_at)
         if self._founded_at == math.inf and len(times) > most:
             self._founded_at = since + FOUNDING_S
-        return since + OUTAGE_GRACE_S if since > self._founded_at else -math.inf
+        return since + LONGEST_GRACE_S if since > self._founded_at else -math.inf
 
     def _may_hold_up(self, due: float, clock: float) -> bool:
         return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)

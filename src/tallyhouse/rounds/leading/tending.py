@@ -120,7 +120,7 @@ class Tending:
         if round_.key in self._sealing:
             return self._go_on_sealing(open_round, entry, tended)
         is_in_time = clock < round_.due
-        if open_round.need.version == UNDECIDED and is_in_time:
+        if open_round.need.version == UNDECIDED:
             offers.decide_version(open_round)
         labels = offers.labels(open_round)
         self._fleet.setbacks.note(round_, labels, clock)
@@ -230,7 +230,7 @@ class Tending:
             self._waiting[key] = need, labels.waiting.bit_count() - blocked, blocked
         seats = open_round.seats
         is_on_its_way = clock < open_round.round.started and not labels.waiting & ~seats.queued
-        doubt_matters = labels.unknown and (open_round.is_near or seats.never_offered(labels.unknown))
+        doubt_matters = labels.unknown and (open_round.is_near or labels.unknown & ~seats.attempts.taken)
         if (labels.waiting and not is_on_its_way) or doubt_matters or seats.blocked:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
         elif labels.waiting:

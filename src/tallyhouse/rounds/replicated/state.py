@@ -106,13 +106,19 @@ class Job(Struct, array_like=True):
 class SeatLog(Struct, array_like=True):
     """What a new leader must know of an open round's seats, even if their gateways are lost with the old one.
 
-    Seats are wire.bitmaps.
+    Seats are wire.bitmaps. leading/attempts.py says what the sets mean.
     """
 
     zones: dict[str, bytes] = {}  # the seats that have been offered, by their workers' zones
-    retries: list[bytes] = []  # item n has the seats that were dealt again more than n times
-    unsent: bytes = b""  # seats that no worker can have had since their last attempt was counted
+    retries: list[bytes] = []  # item n has the seats that have used up more than n attempts
+    unsent: bytes = b""
     version: str | None = UNDECIDED
+    numbers: list[bytes] = []  # item n has the seats whose current attempt's number is over n
+    outdated: bytes = b""  # seats in `zones` that have not been sent in their current attempt
+    redealt: bytes = b""
+    reached: bytes = b""
+    dropped: bytes = b""
+    handed_back: bytes = b""
 
 
 class Round(Struct, array_like=True):

@@ -1,0 +1,249 @@
+"""One round's seats at a gateway: which wait for a worker, and which workers hold the others.
+
+A **hold** is a worker's id, its lease, a seat, the attempt, and the task's number on its connection.
+No hold says whether its worker lives or has the task. Both are read from the lease whenever the round is
+described, so a description is always the whole truth as this gateway knows it.
+
+- A worker that has had a seat keeps its hold until the round is forgotten, and so is never given another.
+  When it lets the seat go, or its connection closes, the hold only loses its lease.
+- A hold whose connection closed before the task was acknowledged loses its worker too. If the task did
+  arrive, the worker says so when it connects again.
+- A lease and a seat make at most one hold, however often the worker names it.
+"""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from tallyhouse.gateway import _holds
+from tallyhouse.gateway.leases import KEPT_S, NO_LEASE, Cause, Closing, Leases, connections_of
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.model.fairness import Rank
+from tallyhouse.model.job import Need
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
+from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.mesh import Absence, FillSeats, Progress, RoundSeats, Terms
+
+EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
+EXPIRY_SHARE = 0.02  # and by this share of the time until then
+NO_SEAT = -1  # in the hold of a worker that answered through another gateway
+NO_WORKER = 0
+SEAT_BITS = 16
+
+
+class Holds(NamedTuple):
+    """Columns of 64-bit numbers."""
+
+    workers: Column
+    leases: Column
+    seats: Column
+    attempts: Column
+    tasks: Column
+
+    def take(self, rows: Column | slice) -> "Holds":
+        return Holds(*(column[rows] for column in self))
+
+
+_NO_HOLDS = Holds(*np.zeros((len(Holds._fields), 0), "i8"))
+
+
+@dataclass(slots=True)
+class _Offers:
+    """Of one attempt. These sets only grow: see rounds/leading/attempts.py."""
+
+    sent: Bitmap = 0
+    reached: Bitmap = 0
+    dropped: Bitmap = 0
+    handed_back: Bitmap = 0
+
+
+Absences = dict[tuple[float, bool], Bitmap]  # by the first two fields of an Absence, on our clock
+
+
+@dataclass(slots=True, eq=False)
+class Assignment:
+    shard: int
+    key: int
+    changed: "dict[int, Assignment]"  # its shard's rounds that are due a report
+    terms: Terms | None = None
+    need: Need | None = None  # from its terms, which are dropped at its seal
+    zero: float = 0.0  # when the shard's clock began, on ours
+    forget_at: float = 0.0  # unless it is known to be open
+    due: float = math.inf  # on our clock
+    expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
+    may_close_at: float = -math.inf  # going by its job's last rounds
+    offered_at: float = -math.inf  # when a worker was last given a seat
+    fills: int = 0
+    rank: Rank | None = None  # while the dispatcher has it
+    is_queued: bool = False  # some seats found no free worker
+    waiting: Bitmap = 0
+    withdrawn: Bitmap = 0
+    zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
+    blamed: dict[int, int] = field(default_factory=dict)  # for `Benching.strike_failures`
+    offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
+    loose: list[int] = field(default_factory=list)  # connections of workers whose holds have no live lease
+    holds: Holds = _NO_HOLDS
+    _later_attempts: dict[int, Bitmap] = field(default_factory=dict)  # the dealt seats past attempt 0
+    _offers: dict[int, _Offers] = field(default_factory=dict)  # by attempt
+    _absences: Absences = field(default_factory=dict)  # of leases that have closed
+
+    def note_change(self) -> None:
+        self.changed[self.key] = self
+
+    def note_deadline(self, start: float, due: float) -> None:
+        self.due = due
+        self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
+
+    def fill(self, order: FillSeats) -> None:
+        self.fills += 1
+        added, withdrawn = unpack(order.add), unpack(order.withdraw) & self.waiting
+        self.waiting = self.waiting & ~withdrawn | added
+        self.withdrawn = (self.withdrawn | withdrawn) & ~added
+        for attempt, seats in order.attempts:
+            self._later_attempts[attempt] = self._later_attempts.get(attempt, 0) | unpack(seats)
+        if order.answered:
+            self._add_answerers(np.frombuffer(order.answered, "<i8"))
+
+    def attempts_of(self, seats: Column) -> Column:
+        """The attempt under which each of these seats was last dealt here."""
+        attempts = np.zeros(len(seats), "i8")
+        for attempt in sorted(self._later_attempts):
+            attempts[bitmaps.contains(self._later_attempts[attempt], seats)] = attempt
+        return attempts
+
+    def add(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
+        """`zones` has the number of each worker's zone."""
+        for zone, packed in _holds.group(holds.seats, zones):
+            seats, name = unpack(packed), zone_names[zone]
+            for other, held in self.zones.items() if len(self.holds.seats) else ():
+                self.zones[other] = held & ~seats
+            self.zones[name] = self.zones.get(name, 0) | seats
+        for attempt, packed in _holds.group(holds.seats, holds.attempts):
+            self._offers_of(attempt).sent |= (seats := unpack(packed))
+            self.waiting &= ~seats
+        self._append(holds)
+
+    def adopt(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
+        """As `add`, for holds that it may have already."""
+        if len(self.holds.leases):
+            is_new = ~among(_names(holds), np.sort(_names(self.holds)))
+            holds, zones = holds.take(is_new), zones[is_new]
+        self.add(holds, zones, zone_names)
+
+    def end_hold(self, worker: int, seat: int) -> None:
+        """The worker no longer owes the seat, and will be given no other."""
+        is_theirs = (self.holds.workers == worker) & (self.holds.seats == seat)
+        if is_theirs.any():
+            self.holds.leases[is_theirs] = NO_LEASE
+        else:
+            self._add_answerers(np.array([worker]))
+        self.note_change()
+
+    def release(self, worker: int, seat: int, attempt: int, is_leaving: bool) -> None:
+        """A worker that is not leaving gives a seat up only because it has another."""
+        self.end_hold(worker, seat)
+        if is_leaving:
+            self._offers_of(attempt).reached |= 1 << seat
+        else:
+            self._offers_of(attempt).handed_back |= 1 << seat
+
+    def holders(self, seats: Bitmap, leases: Leases) -> tuple[Column, Column]:
+        """The open connections that hold any of these seats, and the seat of each."""
+        holds = self.holds
+        rows = true_at(bitmaps.contains(seats, holds.seats))
+        rows = rows[leases.is_open(holds.leases.take(rows))]
+        return connections_of(holds.leases[rows]), holds.seats[rows]
+
+    def describe(self, roster: Roster, leases: Leases, zero: float, now: float) -> RoundSeats:
+        """`zero` is when the shard's clock began, on ours."""
+        standings = leases.live, leases.of_connection, roster.unsure, roster.given, roster.received
+        running, reached, rows = _holds.sort_out(*self.holds[1:], *standings)
+        if reached:
+            self._offers_of(0).reached |= unpack(reached)
+        self.loose = []
+        absences = self._read_leases(rows, roster, leases, now) if rows else {}
+        if self._absences:
+            self._absences = {when: seats for when, seats in self._absences.items() if when[0] > now - KEPT_S}
+        able = roster.unbenched(leases.able, self.need)
+        return RoundSeats(
+            key=self.key,
+            fills=self.fills,
+            waiting=pack(self.waiting),
+            running=running,
+            withdrawn=pack(self.withdrawn),
+            seated=_holds.count_able(self.holds.leases, self.loose, leases.live, able),
+            zones={zone: pack(seats) for zone, seats in self.zones.items() if seats},
+            progress=[
+                Progress(
+                    attempt, pack(each.sent), pack(each.reached), pack(each.dropped), pack(each.handed_back)
+                )
+                for attempt, each in self._offers.items()
+            ],
+            absences=[
+                Absence(since - zero, is_excused, pack(seats))
+                for (since, is_excused), seats in (*absences.items(), *self._absences.items())
+            ],
+        )
+
+    def _read_leases(self, rows: list[int], roster: Roster, leases: Leases, now: float) -> Absences:
+        """For the few holds that `_holds.sort_out` leaves. Returns the seats of workers that are missed."""
+        missed: Absences = {}
+        for row, worker, lease, seat, attempt, task in zip(
+            rows, *(column.take(rows).tolist() for column in self.holds), strict=True
+        ):
+            connection = connections_of(lease)
+            if lease != NO_LEASE and leases.of_connection[connection] == lease:
+                if task <= roster.acknowledged(connection):
+                    self._offers_of(attempt).reached |= 1 << seat
+                if roster.unsure[connection]:
+                    when = float(leases.missed_since[connection]), True
+                    missed[when] = missed.get(when, 0) | 1 << seat
+                continue
+            if lease != NO_LEASE:
+                closing = leases.closings.get(lease) or Closing(Cause.EXCUSED, now, acknowledged=-1)
+                if not self._close_hold(row, seat, attempt, task <= closing.acknowledged, closing):
+                    continue
+            if connection := roster.connection_of.get(worker, 0):  # it still counts as seated
+                self.loose.append(connection)
+        return missed
+
+    def _close_hold(self, row: int, seat: int, attempt: int, has_arrived: bool, closing: Closing) -> bool:
+        """Returns whether the hold keeps its worker."""
+        offers, seats = self._offers_of(attempt), 1 << seat
+        self.holds.leases[row] = NO_LEASE
+        if closing.cause in (Cause.OWN, Cause.EXCUSED):
+            when = closing.since, closing.cause is Cause.EXCUSED
+            self._absences[when] = self._absences.get(when, 0) | seats
+        if has_arrived or closing.cause is Cause.DEATH:
+            offers.reached |= seats
+            return True
+        if closing.cause is Cause.OWN:  # it costs an attempt, as the task may be what ended the worker
+            offers.dropped |= seats
+        self.holds.workers[row] = NO_WORKER
+        return False
+
+    def _add_answerers(self, workers: Column) -> None:
+        """Workers that have answered for seats which this gateway may not have given them."""
+        if unknown := sorted(set(workers.tolist()).difference(self.holds.workers.tolist())):
+            rest = (np.full(len(unknown), value) for value in (NO_LEASE, NO_SEAT, 0, 0))
+            self._append(Holds(np.array(unknown), *rest))
+
+    def _append(self, holds: Holds) -> None:
+        if len(self.holds.seats):
+            holds = Holds(*map(np.concatenate, zip(self.holds, holds, strict=True)))
+        self.holds = holds
+        self.note_change()
+
+    def _offers_of(self, attempt: int) -> _Offers:
+        if attempt not in self._offers:
+            self._offers[attempt] = _Offers()
+        return self._offers[attempt]
+
+
+def _names(holds: Holds) -> Column:
+    """One number for each hold's lease and seat."""
+    names: Column = holds.leases << SEAT_BITS | holds.seats
+    return names

@@ -1,0 +1,56 @@
+"""Workers that have reconnected, and have yet to say all that they hold.
+
+Such a worker is back, though the gateway does not know its seats. So no grace may end meanwhile, and every
+result that it sends names a seat that it holds, as its HELD rows do.
+
+An inventory is whole once the worker has answered its welcome, has sent as many rows as its Hello promised,
+and is not in the middle of a frame.
+"""
+
+import math
+
+import numpy as np
+
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.timers import MOST_PATIENCE_S
+from tallyhouse.wire.columns import Column, true_at
+
+
+class Inventories:
+    def __init__(self, roster: Roster, between_frames: Column) -> None:
+        size = len(roster.worker)
+        self.oldest = math.inf  # when the worker came that has been awaited longest, as of the last review
+        self._roster, self._between_frames = roster, between_frames
+        self._is_awaited = np.zeros(size, bool)
+        self._rows_due = np.zeros(size, "i8")
+        self._came = np.zeros(size)
+
+    def expect(self, connections: Column, came: list[float]) -> None:
+        """For workers that have just joined the roster."""
+        roster = self._roster
+        self._is_awaited[connections], self._came[connections] = roster.has_returned[connections], came
+        self._rows_due[connections] = [roster.hellos[connection].held for connection in connections.tolist()]
+        self.oldest = min(self.oldest, *came)
+
+    def count_rows(self, connections: Column) -> None:
+        """The connection of each HELD or RELEASED row that has come."""
+        if self.oldest < math.inf:
+            np.subtract.at(self._rows_due, connections, 1)
+
+    def brought(self, results: Column) -> Column:
+        """Those of these RESULT rows that are part of an inventory."""
+        if self.oldest == math.inf:
+            return results[:0]
+        brought: Column = results[self._is_awaited.take(results["connection"])]
+        return brought
+
+    def review(self, now: float) -> None:
+        """A worker that falls silent is awaited for as long as it would itself wait for a gateway."""
+        if self.oldest == math.inf:
+            return
+        roster = self._roster
+        awaited = true_at(self._is_awaited[: roster.top])
+        is_whole = roster.ready[awaited] & (self._rows_due[awaited] <= 0) & self._between_frames[awaited]
+        has_left = (roster.worker[awaited] == 0) | (roster.detector.heard[awaited] < now - MOST_PATIENCE_S)
+        self._is_awaited[awaited[is_whole | has_left]] = False
+        self.oldest = float(self._came[awaited[~(is_whole | has_left)]].min(initial=math.inf))

@@ -1,0 +1,140 @@
+"""How far the offers of one round's seats have got. The log keeps all of it.
+
+Each offer of a seat belongs to a numbered **attempt**, which its ticket names. An attempt only moves forward:
+
+    dealt -> sent -> reached -> dropped or handed back
+
+    sent         a gateway wrote the task to a worker
+    reached      the worker acknowledged it, or was found dead or silent after it was sent
+    dropped      the worker's own connection closed before it acknowledged the task
+    handed back  the worker could not take it, as it has had another seat in the round
+
+News of an earlier attempt is ignored, and news of the current one is merged by union. So reports may come in
+any order, any number of times, from any gateway.
+
+An attempt that never reached a worker was lost by the coordinator. Dealing that seat again keeps the number,
+and costs none of the job's `attempts`.
+"""
+
+from collections.abc import Iterator
+
+from tallyhouse.rounds.replicated.state import SeatLog
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
+from tallyhouse.wire.mesh import LAST_ATTEMPT, Progress
+
+
+class Counts:
+    """A small count for each seat. Layer n has the seats whose count is over n."""
+
+    __slots__ = ("layers",)
+
+    def __init__(self, layers: list[Bitmap]) -> None:
+        self.layers = layers
+
+    def add_one(self, seats: Bitmap) -> None:
+        for count, layer in enumerate(self.layers):
+            self.layers[count], seats = layer | seats, layer & seats
+        if seats:
+            self.layers.append(seats)
+
+    def at_least(self, count: int, seats: Bitmap) -> Bitmap:
+        """Those of these seats whose counts are."""
+        if count > len(self.layers):
+            return 0
+        return seats & self.layers[count - 1] if count else seats
+
+    def exactly(self, count: int, seats: Bitmap) -> Bitmap:
+        return self.at_least(count, seats) & ~self.at_least(count + 1, seats)
+
+
+class Attempts:
+    def __init__(self, seats: Bitmap, allowed: int) -> None:
+        self.unsent = seats  # no gateway has the seat, or has had it since it last gave it back untried
+        self.redealt = 0  # more than one worker may have had it
+        self.sent = self.reached = self.dropped = self.handed_back = 0  # in the current attempt
+        self._seats, self._allowed = seats, allowed
+        self._numbers = Counts([])  # of the current attempt
+        self._retries = Counts([])  # the earlier attempts that count
+
+    def restore(self, log: SeatLog) -> None:
+        self._numbers = Counts(list(map(unpack, log.numbers)))
+        self._retries = Counts(list(map(unpack, log.retries)))
+        self.unsent, self.redealt = unpack(log.unsent), unpack(log.redealt) | self.retried
+        self.sent = bitmaps.union(map(unpack, log.zones.values())) & ~unpack(log.outdated)
+        self.reached, self.dropped = unpack(log.reached), unpack(log.dropped)
+        self.handed_back = unpack(log.handed_back)
+
+    def to_log(self, zones: dict[str, Bitmap], version: str | None) -> SeatLog:
+        return SeatLog(
+            zones={zone: pack(seats) for zone, seats in zones.items()},
+            retries=list(map(pack, self._retries.layers)),
+            unsent=pack(self.unsent),
+            version=version,
+            numbers=list(map(pack, self._numbers.layers)),
+            outdated=pack(bitmaps.union(zones.values()) & ~self.sent),
+            redealt=pack(self.redealt),
+            reached=pack(self.reached),
+            dropped=pack(self.dropped),
+            handed_back=pack(self.handed_back),
+        )
+
+    def deal(self, seats: Bitmap) -> None:
+        if ended := seats & self.reached:
+            self._numbers.add_one(ended)
+            self._retries.add_one(ended & ~self.handed_back)
+            self.sent &= ~ended
+            self.reached &= ~ended
+            self.dropped &= ~ended
+            self.handed_back &= ~ended
+        self.redealt |= seats & ~self.unsent
+        self.unsent &= ~seats
+
+    def later_attempts(self, seats: Bitmap) -> Iterator[tuple[int, bytes]]:
+        """Those of these seats that are past their first attempt, under each attempt's number."""
+        for number in range(1, len(self._numbers.layers) + 1):
+            if numbered := self._numbers.exactly(number, seats):
+                yield number, pack(numbered)
+
+    def hear(self, progress: Progress) -> bool:
+        """Returns whether any of it is news."""
+        before = self.sent, self.reached, self.dropped, self.handed_back
+        current = self._numbers.exactly(progress.attempt, self._seats)
+        self.dropped |= current & unpack(progress.dropped)
+        self.handed_back |= current & unpack(progress.handed_back)
+        self.reach(current & unpack(progress.reached) | self.dropped | self.handed_back)
+        self.sent |= current & unpack(progress.sent)
+        return before != (self.sent, self.reached, self.dropped, self.handed_back)
+
+    def reach(self, seats: Bitmap) -> None:
+        self.sent |= seats
+        self.reached |= seats
+
+    def hand_back(self, seats: Bitmap) -> None:
+        self.reach(seats)
+        self.handed_back |= seats
+
+    @property
+    def retried(self) -> Bitmap:
+        return self._retries.at_least(1, self._seats)
+
+    @property
+    def offered(self) -> Bitmap:
+        """A worker that could have answered may have had it."""
+        return self.sent & ~self.handed_back | self.retried
+
+    @property
+    def spent(self) -> Bitmap:
+        """Seats that may not be dealt again. A job with one attempt never risks a second worker."""
+        if self._allowed == 1:
+            return self._seats & ~self.unsent
+        last = self._retries.at_least(self._allowed - 1, self.reached & ~self.handed_back)
+        return last | self._numbers.at_least(LAST_ATTEMPT, self.reached)
+
+    @property
+    def taken(self) -> Bitmap:
+        """Seats that a worker had, so that only evidence about that worker can have ended the attempt.
+
+        A dropped seat is dealt again while it has attempts, since its worker may be alive without it.
+        """
+        return self.reached & ~(self.handed_back | (self.dropped and self.dropped & ~self.spent))

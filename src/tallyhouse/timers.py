@@ -1,0 +1,55 @@
+"""The timers of promise 4: how long a live worker may take to find its way back, and how long its seats wait.
+
+A worker that loses its gateway or relay is given a grace. Every way back must fit inside the longest one, or
+a round could close without a worker that did nothing wrong. The assertions at the end hold that budget.
+"""
+
+# Signs of life.
+BEAT_S = 0.25  # a worker sends some frame at least this often
+GATEWAY_BEAT_S = 0.9  # and its gateway or relay this often
+GATEWAY_SILENT_S = 1.5  # after which the worker leaves
+
+# A worker's way back. Each pause counts from the start of the attempt before it.
+CONNECT_S = 0.45  # for TCP alone: a new attempt beats the kernel's ever slower retries
+RELAY_PATIENCE_S = 0.4  # for a relay's welcome, when nothing shows that the relay is serving
+FIRST_PATIENCE_S = 0.9  # for TLS and a node's welcome. A frozen node accepts TCP and then says nothing,
+MOST_PATIENCE_S = 1.8  # but so does a crowded one, so this grows once every node has failed
+FIRST_PAUSE_S = 0.3  # at most, before the next attempt, so that a crowd's handshakes are spread out
+MOST_PAUSE_S = 0.6
+MOST_BAD_NODES = 2  # of five, that may be frozen while the cluster serves. They share the patience above.
+GREETING_S = 0.2  # for a healthy node to be reached
+
+# How long seats wait.
+LONGEST_GRACE_S = 3.0
+ANSWER_S = 2.0  # of a round's deadline, that a grace leaves for the answer,
+LEAST_GRACE_SHARE = 0.1  # unless that would leave the grace less than this share of it
+RECONNECT_S = 0.75  # the grace of a worker whose own connection has closed
+PAUSE_GRACE_SHARE = 0.02  # of a round's deadline, for a worker that has just been judged silent,
+MOST_PAUSE_GRACE_S = 0.5  # and at most
+HURRIED_DEADLINE_S = 5.0  # a round with a shorter deadline has no time for that
+
+
+def grace_s(deadline: float) -> float:
+    """For a worker whose node, gateway or relay was lost, froze, stopped or sent it away."""
+    return min(LONGEST_GRACE_S, max(deadline - ANSWER_S, LEAST_GRACE_SHARE * deadline))
+
+
+def pause_grace_s(deadline: float) -> float:
+    """Workers that stop together are judged silent in 0.3 s, which a garbage collection can take."""
+    return 0.0 if deadline < HURRIED_DEADLINE_S else min(MOST_PAUSE_GRACE_S, PAUSE_GRACE_SHARE * deadline)
+
+
+_WAYS_BACK_S = {
+    "its node froze, and so has the next": GATEWAY_SILENT_S + FIRST_PAUSE_S + FIRST_PATIENCE_S,
+    "its relay froze, and so have nodes": GATEWAY_SILENT_S + RELAY_PATIENCE_S + FIRST_PATIENCE_S,
+    "it was sent away, and nodes are frozen": FIRST_PAUSE_S + RELAY_PATIENCE_S + 2 * FIRST_PATIENCE_S,
+    "an outage has ended, and nodes are frozen": MOST_PAUSE_S + RELAY_PATIENCE_S + MOST_PATIENCE_S,
+}
+for _way, _takes_s in _WAYS_BACK_S.items():
+    assert _takes_s + GREETING_S <= LONGEST_GRACE_S + 1e-9, f"a worker is not back in time when {_way}"
+assert CONNECT_S <= FIRST_PATIENCE_S / MOST_BAD_NODES, (
+    "a node that is off must cost no more than a frozen one"
+)
+assert MOST_PAUSE_S <= MOST_PATIENCE_S / MOST_BAD_NODES, "and so must one that refuses"
+assert FIRST_PAUSE_S + GREETING_S <= RECONNECT_S, "a worker whose connection broke is back in time"
+assert GATEWAY_BEAT_S + BEAT_S < GATEWAY_SILENT_S, "a worker does not leave a gateway that is on time"
