@@ -122,7 +122,7 @@ def _gateway(*arguments):
 def _offer_to_relays(gateway, offer, given, offers):
     """Tell each relayed worker's stand-in of its task as that leaves the gateway."""
     machine = here().machine
-    for seat, place, connection in given[gateway.relays.is_relayed[given["connection"]]].tolist():
+    for seat, _, place, connection in given[gateway.relays.is_relayed[given["connection"]]].tolist():
         key, worker = offers[place][1], machine.world.network.machines[gateway.roster.hellos[connection].name]
         worker.note_issued(job_of(key), key & 0xFFFFFFFF, seat, machine.name)
     return offer(given, offers)
