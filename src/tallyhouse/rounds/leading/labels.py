@@ -85,3 +85,9 @@ def label(evidence: Evidence) -> Labels:
     failed = (failed_once | rest & evidence.failed) & ~evidence.fresh
     silent = rest & evidence.offered & ~failed
     return Labels(evidence.fresh, running, waiting, unknown, silent, failed, rest & ~(failed | silent))
+
+
+def forfeited(evidence: Evidence, labels: Labels) -> Bitmap:
+    """The unknown seats that the coordinator lost for good: no attempt is left, and no worker is awaited."""
+    awaited = evidence.doubted | evidence.unclaimed | evidence.queued
+    return labels.unknown & evidence.spent & ~(evidence.taken | awaited)

@@ -17,7 +17,7 @@ from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session, deal, deal_by_node, preferred
 from tallyhouse.rounds.leading.hurry import hold_s, lull_at
-from tallyhouse.rounds.leading.labels import Labels, label
+from tallyhouse.rounds.leading.labels import Labels, forfeited, label
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.seat_table import Share
 from tallyhouse.rounds.leading.sessions import Sessions
@@ -67,6 +67,11 @@ class Offers:
             doubtful = min(doubtful, candidates)
             evidence = evidence._replace(candidates=candidates - doubtful, absentees=absentees + doubtful)
         return label(evidence)
+
+    def forfeited(self, open_round: OpenRound, labels: Labels) -> Bitmap:
+        if not labels.unknown & open_round.seats.attempts.spent:
+            return 0
+        return forfeited(open_round.seats.evidence(self._sessions.outlook), labels)
 
     def expects_workers(self, open_round: OpenRound) -> bool:
         """Whether some that could take one of its seats may be reconnecting."""

@@ -26,10 +26,15 @@ def seats_that_may_vote(open_round: OpenRound, labels: Labels) -> int | None:
     return None
 
 
-def why_close(open_round: OpenRound, labels: Labels, clock: float, is_decided: bool) -> ClosedBy | None:
-    """`is_decided` says that `seats_that_may_vote` could change no winner."""
+def why_close(
+    open_round: OpenRound, labels: Labels, forfeited: bitmaps.Bitmap, clock: float, is_decided: bool
+) -> ClosedBy | None:
+    """`is_decided` says that `seats_that_may_vote` could change no winner.
+
+    Forfeited seats stay in the base, but nothing waits for them.
+    """
     round_ = open_round.round
-    spec = round_.spec
+    spec, awaited = round_.spec, labels.owed & ~forfeited
     if clock >= round_.due:
         return "deadline"
     if spec.close == "deadline":
@@ -37,14 +42,14 @@ def why_close(open_round: OpenRound, labels: Labels, clock: float, is_decided: b
     if spec.close == "decided" and is_decided:
         return "decided"
     if labels.fresh.bit_count() < quorum_of(open_round, labels):
-        return "exhausted" if labels.fresh | labels.failed == open_round.seats.seats else None
+        return "exhausted" if labels.fresh | labels.failed | forfeited == open_round.seats.seats else None
     if spec.close == "decided":
-        return None if labels.owed else "quorum"
+        return None if awaited else "quorum"
     if open_round.quorum_at is None:
         open_round.quorum_at = clock
     may_turn = spec.waits_for_winner and not is_decided
     waits = may_turn or clock < open_round.quorum_at + spec.grace
-    return None if waits and labels.owed else "quorum"
+    return None if waits and awaited else "quorum"
 
 
 def quorum_of(open_round: OpenRound, labels: Labels) -> int:

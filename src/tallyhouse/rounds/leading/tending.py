@@ -164,7 +164,9 @@ class Tending:
         if is_decided is None:
             self._rounds.look_again(open_round, clock)
             return False
-        cause = sealing.why_close(open_round, hoped, clock, is_decided)
+        cause = sealing.why_close(
+            open_round, hoped, self._offers.forfeited(open_round, labels), clock, is_decided
+        )
         if cause is None:
             return False
         if self._sessions.expects_results(round_.due, clock):
