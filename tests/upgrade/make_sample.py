@@ -1,15 +1,17 @@
-"""Writes 0.1.0.tar.xz: a stopped three-node cluster, a backup of it, and what 0.1.0 itself says they hold.
+"""Writes a release's sample: a stopped three-node cluster, a backup, and what the release says they hold.
 
-It must be run by 0.1.0, and the sample need never be made again:
+It must be run by that release, and a sample need never be made again. RELEASE is 0.1.0, whose COMMIT is
+50255a9, or cf1cad2:
 
-    mkdir old && git archive 50255a9 | tar -x -C old && make -C old .venv/.runtime
-    cp -r tests/upgrade old/tests && cd old && .venv/bin/python -m tests.upgrade.make_sample
+    mkdir old && git archive COMMIT | tar -x -C old && make -C old .venv/.runtime
+    cp -r tests/upgrade old/tests && cd old && .venv/bin/python -m tests.upgrade.make_sample RELEASE
 
 Nodes a and b have a snapshot and a log after it. Node c has the whole log and no snapshot. The cluster's
 secret is all zeros, and it has no private keys.
 """
 
 import contextlib
+import importlib
 import os
 import shutil
 import subprocess
@@ -22,9 +24,6 @@ from pathlib import Path
 from unittest.mock import patch
 
 from msgspec.msgpack import decode, encode
-from tallyhouse.rounds.entry import Entry
-from tallyhouse.rounds.machine import Machine
-from tallyhouse.rounds.records import seal_decoder
 
 import tallyhouse as th
 from tallyhouse.node.local import LocalCluster
@@ -32,17 +31,19 @@ from tests.promises.by_hand import ByHand
 from tests.upgrade import summary
 from tests.worker.hosts import eventually, serving
 
-SAMPLE = Path(__file__).with_name("0.1.0.tar.xz")
+RELEASE = sys.argv[1]
+SAMPLE = Path(__file__).with_name(f"{RELEASE}.tar.xz")
+STATE_MACHINE = "tallyhouse.rounds" if RELEASE == "0.1.0" else "tallyhouse.rounds.replicated"
 LONG_S = 3600  # a deadline that keeps a round open until the upgrade
 
-# The only change to 0.1.0: a replica takes a snapshot when a file appears, not after 20,000 entries.
+# The only change to the release: a replica takes a snapshot when a file appears, not after 20,000 entries.
 SNAPSHOT_ON_DEMAND = """
 import os
 from tallyhouse.consensus.machine import Machine
 usual = Machine.next_save
-def next_save(self, now):
+def next_save(self, *arguments):
     self.snapshot_wanted |= not self.snapshot_index and os.path.exists({flag!r})
-    return usual(self, now)
+    return usual(self, *arguments)
 Machine.next_save = next_save
 """
 
@@ -118,9 +119,6 @@ def leave_open(client, profile, name):
 
 def reach_limits(client):
     """What 0.1.0 accepts and refuses at its limits, which a later release may set otherwise."""
-    many = job_of(client, "many", handler="later", fanout=1, deadline=LONG_S)
-    for number in range(260):
-        many.submit(number, key=str(number))
     bulky, large = job_of(client, "bulky", handler="absent", deadline=10), bytes(1_000_000)
     for _ in range(4):
         bulky.submit(large)
@@ -154,18 +152,28 @@ def use(cluster, client, take_snapshots):
     updated = job_of(client, "updated", version="1")
     updated.submit({"grade": 1}, key="key").result(10)
     updated.update(version="2")
-    assert updated.submit({"grade": 1}, key="key").round == 1
-    reach_limits(client)
+    assert updated.submit({"grade": 1}, key="key").round == (1 if RELEASE == "0.1.0" else 2)
+    many = job_of(client, "many", handler="later", fanout=1, deadline=LONG_S)
+    for number in range(260):
+        many.submit(number, key=str(number))
+    if RELEASE == "0.1.0":
+        reach_limits(client)
+    else:
+        updated.seal(2, timeout=20)
+        job_of(client, "voted", aggregate=th.Vote()).submit({"grade": "pass"}, key="key").result(10)
     seals = {job.name: summary.seals_of(client.job(job.name), job.sealed) for job in client.jobs()}
     return {"cluster": client.cluster, "hands": hands, "seals": seals}
 
 
 def replay(node, cluster):
-    stored, machine = summary.stored_by(node, cluster), Machine()
+    entry, machines, written = (
+        importlib.import_module(f"{STATE_MACHINE}.{name}") for name in ("entry", "machine", "records")
+    )
+    stored, machine = summary.stored_by(node, cluster), machines.Machine()
     assert stored.snapshot is None
-    entries = [decode(entry.data, type=Entry) for entry in stored.entries if entry.data]
-    answers = [list(map(summary.answer_of, machine.apply(entry))) for entry in entries]
-    records = [summary.record_of(record, seal_decoder) for record in machine.records]
+    entries = [decode(each.data, type=entry.Entry) for each in stored.entries if each.data]
+    answers = [list(map(summary.answer_of, machine.apply(each))) for each in entries]
+    records = [summary.record_of(record, written.seal_decoder) for record in machine.records]
     return {"answers": answers, "records": records, "state": summary.state_of(machine)}
 
 

@@ -1,4 +1,4 @@
-"""What a replay and a reader see, as plain data. Both 0.1.0 and the present release run this module."""
+"""What a replay and a reader see, as plain data. Old releases and the present one run this module."""
 
 import hashlib
 import tempfile
@@ -72,9 +72,14 @@ def _round(round_, sheet):
         "question": round_.question,
         "started": round_.started,
         "sealed": round_.sealed,
-        "offered": round_.seats if hasattr(round_, "seats") else round_.offered,
+        "offered": _seats(round_.seats if hasattr(round_, "seats") else round_.offered),
         "cells": bytes(sheet.cells),
     }
+
+
+def _seats(seats):
+    """Format 1 has only a bitmap."""
+    return seats if isinstance(seats, bytes) else [seats.zones, seats.retries, seats.unsent, seats.version]
 
 
 def _asked(asked):

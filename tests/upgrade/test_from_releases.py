@@ -1,4 +1,4 @@
-"""What 0.1.0 stored opens whole. `make_sample.py` says what the sample holds, and how 0.1.0 made it."""
+"""What each release stored opens whole. `make_sample.py` says what a sample holds, and how it was made."""
 
 import contextlib
 import re
@@ -26,13 +26,18 @@ WAIT_S = 30
 pytestmark = pytest.mark.xdist_group("upgrade")
 
 
+@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def sample(tmp_path_factory):
+def sample(release, tmp_path_factory):
     folder = tmp_path_factory.mktemp("sample")
-    with tarfile.open(Path(__file__).with_name("0.1.0.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         archive.extractall(folder)
     yield folder
-    shutil.rmtree(folder)  # 220 MB, nearly all zeros
+    shutil.rmtree(folder)  # up to 220 MB, nearly all zeros
 
 
 @pytest.fixture(scope="module")
@@ -79,7 +84,7 @@ def replay(machine, entries):
     return answers, [summary.record_of(record, records.seal_decoder) for record in machine.records]
 
 
-def test_the_whole_log_replays_as_0_1_0_applied_it(sample, expected):
+def test_the_whole_log_replays_as_its_release_applied_it(sample, expected):
     stored, machine = summary.stored_by(sample / "cluster" / "c", expected["cluster"]), Machine()
     assert stored.snapshot is None
     answers, history = replay(machine, stored.entries)
@@ -89,7 +94,7 @@ def test_the_whole_log_replays_as_0_1_0_applied_it(sample, expected):
     assert summary.state_of(snapshot.restore(snapshot.capture(machine)())) == expected["state"]
 
 
-def test_a_snapshot_and_the_log_after_it_give_the_same_state(sample, expected):
+def test_a_snapshot_and_the_log_after_it_give_the_same_state(release, sample, expected):
     stored = summary.stored_by(sample / "cluster" / "a", expected["cluster"])
     machine = snapshot.restore(stored.snapshot.data)
     answers, history = replay(machine, stored.entries)
@@ -98,9 +103,10 @@ def test_a_snapshot_and_the_log_after_it_give_the_same_state(sample, expected):
     assert summary.state_of(machine) == expected["state"]
 
     entries = [decode(entry.data, type=Entry) for entry in stored.entries if entry.data]
-    assert any(entry.seats for entry in entries) and any(entry.mixed for entry in entries)
     refusals = {answer for some in answers for answer in some}
-    assert refusals >= {"Conflict", "JobClosed", "Overloaded", "TooLarge"}
+    assert any(entry.seats for entry in entries) and "Conflict" in refusals
+    if release == "0.1.0":
+        assert any(entry.mixed for entry in entries) and refusals >= {"JobClosed", "Overloaded", "TooLarge"}
 
 
 def check_old_seals(cluster, expected, tmp_path):
@@ -135,10 +141,25 @@ def check_old_keys_belong_to_their_version(client, expected):
     assert job.submit(asked, key="first", retry=True).round == job.seal(key="first").round == old["round"]
     job.update(version="a later one")
     assert job.submit(asked, key="first").round == len(expected["seals"]["pinned"]) + 1
+    job.update(version="1", needs=["a tag"])
+    assert job.submit(asked, key="first").round == len(expected["seals"]["pinned"]) + 2
+    job.update(needs=[])
+    assert job.submit(asked, key="first").round == old["round"]
+
+
+def check_old_drivers_attach(client, expected):
+    usual = {"handler": "grade", "aggregate": th.Sum(), "fanout": 3, "quorum": 1, "deadline": 5}
+    assert client.job("graded", **usual, keep_values=True).spec.close == "quorum"
+    if "voted" in expected["seals"]:
+        job = client.job("voted", **usual | {"aggregate": th.Vote()})
+        assert job.spec.close == "quorum"
+        assert job.submit({"grade": "pass"}, key="key").result(WAIT_S).value.winner == "pass"
 
 
 def check_work_goes_on(cluster, client):
     with new_workers(cluster, "grade", "1"):
+        graded = client.job("graded").map({"first": {"reasoning": "first", "grade": 2}})
+        assert [(seal.round, seal.reused) for seal in graded] == [(1, True)]
         queued = client.job("queued")
         assert queued.submit({"reasoning": "second", "grade": 4}, key="second").round == 3
         queued.resume()
@@ -157,6 +178,7 @@ def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path)
     check_old_seals(upgraded, expected, tmp_path)
     with th.connect(upgraded.profile()) as client:
         check_old_keys(client, expected)
+        check_old_drivers_attach(client, expected)
         check_old_keys_belong_to_their_version(client, expected)
         for name, hands in expected["hands"].items():  # each worker comes back with the task that it had
             for role, (identity, ticket) in hands.items():
@@ -176,6 +198,7 @@ def test_a_backup_is_restored_and_goes_on(sample, expected, tmp_path):
         check_old_seals(cluster, expected, tmp_path)
         with th.connect(cluster.profile()) as client:
             check_old_keys(client, expected)
+            check_old_drivers_attach(client, expected)
             with new_workers(cluster, "open-first"):
                 seal = client.job("open-first").submit("open", key="open").result(WAIT_S)
                 assert (seal.round, seal.status, seal.value) == (1, "complete", 3)
