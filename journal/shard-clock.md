@@ -38,8 +38,13 @@ the wall clocks are ahead, periodic jobs report starts that they did not miss.
   leader that died just after the commit and by its successor.
 - An idle shard logs nothing, so its last entry can be days old. The clock's file is therefore written every 10 s.
 - The file was first written only once a replica had heard a leader. Replicas that were killed before that restarted with no reading, lost
-  the time for which they were down, and could elect each other. Simulator seed 550113 showed it at `cf1cad2`, as a seal 1.74 s late.
+  the time for which they were down, and could elect each other.
   Any reading is a lower bound, so the file is now written before the first vote of a boot, and says whether the reading is current.
+- That was my explanation for simulator seed 550113 at `cf1cad2`, a seal 1.74 s late, and it was wrong. The seed passed after the change only because
+  one more message had shifted its faults. With the new file alone it failed as before. A trace showed a replica that was frozen for 2 s and then read its first
+  reading, from a leader that had died meanwhile. A first reading was believed at once, so the clock went back 1.97 s, and that replica won the next election.
+  A replica's clock is now set back only by readings that keep coming for 1 s. Never setting it back would leave a replica that is ahead so for good.
+  Until then it expires history by the leader's readings alone.
 - Estimates were sent only after 0.3 s with no word from a leader, and an election after a reset takes 40 ms. One now goes before every vote.
   Letting a leader take a follower's higher clock during its term was ruled out on paper: the rounds that it had opened meanwhile would end early.
 - An equal boot id was taken to mean comparable monotonic clocks. A restart in a time namespace that was ten days ahead deleted seals that were

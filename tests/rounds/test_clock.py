@@ -1,6 +1,6 @@
 import pytest
 
-from tallyhouse.model.clock import ShardClock
+from tallyhouse.model.clock import ReplicaClock, ShardClock
 
 
 def test_a_new_leaders_delayed_reading_does_not_set_the_clock_back():
@@ -16,3 +16,35 @@ def test_a_clock_that_ran_ahead_follows_the_new_leader():
     for step in range(1, 6):
         clock.heard(2, 9.8 + step / 10, 100.0 + step / 10)
     assert clock.read(100.5) == pytest.approx(10.3)
+
+
+def test_a_gateway_takes_its_first_reading_at_once():
+    clock = ShardClock(0.0)
+    clock.heard(1, 10.0, 100.0)
+    assert clock.read(100.0) == 10.0
+
+
+def follow(clock, term, start, seconds, behind_s=0.0):
+    """A leader whose clock is so far behind the replica's monotonic one is heard ten times a second."""
+    for tenth in range(round(seconds * 10) + 1):
+        clock.heard(term, start + tenth / 10 - behind_s, start + tenth / 10)
+
+
+@pytest.mark.parametrize("last_term", [0, 1, 2])
+@pytest.mark.parametrize("read_at", [[200.0], [200.0, 200.3], [200.0, 202.0, 204.0]])
+def test_a_dead_leaders_readings_that_waited_out_a_freeze_cost_a_replica_no_time(last_term, read_at):
+    clock = ReplicaClock(0.0)
+    if last_term:
+        follow(clock, last_term, 98.0, 2)
+    for number, now in enumerate(read_at):
+        clock.heard(2, 100.1 + number / 10, now)
+    assert clock.read(300.0) == pytest.approx(300.0)
+
+
+def test_a_replica_that_is_ahead_expires_nothing_by_its_own_clock_and_soon_follows_a_live_leader():
+    clock = ReplicaClock(0.0)
+    assert clock.trusted(5.0, 100.0) == 5.0
+    follow(clock, 1, 100.0, 0.5, behind_s=60)
+    assert clock.trusted(5.0, 100.5) == pytest.approx(40.5)
+    follow(clock, 1, 100.6, 0.6, behind_s=60)
+    assert clock.read(101.2) == pytest.approx(41.2) == clock.trusted(5.0, 101.2)

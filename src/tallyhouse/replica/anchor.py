@@ -27,7 +27,7 @@ from typing import NamedTuple
 
 from tallyhouse.cluster.tasks import Beats
 from tallyhouse.config.files import write_file
-from tallyhouse.model.clock import ShardClock
+from tallyhouse.model.clock import ReplicaClock
 from tallyhouse.wire.clock import ClockEstimate
 
 VERSION = "3"
@@ -74,7 +74,7 @@ class Anchor:
         now = time.monotonic()
         is_same_boot = saved.boot == self._boot
         self._was_current = is_same_boot and saved.is_current
-        self.clock = ShardClock(saved.offset - self._shift if is_same_boot else -math.inf)
+        self.clock = ReplicaClock(saved.offset - self._shift if is_same_boot else -math.inf)
         self.clock.at_least(saved.clock, now)
         self._own_calendar = time.time() + saved.lead - now  # these two are less the monotonic clock
         self._peers_calendar = math.inf

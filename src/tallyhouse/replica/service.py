@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from msgspec.msgpack import encode
 
+from tallyhouse.model.clock import ReplicaClock
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
@@ -21,6 +22,7 @@ class StoredShard(Shard):
     The first leader after every machine was down logs that outage, and only then starts its term.
     """
 
+    clock: ReplicaClock
     anchor: Anchor
     archive: Archive
     recent: RecentSeals
