@@ -33,6 +33,7 @@ from tallyhouse.wire.mesh import (
     TICK_SLACK_S,
     Report,
     Sealed,
+    Service,
     Supply,
     Update,
     job_of,
@@ -68,6 +69,7 @@ class ShardSession:
         self._out_of_step = False
         self._known_at = self._caught_up_at = -math.inf  # on our clock
         self._joining_since = math.inf  # as of `_known_at`
+        self._service = Service()
         self._supply: dict[Need, Supply] = {}  # as the leader has it
         self._wanted_bytes = 0, 0  # likewise
         self._zones: list[str] = []  # likewise
@@ -107,6 +109,7 @@ class ShardSession:
             self._out_of_step, self._reported = True, -math.inf
             return
         self._applied, self.pace = update.serial, update.pace
+        self._service = max(self._service, update.service)
         self.clock.heard(update.session[0], update.clock, now)
         self.tick = None if update.tick is None else min(update.tick - self.clock.offset, now + LEAD_BEAT_S)
         if self.tick is not None:
@@ -164,6 +167,7 @@ class ShardSession:
             supply=supply,
             dropped=dropped,
             wanted_bytes=wanted_bytes,
+            service=self._service if self._sent == 1 else None,
         )
         if self._returners:
             report.returners, self._returners = np.array(self._returners, "<u8").tobytes(), []

@@ -1,6 +1,7 @@
 """One-way messages between replicas and the gateways and fronts that attach to them."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -108,6 +109,13 @@ class Sealed(Struct, array_like=True, gc=False):
     running: bytes = b""  # seats that run on as late work
 
 
+class Service(NamedTuple):
+    """What a leader knows of outages, on the shard's clock: see rounds/leading/outages.py."""
+
+    open_at: float = -math.inf  # the last time at which most nodes are known to have taken workers
+    resumed_at: float = -math.inf  # when the last outage before that ended
+
+
 class Update(Notice):
     """From a shard's leader to a gateway. A session lasts while neither gives the other up."""
 
@@ -125,6 +133,7 @@ class Update(Notice):
     hurry: list[tuple[int, bytes, float]] = []  # each slow round's key, unanswered seats and start
     tick: float | None = None  # when to send the next report, with news or without; the leader waits for it
     grant: tuple[int, int] | None = None  # bytes of bulky results that the next report may carry: fresh, late
+    service: Service = Service()
 
 
 class Progress(Struct, array_like=True, gc=False):
@@ -205,6 +214,7 @@ class Report(Notice):
     returners: bytes = b""  # 64-bit ids of workers that have come from an earlier connection, here or not
     result_zones: bytes = b""  # for each result, the number of its worker's zone, in one byte
     zones: list[str] | None = None  # the names for those numbers, when they change
+    service: Service | None = None  # the latest from any leader, in a session's first report
 
 
 class LiveWorkers(Notice):

@@ -4,11 +4,8 @@ import math
 import random
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from tallyhouse import limits
 from tallyhouse.model.job import Need
-from tallyhouse.timers import grace_s
 from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Supply, Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
@@ -46,7 +43,6 @@ class Session:
     opened_at: float | None = None  # since when it has been taking workers
     joining_since: float = math.inf  # these two are as last reported
     excused_since: float = -math.inf
-    excused_for_s: float = math.inf  # how much of their grace its excused workers have had
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
@@ -116,11 +112,9 @@ class Session:
     def offers(self, need: Need) -> Supply:
         """The workers of a gateway that is closing are on their way to others."""
         supply = self.supply.get(need.untimed, NO_SUPPLY).within(need.deadline)
-        if supply.excused and self.excused_for_s < grace_s(need.deadline):
-            supply = replace(supply, unsure=supply.unsure + supply.excused)
-        return (
-            supply if self.opened_at is not None else Supply(supply.live, unsure=supply.able + supply.unsure)
-        )
+        if self.opened_at is not None:
+            return supply
+        return Supply(supply.live, unsure=supply.able + supply.unsure, excused=supply.excused)
 
     def idle_workers(self, need: Need) -> int:
         """How many seats of one round it could give out at once, as far as the leader can tell."""

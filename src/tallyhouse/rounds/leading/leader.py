@@ -142,7 +142,7 @@ class Leader:
         updates = [(session.name, session.take_update(clock)) for session in due]
         pace = self._pacer.pace(clock) if updates else 0.0
         for _, update in updates:
-            update.pace, update.tick = pace, self._pacer.tick
+            update.pace, update.tick, update.service = pace, self._pacer.tick, self.sessions.outages.service
         return updates
 
     @property
@@ -317,7 +317,9 @@ class Leader:
         outlook, supply = self.sessions.outlook, self.fleet.total(spec.need)
         if outlook.outage:
             return supply.able < spec.fanout
-        reconnecting = math.inf if clock < outlook.lost_at + RECONNECT_S else supply.unsure
+        reconnecting: float = supply.unsure + self.sessions.excused(spec.need, RECONNECT_S)
+        if clock < outlook.lost_at + RECONNECT_S:
+            reconnecting = math.inf
         return supply.able < spec.floor_count <= supply.able + reconnecting
 
     def _take_commands(self, entry: Entry, pending: _Pending) -> None:

@@ -24,6 +24,7 @@ from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import UNDECIDED, Round
+from tallyhouse.timers import grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import FillSeats, Terms, job_of
@@ -169,7 +170,8 @@ class Offers:
         candidates = sum(self._candidates(open_round, session) for session in self._sessions)
         if self._sessions.outlook.expects_workers(spec.deadline):
             return Workers(candidates, spec.fanout)
-        unsure = self._fleet.total(need.at(ANY_VERSION) if need.version == UNDECIDED else need).unsure
+        need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
+        unsure = self._fleet.total(need).unsure + self._sessions.excused(need, grace_s(spec.deadline))
         seated = open_round.seats.awaited(self._sessions.outlook).bit_count() if unsure else 0
         return Workers(candidates, max(0, unsure - seated))
 

@@ -12,9 +12,10 @@ from collections.abc import Iterable, Iterator
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.gateways import Name, Session
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.outages import Outages
 from tallyhouse.rounds.leading.outlook import LAG_S, Outlook
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S
+from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.mesh import IDLE_BEAT_S, IDLE_SILENT_S, LEAD_BEAT_S, LEAD_SILENT_S, Report, Update
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to report the seats of open rounds,
@@ -30,7 +31,6 @@ PROMPT_S = 0.1  # a gateway that has been silent for longer is dealt seats only 
 # A gateway that has lately lagged by more than both of these is dealt fewer seats, and none at twice as much.
 TRUSTED_LAG_S = 0.12
 TRUSTED_TIMES = 2  # the median gateway's lag
-FOUNDING_S = 0.5  # gateways of a new cluster that open this close together are not returning from an outage
 
 
 class Sessions:
@@ -43,13 +43,13 @@ class Sessions:
         self.takeover_ends: float | None = clock + TAKEOVER_S  # None once it has
         self.outlook = Outlook(-math.inf, -math.inf, taking_over=True)  # as of the last `judge`
         self.lag_s = 0.0  # by which most gateways are behind, as of then too
+        self.outages = Outages(is_founding)
         self._term, self._rounds, self._surroundings = term, rounds, surroundings
         self._named: dict[Name, Session] = {}
         self._started = 0
         self._looked = self._busy_since = self._led_at = clock
         self._patience = LEAD_SILENT_S
         self._lost_at = -math.inf if is_founding else clock  # the last leader's gateways may be lost with it
-        self._founded_at = math.inf if is_founding else -math.inf
 
     def __iter__(self) -> Iterator[Session]:
         return (session for session in self._named.values() if not session.lost)
@@ -106,8 +106,15 @@ class Sessions:
         session.is_stale = -math.inf < report.known_at < clock - LAG_S
         if report.open_for is None and session.has_workers:
             self._lost_at = clock
+        if report.service:
+            self.outages.hear(report.service)
         self._rounds.hear(session.number, report.rounds, clock)
         return True
+
+    def excused(self, need: Need, grace_s: float) -> int:
+        """At most so many such workers are on their way back from a gateway's or a relay's trouble."""
+        recent = (session for session in self if self.outlook.greeted < session.excused_since + grace_s)
+        return sum(session.offers(need).excused for session in recent)
 
     def expects_gateways(self, start: float, clock: float) -> bool:
         """A round that opened now would go to few gateways, or none. A scheduled start waits little."""
@@ -143,8 +150,7 @@ class Sessions:
             self._take_over(self.takeover_ends + stalled, clock)
         horizon = min((session.known_at for session in self), default=-math.inf)
         greeted = min([horizon, read_until, *(session.joining_since for session in self)])
-        for session in self:
-            session.excused_for_s = greeted - session.excused_since
+        outage_ends = self.outages.grace_ends(self, self._surroundings.nodes, self._lost_at, horizon)
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
             greeted=greeted,
@@ -152,7 +158,7 @@ class Sessions:
                 session.number for session in self if session.is_stale or session.known_at < clock - LAG_S
             },
             lost_at=self._lost_at,
-            outage=greeted < self._outage_ends() or any(s.was_lost and not s.has_told_all for s in self),
+            outage=greeted < outage_ends or any(s.was_lost and not s.has_told_all for s in self),
             taking_over=self.takeover_ends is not None,
         )
 
@@ -174,25 +180,6 @@ class Sessions:
         trusted_s = max(TRUSTED_LAG_S, TRUSTED_TIMES * usual_s)
         for session in lags:
             session.trust = min(1.0, max(0.0, 2 - session.worst_lag_s / trusted_s))
-
-    def _outage_ends(self) -> float:
-        """The grace runs from when most nodes took workers again, or else from when the rest were lost.
-
-        Gateways close when they reach no leader, so this covers restarts and times without a majority alike,
-        and a later leader works out the same time.
-        """
-        opened: dict[str, float] = {}
-        for session in self:
-            if session.opened_at is not None:
-                node = session.name[1]
-                opened[node] = min(session.opened_at, opened.get(node, math.inf))
-        if not opened:
-            return math.inf
-        times, most = sorted(opened.values()), self._surroundings.nodes // 2
-        since = times[most] if len(times) > most else max(times[-1], self._lost_at)
-        if self._founded_at == math.inf and len(times) > most:
-            self._founded_at = since + FOUNDING_S
-        return since + LONGEST_GRACE_S if since > self._founded_at else -math.inf
 
     def _may_hold_up(self, due: float, clock: float) -> bool:
         return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
