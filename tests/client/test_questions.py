@@ -151,6 +151,32 @@ def test_a_roll_out_between_runs_grades_again_and_a_roll_back_pays_nothing(crew,
     assert job.seal(key="item-7") == again[7] and not back.inputs and job.info().submitted == 120
 
 
+def test_old_grades_are_not_given_while_the_next_versions_workers_are_arriving(crew, release, caplog):
+    job, old = panel(crew), release("r1", gives(1))
+    list(job.map(ITEMS))
+    old.leave()
+    release("r2", gives(2), count=1)
+    with ThreadPoolExecutor(1) as pool:
+        graded = pool.submit(lambda: grades(job.map(ITEMS)))
+        eventually(lambda: "at version 'r2', and there is 1" in caplog.text, 20)
+        release("r2", gives(2), count=2)
+        assert graded.result(30) == {("r2", 2): 60}
+
+
+def test_old_grades_are_not_given_while_workers_reconnect_after_a_restart(shared, crew, release):
+    job, old = panel(crew), release("r1", gives(1))
+    list(job.map(ITEMS))
+    old.leave()
+    release("r2", gives(2))
+    for name in shared.names:
+        shared.kill(name)
+    shared.start(wait=False)
+    with ThreadPoolExecutor(1) as pool:
+        single = pool.submit(lambda: job.submit(59, key="item-59").result(30))
+        assert grades(job.map(ITEMS)) == {("r2", 2): 60} and single.result().version == "r2"
+    shared.wait()
+
+
 def test_two_drivers_of_two_versions_share_a_job_and_its_keys(crew, release):
     releases = release("r1", gives(1, 0.01)), release("r2", gives(2, 0.01))
     job = panel(crew)

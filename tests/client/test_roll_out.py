@@ -47,7 +47,6 @@ import tallyhouse as th
 with th.connect() as client:
     while client.live(handler="mark", version=sys.argv[1]).count != int(sys.argv[2]):
         time.sleep(0.05)
-    time.sleep(0.5)  # a shard hears of workers a moment after the live count does
 """
 
 

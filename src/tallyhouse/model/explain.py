@@ -165,18 +165,15 @@ def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
         only = f"only {counted(seal.eligible, 'live worker')} had {need}"
         return f"{only}, and a worker takes one seat a round. Add workers, or lower the fan-out."
     spare = f"{idle:,} of the {counted(seal.eligible, 'live worker')} with {need}"
-    if _is_format_1(seal):  # which had no waiting or unknown seats, and counted them here
+    if seal.is_of_format_1:  # which had no waiting or unknown seats, and counted them here
         return f"{spare} were busy, benched for failing, or on a gateway that was lost."
     return f"{spare} left after the round began, or were benched for failing. See `tallyhouse status`."
 
 
 def _need(seal: SealRecord, spec: JobSpec) -> str:
-    """The job's version may have changed since the round, so it is used only for a seal that has none."""
-    version = spec.version if _is_format_1(seal) else seal.version
+    """The job's version and needs may have changed, so they are used only for a seal that lacks them."""
+    version = spec.version if seal.is_of_format_1 else seal.version
     need = f"handler {spec.handler!r}"
     need += f" at version {version!r}" if version and version != ANY_VERSION else ""
-    return need + (f" and tags {', '.join(map(repr, spec.needs))}" if spec.needs else "")
-
-
-def _is_format_1(seal: SealRecord) -> bool:
-    return seal.sealed_at is None
+    tags = spec.needs if seal.needs is None else seal.needs
+    return need + (f" and tags {', '.join(map(repr, tags))}" if tags else "")

@@ -105,7 +105,7 @@ class FindVersions(Insisting, kw_only=True):
 
 
 class Versions(Struct, array_like=True):
-    served: list[str | None]  # that have the job's floor of live workers, the best first; or the job's own
+    served: list[str | None]  # by the live workers, the best first; or the job's own
     stored: str | None  # the version that has the most of these keys' rounds, or UNDECIDED
     needs: tuple[str, ...]
     submitted: int  # the job's highest round so far

@@ -50,9 +50,10 @@ class Fleet:
         return {need.version: self.total(need).live for need in self._needs_of(spec)}
 
     def served(self, job: Job) -> list[str | None]:
-        """The versions that have its floor of live workers."""
+        """The versions that have its floor of live workers, or else those that have any."""
         live = self.live_by_version(job.spec) if job.takes_inputs else {}
-        return [version for version in live if live[version] >= job.spec.floor_count]
+        at_floor = [version for version in live if live[version] >= job.spec.floor_count]
+        return at_floor or [version for version in live if live[version]]
 
     def for_a_run(self, job: Job, grades: Mapping[str | None, int]) -> list[str | None]:
         """The served versions, the best first, for many inputs of which each version has graded so many."""
