@@ -273,3 +273,59 @@ failed the same two seeds (953 and 961) before and after the one-look change, an
 
 Three seeds of the first full sweep would not replay on another machine. I suspected NumPy's sorts, which vary with the processor.
 It was the host's name in a relay's hello, and the simulator now fixes that name.
+
+## What 30,000 seeds had missed
+
+Checks on real processes then found five wrong statuses that no seed had shown. For each, either no seed could reach the fault or a
+checker excused it. The checkers were rewritten from the promises' words, apart from the work on the product.
+
+| Fault | Why no seed showed it | Change | A seed that then did |
+| --- | --- | --- | --- |
+| A short deadline benched slow workers for every job | Jobs of one seed had like deadlines, and any strike excused any job | `unlike`; a strike excuses only like work | 364 at c30297e |
+| A worker that was back with a large result lost its seat | Values were tiny and bytes took no time | `bulky`, with slow uplinks; a worker is back when its hello arrives | 153 at c30297e |
+| A frozen relay's workers lost their seats | The checker had the same grace as the product, and no freeze passed 2.5 s | The new graces; freezes of up to 6 s | 179 at 8113f45 |
+| A worker waited 8 s on a frozen node | The same short freezes, and the checker followed the worker however late it was | A majority that half thaws; a check of each way back | 211 at 8113f45 |
+| Waiting at a lost gateway used an attempt | `_maybe_mislaid` excused any seat after as many faults as attempts | It excuses only a job with one attempt; `queued`; rolling restarts | 49 with `--workload queued --faults rolling_restart` at 8113f45 |
+| A seat that had been handed back turned unknown at an election | The same excuse, and only second seats were ever handed back | A fault that hands back, kills the next worker and then the leader | 48 with `--workload queued --faults hand_back` at fb6865c |
+
+Three first guesses were wrong. Unlike deadlines alone found nothing in 60 seeds, since the long job's rounds began before anyone was
+benched; it now gets no input for 2.5 s. Random moves, deaths and elections never showed the handed-back seat in 200 seeds, and the fault
+that strings them together did in about one of ten. Restarts in a random order lost no waiting seat twice in 120 seeds. Aimed at the node with the
+most workers they do in about one of 90, so that fault is still rare.
+
+### The excuses, one by one
+
+| Excuse | Now | By which words |
+| --- | --- | --- |
+| A seat stays unknown after faults used its attempts | Only if the job has one attempt, and the round may not wait for it | "never use up a seat's attempts, unless the job has only one" |
+| Starts are skipped, and inputs wait, for 5 s after any trouble of most nodes | Only after starvation, delay or a slow disk. After other outages an input may wait out the 3 s grace. | "back to full service within 5 s of the overload's end" |
+| A submit may be refused as `Overloaded` at any time | The same | "past its capacity" |
+| An input waits while any worker is busy | Only while a matching one is, and too few are idle | "never waits behind an input that needs other slots" |
+| An input waits for 1 s after an election or a closed connection | Kept | "Failover comes out of that second"; a death has 2 s to leave the count |
+| Any count is unknown while any process lags or a gateway is frozen | Only while a gateway's waits pass 1 s | "too far behind to know" |
+| A second deadline when most machines rebooted | Only if none of the rest stayed well | "A wrong wall clock never makes anything expire early" |
+| Unknown seats under a new leader | Kept | "the leader is new" |
+| A benched worker's probe is not owed for 0.5 s | Kept, for like work only | "unbenched" |
+| A seat is silent though its task never arrived | Kept, if its worker died or was cut off | "evidence about workers" |
+| Starved gateways' waits make no outage | Kept | "away for long enough that workers left them" |
+| A bad value is refused as late | Kept | Promise 5's reasons |
+
+Four checks asked for more than the promises now do, and were eased. A worker that is sent away had at least 0.5 s, and now has the
+same grace as any other. A lost majority gave 3 s even if no worker left, and now only stops the grace's clock. That 3 s also covered
+workers that lost their way after the outage had ended. And a round may close as `exhausted` with seats that have no attempt left.
+
+The seeds that once failed are in the suite again. The workloads have changed under them, so they are no more than extra seeds.
+
+### The old seat tracking under the new checks
+
+At 8113f45, 29 of seeds 0 to 986 failed, and 7 of seeds 0 to 416 with `--mix outages`. A seed took 1.3 s of CPU on a busy machine, and 1.1 s on
+a quieter one, where the old workloads had taken 1.0 s.
+
+| Finding | Of the 987 |
+| --- | --- |
+| A round with one attempt waited out its deadline for seats that nothing could fill | 9 |
+| A well node had no live count, around a frozen node or relay | 7 |
+| **A round was `complete` without a live worker's seat** | **6** |
+| A live worker took over 3 s to find its way back | 6 |
+| A seat was unknown with no cause | 1 |
+| An input waited behind a wider one | 1 |

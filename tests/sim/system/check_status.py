@@ -390,7 +390,7 @@ class SealedRound:
 
     def _gave_up_too_soon(self):
         """It closed short and early, though failed seats had attempts left and workers to go to."""
-        if self.seal.closed_by != "exhausted" or self.seal.status == "complete":
+        if self.seal.closed_by != "exhausted" or self.seal.status != "short":
             return False
         tries, attempts = self._tries(), self.plan.spec.attempts
         final = {work.seat for work, sent in self.answers.items() if sent.fault != "handler_error"}

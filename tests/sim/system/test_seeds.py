@@ -75,11 +75,13 @@ def test_no_promise_breaks_through_outages(seed):
 
 @pytest.mark.parametrize("name", [pytest.param(name, marks=SLOW * (name in RARE)) for name in BUGS])
 def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
-    findings = (finding for seed in range(300) for finding in BUGS[name].findings(seed))
-    if name in FINDINGS:
-        assert any(FINDINGS[name] in text for _, text in findings)
-    else:
-        assert any(promise in PROMISES[name] for promise, _ in findings)
+    def is_its_own(promise, text):
+        return FINDINGS[name] in text if name in FINDINGS else promise in PROMISES[name]
+
+    bug = BUGS[name]
+    seed = next((n for n in range(300) if any(is_its_own(*finding) for finding in bug.findings(n))), None)
+    assert seed is not None
+    simulate(seed, only=bug.faults, workload=bug.workload)  # or it was some other fault that was caught
 
 
 def test_a_seed_replays_exactly_in_another_process():
