@@ -45,6 +45,7 @@ the wall clocks are ahead, periodic jobs report starts that they did not miss.
   reading, from a leader that had died meanwhile. A first reading was believed at once, so the clock went back 1.97 s, and that replica won the next election.
   A replica's clock is now set back only by readings that keep coming for 1 s. Never setting it back would leave a replica that is ahead so for good.
   Until then it expires history by the leader's readings alone.
+  With only outages, kills, pauses and reboots, each new leader's clock was then held against true time. It had lost over 0.1 s in 2 of 635 seeds before, and in none of 800 after.
 - Estimates were sent only after 0.3 s with no word from a leader, and an election after a reset takes 40 ms. One now goes before every vote.
   Letting a leader take a follower's higher clock during its term was ruled out on paper: the rounds that it had opened meanwhile would end early.
 - An equal boot id was taken to mean comparable monotonic clocks. A restart in a time namespace that was ten days ahead deleted seals that were
