@@ -116,8 +116,7 @@ def closes_at_its_quorum(record):
         most = share(max(job.floor, job.quorum), job.fanout)
         fresh = [(worker, name, round, seat) for worker, origin, seat in seal.listed if origin == round]
         sent = sorted((record.results[seat][0], seat[0]) for seat in fresh if seat in record.results)
-        waits_for_winner = job.close == "auto" and job.every is None and job.aggregate == "vote"
-        if job.close not in ("auto", "quorum") or waits_for_winner or len(sent) < most:
+        if job.close not in ("auto", "quorum") or len(sent) < most:
             continue
         due = max(sent[most - 1][0] + job.grace, record.sealed_at(name, round - 1) if round > 1 else 0)
         if at > due + HOLD_S + CLOCK_S and all(_undisturbed(record, w, due, at) for _, w in sent[:most]):
