@@ -194,7 +194,7 @@ _UP = [
     _JOIN,
     frame(link_wire.LEAVE, b"\0", 1),
     frame(link_wire.PING),
-    frame(link_wire.STATE, link_wire.STATE_HEAD.pack(101, 101, 0.1, 1) + bytes(4) + b"\0\0\0\7", 2),
+    frame(link_wire.STATE, link_wire.STATE_HEAD.pack(101, 0.1, 1) + bytes(11) + b"\7", 2),
     frame(link_wire.ROWS, link_wire.SENT.pack(b"T" * 22, wire.HELD, 9, 1), 1),
     frame(link_wire.ROWS, link_wire.SENT.pack(b"T" * 22, values.BLOB, 2, 1) + b"\xa1x", 1),
 ]

@@ -64,7 +64,18 @@ class Bench:
         self.run(0.05)
 
     def seats(self, number, state):
-        return bitmaps.numbers(bitmaps.unpack(getattr(self.rounds[number], state))).tolist()
+        """`state` is a field of the report or of its attempts, or else "excused" or "absent"."""
+        report = self.rounds[number]
+        if state in ("excused", "absent"):
+            parts = [each.seats for each in report.absences if each.is_excused == (state == "excused")]
+        else:
+            parts = [
+                getattr(each, state) for each in ([report] if hasattr(report, state) else report.progress)
+            ]
+        return bitmaps.numbers(bitmaps.union(map(bitmaps.unpack, parts))).tolist()
+
+    def graces_began(self, number):
+        return [each.since for each in self.rounds[number].absences]
 
     def fail_over(self, *numbers):
         """A new leader, with these rounds open."""

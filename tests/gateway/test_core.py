@@ -311,15 +311,16 @@ def test_a_gateway_that_always_finds_the_next_tick_ahead_still_reports():
 
 def test_a_new_leader_is_told_of_every_seat_that_had_a_worker_here_and_of_no_other():
     bench = Bench(3)
-    tasks = bench.ask(1, 4)
+    tasks, closed_at = bench.ask(1, 4), bench.now
     bench.gateway.connections.close(1)
     bench.frozen.update((1, 2))
     bench.run(1.2)
     for _ in range(2):
         bench.fail_over(1)
         bench.run(0.01)
-        told = [bench.seats(1, state) for state in ("offered", "running", "unsure", "waiting")]
-        assert told == [[0, 1, 2], [tasks[3].seat], [], [3]]
+        told = [bench.seats(1, state) for state in ("sent", "running", "absent", "excused", "waiting")]
+        assert told == [[0, 1, 2], [tasks[3].seat], [tasks[1].seat], [], [3]]
+        assert bench.graces_began(1) == [pytest.approx(closed_at, abs=0.02)]
 
 
 def test_a_worker_that_keeps_connecting_again_has_one_hold():
@@ -331,20 +332,20 @@ def test_a_worker_that_keeps_connecting_again_has_one_hold():
         bench.join(1, bench.workers[1])
         bench.run(0.05)
         assert bench.seats(1, "running") == [0]
-    assert len(bench.gateway.sessions[SHARD].assignments.get(round_key(1, 1)).workers) == 1
+    assert len(bench.gateway.sessions[SHARD].assignments.get(round_key(1, 1)).holds.workers) == 1
 
 
-@pytest.mark.parametrize(("backlogged", "returned"), [([1], [0]), ([], [])])
-def test_a_task_that_was_still_being_sent_when_its_connection_closed_is_given_back(backlogged, returned):
+@pytest.mark.parametrize(("open_s", "reached", "dropped"), [(0, [], [0]), (0.3, [0], [])])
+def test_a_task_is_dropped_if_its_connection_closes_before_it_is_acknowledged(open_s, reached, dropped):
     bench = Bench(1)
-    terms = Terms(NEED, "job", None, b"", *[bench.now + later for later in (0, 2, 0, 30)])
+    terms = Terms(NEED, "job", None, b"\x01", *[bench.now + later for later in (0, 2, 0, 30)])
     bench.update(opened=[round_key(1, 1)], fills=[FillSeats(round_key(1, 1), b"\x01", terms)])
-    for turn_s, unsent in (0.001, []), (0.002, backlogged):
-        bench.gateway.send(bench.now + turn_s, unsent)
+    bench.gateway.send(bench.now + 0.001)
+    bench.run(open_s)
     bench.gateway.connections.close(1)
     bench.frozen.add(1)
     bench.run(0.05)
-    assert bench.seats(1, "returned") == returned
+    assert [bench.seats(1, state) for state in ("sent", "reached", "dropped")] == [[0], reached, dropped]
 
 
 def test_a_crowd_that_pauses_briefly_stays_in_the_live_count():
@@ -373,15 +374,18 @@ def test_a_worker_that_is_sent_away_is_counted_and_owes_its_seat_while_it_may_be
     bench = Bench(1)
     bench.ask(1, 1)
     sent_away(bench)
+    left_at = bench.now
     if failover_s is not None:
         bench.run(failover_s)
         bench.fail_over(1)
     bench.run(0.3)
-    assert (bench.live(), bench.seats(1, "unsure")) == (1, [0])
+    assert (bench.live(), bench.seats(1, "excused")) == (1, [0])
     bench.run(0.5)
-    assert (bench.live(), bench.seats(1, "unsure")) == (0, [0])
-    bench.run(0.75)
-    assert (bench.seats(1, "unsure"), bench.seats(1, "running")) == ([], [])
+    assert (bench.live(), bench.seats(1, "excused")) == (0, [0])
+    bench.run(2.5)  # so a leader that comes at any time in the grace is told when it began
+    bench.fail_over(1)
+    bench.run(0.02)
+    assert (bench.graces_began(1), bench.seats(1, "running")) == ([pytest.approx(left_at, abs=0.02)], [])
 
 
 @pytest.mark.parametrize("frozen", [1, 2])
@@ -404,7 +408,7 @@ def test_a_suspected_worker_that_is_sent_away_owes_nothing():
     bench.run(1.2)
     sent_away(bench)
     bench.run(0.02)
-    assert (bench.live(), bench.seats(1, "unsure"), bench.seats(1, "running")) == (0, [], [])
+    assert (bench.live(), bench.graces_began(1), bench.seats(1, "running")) == (0, [], [])
 
 
 def test_a_seat_is_owed_by_a_moving_worker_when_its_other_worker_dies():
@@ -416,7 +420,7 @@ def test_a_seat_is_owed_by_a_moving_worker_when_its_other_worker_dies():
     bench.gateway.connections.close(1)
     bench.frozen.add(1)
     bench.run(0.1)
-    assert bench.seats(1, "unsure") == [0]
+    assert bench.seats(1, "absent") == [0]
 
 
 def test_a_seat_with_two_workers_is_owed_while_either_lives():
@@ -429,13 +433,13 @@ def test_a_seat_with_two_workers_is_owed_while_either_lives():
         assert bench.seats(1, "running") == running
 
 
-def test_a_seat_that_was_refused_as_a_second_is_given_back_and_not_to_the_same_worker():
+def test_a_seat_that_was_refused_as_a_second_is_not_held_and_not_given_to_the_same_worker():
     bench = Bench(1)
     bench.finish(bench.ask(1, 1))
     bench.answer(Code.SECOND_SEAT)
     bench.ask_again(1, 1)
-    told = [bench.seats(1, state) for state in ("offered", "running", "returned", "waiting")]
-    assert told == [[], [], [0], [0]]
+    told = [bench.seats(1, state) for state in ("running", "waiting")]
+    assert told == [[], [0]] and not bench.workers[1].tasks
 
 
 def test_a_new_leader_is_told_of_seats_whose_tasks_have_yet_to_go_out():

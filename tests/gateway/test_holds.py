@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from tallyhouse.gateway import _holds, hold_rules
-from tallyhouse.gateway.leases import CONNECTION_BITS
+from tallyhouse.gateway.leases import CONNECTION_BITS, connections_of
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -19,9 +19,14 @@ def test_the_native_passes_follow_their_definitions(seed):
     live = np.where((random.random(size) < 0.7) & ~unsure & (of_connection != 0), of_connection, -1)
     leases = leases_of(random.integers(0, size, count))
     seats = random.integers(0, random.choice([9, 65_000]), count)
+    attempts = random.choice([0, 0, 0, 1, 63], count)
+    given = random.choice([0, 65_530, 1 << 33], size) + random.integers(0, 12, size)
+    received = (given - random.integers(-1, 6, size)).astype("u2")  # it wraps, and a worker may overstate it
+    tasks = given[connections_of(leases)] - random.integers(0, 8, count)
     others = random.integers(0, size, 4).tolist()
     for name, arguments in {
-        "sort_out": (leases, seats, live, of_connection, unsure),
+        "sort_out": (leases, seats, attempts, tasks, live, of_connection, unsure, given, received),
+        "group": (seats, random.integers(0, random.choice([1, 3, 256]), count)),
         "count_able": (leases, others, live, able),
         "find_any": (np.array_split(leases, 7), np.unique(leases_of(random.integers(0, size, 3)))),
     }.items():

@@ -32,8 +32,7 @@ def test_a_task_s_ticket_is_good_for_its_own_worker_and_no_other():
 def test_the_c_routes_rows_as_the_python_does(seed):
     random = Random(seed)
     tickets, workers = Tickets(SECRET, random, 8), [0, *(random.getrandbits(63) for _ in range(7))]
-    for connection, worker in enumerate(workers):
-        tickets.seed(connection, worker)
+    tickets.seed(np.arange(8), np.array(workers, "u8"))
     sent, blobs, expected = b"", [], Counter()
     for _ in range(1000):
         connection, kind = random.randrange(8), random.choice([FLOAT, BLOB, ERROR, HELD, RELEASED])

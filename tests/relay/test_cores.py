@@ -18,6 +18,14 @@ def seats_in(node):
     return sorted(np.concatenate(node.rows)["seat"].tolist())
 
 
+def lost_on_their_way(node, number):
+    """Seats that the leader may deal again, at no cost in attempts."""
+    accounted_for = (
+        node.seats(number, "running") + node.seats(number, "reached") + node.seats(number, "dropped")
+    )
+    return [seat for seat in node.seats(number, "sent") if seat not in accounted_for]
+
+
 def test_an_input_crosses_the_link_once_and_every_result_gets_its_outcome():
     machine, question = Machine(), b"\xa8question"
     tasks = machine.ask(1, 4, input=question)
@@ -86,7 +94,7 @@ def test_a_stalled_gateway_is_left_in_150_ms_with_every_seat_and_result():
     machine.finish({2: tasks[2]}, "lost on the way")
     assert machine.until(lambda: machine.active is new) + 0.05 <= 0.15
     machine.run(0.05)
-    assert new.seats(1, "running") == sorted([tasks[3].seat, tasks[4].seat])
+    assert new.seats(1, "running") == EVERY_SEAT  # a result's seat is held until it has an outcome
     assert seats_in(new) == sorted([tasks[1].seat, tasks[2].seat])
     assert new.gateway.roster.connection_of.keys() == ids
     machine.finish({3: tasks[3], 4: tasks[4]})
@@ -121,14 +129,14 @@ def test_a_link_that_turns_idle_is_not_taken_for_silent():
 
 def test_a_seat_whose_task_was_lost_with_its_link_is_given_back():
     machine = Machine()
-    machine.ask(1, 4, wait_s=0.2)
+    machine.ask(1, 4, wait_s=0.5)
     node = machine.active
     machine.frozen.add("relay")
     assert not machine.ask(2, 4, wait_s=0.02)
     node.hang_up(*node.links)
     machine.run(0.02)
-    assert (node.seats(1, "unsure"), node.seats(1, "returned")) == (EVERY_SEAT, [])
-    assert (node.seats(2, "offered"), node.seats(2, "returned")) == ([], EVERY_SEAT)
+    assert (node.seats(1, "excused"), node.seats(1, "reached")) == (EVERY_SEAT, EVERY_SEAT)
+    assert lost_on_their_way(node, 2) == EVERY_SEAT
     assert node.live() == 4  # until the next gateway has had time to count them
     machine.run(0.8)
     assert node.live() == 0
@@ -136,12 +144,12 @@ def test_a_seat_whose_task_was_lost_with_its_link_is_given_back():
 
 def test_a_seat_whose_task_is_stuck_at_a_frozen_relay_is_given_back_before_its_grace_is_over():
     machine = Machine()
-    machine.ask(1, 4, deadline=30, wait_s=0.2)
+    machine.ask(1, 4, deadline=30, wait_s=0.5)
     node = machine.active
     machine.frozen.add("relay")
     assert not machine.ask(2, 4, deadline=30, wait_s=1.5)
-    assert (node.seats(1, "unsure"), node.seats(1, "returned")) == (EVERY_SEAT, [])
-    assert (node.seats(2, "offered"), node.seats(2, "returned")) == ([], EVERY_SEAT)
+    assert (node.seats(1, "excused"), node.seats(1, "reached")) == (EVERY_SEAT, EVERY_SEAT)
+    assert lost_on_their_way(node, 2) == EVERY_SEAT
 
 
 def test_a_seat_whose_task_is_stuck_at_a_relay_is_given_back_when_its_worker_dials_the_same_gateway():
@@ -154,7 +162,7 @@ def test_a_seat_whose_task_is_stuck_at_a_relay_is_given_back_when_its_worker_dia
     machine.workers[1].disconnect()
     machine.active.unread[connection] += machine.workers[1].connect(machine.now + 1)
     machine.run(1.5)
-    assert machine.active.seats(1, "returned") == EVERY_SEAT
+    assert lost_on_their_way(machine.active, 1) == EVERY_SEAT
 
 
 def test_a_relay_does_not_leave_one_starved_gateway_for_another():
@@ -184,25 +192,31 @@ def test_a_cancelled_task_is_not_held_after_a_switch():
     assert new.seats(1, "running") == sorted(tasks[number].seat for number in (2, 3, 4))
 
 
-@pytest.mark.parametrize(("deadline", "grace"), [(2, 0.2), (10, 1.0), (60, 3.0)])
-def test_a_frozen_relays_seats_are_unknown_until_the_rounds_grace_is_over(deadline, grace):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_frozen_or_lost_relays_seats_are_excused_from_then_until_the_longest_grace_is_over(is_lost):
     machine = Machine()
-    machine.ask(1, 4, deadline, wait_s=0.2)
-    node = machine.active
+    machine.ask(1, 4, deadline=60, wait_s=0.2)
+    node, froze_at = machine.active, machine.now
     machine.frozen.add("relay")
-    owed_s = machine.until(lambda: not node.seats(1, "running") + node.seats(1, "unsure"))
-    assert grace <= owed_s <= grace + 0.15
+    if is_lost:
+        node.hang_up(*node.links)
+    machine.until(lambda: not node.seats(1, "running"), 0.02 if is_lost else 0.25)
+    while machine.now < froze_at + 3.2:
+        assert node.seats(1, "excused") == EVERY_SEAT
+        assert all(froze_at <= since <= froze_at + 0.15 for since in node.graces_began(1))
+        machine.run(0.05)
 
 
-def test_a_lost_relays_seats_are_unknown_until_the_rounds_grace_is_over():
+@pytest.mark.parametrize("work_s", [0.05 + 0.015 * step for step in range(8)])
+def test_a_relay_that_goes_idle_never_seems_to_lag(work_s):
     machine = Machine()
-    machine.ask(1, 4, deadline=20)
-    node = machine.active
-    machine.frozen.add("relay")
-    node.hang_up(*node.links)
-    machine.run(0.02)
-    assert (node.seats(1, "running"), node.seats(1, "unsure")) == ([], EVERY_SEAT)
-    assert 1.95 <= machine.until(lambda: not node.seats(1, "unsure")) <= 2.15
+    tasks, node = machine.ask(1, 4, wait_s=work_s), machine.active
+    machine.finish(tasks)
+    node.answer(1)
+    for _ in range(300):
+        machine.run(0.005)
+        assert not node.gateway.roster.unsure.any()
+        assert machine.now < node.gateway.relays._links["promised"].max() + 0.03
 
 
 def test_a_lagging_relay_gets_no_task_and_loses_nothing_by_catching_up():
@@ -210,11 +224,11 @@ def test_a_lagging_relay_gets_no_task_and_loses_nothing_by_catching_up():
     machine.ask(1, 4, deadline=30, wait_s=0.2)
     node, machine.cut = machine.active, True
     machine.run(0.3)
-    assert node.seats(1, "unsure") == EVERY_SEAT
+    assert node.seats(1, "excused") == EVERY_SEAT
     assert not machine.ask(2, 4)
     machine.cut = False
     machine.run(0.1)
-    assert (node.seats(1, "running"), node.seats(1, "unsure")) == (EVERY_SEAT, [])
+    assert (node.seats(1, "running"), node.seats(1, "excused")) == (EVERY_SEAT, [])
     assert node.seats(2, "running") == EVERY_SEAT
 
 
@@ -226,8 +240,8 @@ def test_a_link_that_falls_far_behind_but_still_delivers_is_never_lost():
     for _ in range(40):  # its frames arrive at half the rate at which they are made
         machine.run(0.15)
         node.unread[connection] += link.outbox.pop(0)
-        assert sorted(node.seats(1, "running") + node.seats(1, "unsure")) == EVERY_SEAT
-    assert node.seats(1, "unsure") == EVERY_SEAT
+        assert sorted(node.seats(1, "running") + node.seats(1, "excused")) == EVERY_SEAT
+    assert node.seats(1, "excused") == EVERY_SEAT
 
 
 def test_a_relay_that_stalled_blames_neither_its_gateway_nor_its_workers():
@@ -239,7 +253,7 @@ def test_a_relay_that_stalled_blames_neither_its_gateway_nor_its_workers():
     machine.frozen.clear()
     for _ in range(100):
         machine.run(0.005)
-        assert sorted(node.seats(1, "running") + node.seats(1, "unsure")) == EVERY_SEAT
+        assert sorted(node.seats(1, "running") + node.seats(1, "excused")) == EVERY_SEAT
     assert machine.active is node and node.seats(1, "running") == EVERY_SEAT
 
 
@@ -260,7 +274,7 @@ def test_a_closed_socket_is_evidence_at_once_and_silence_after_three_beats():
     tasks, node = machine.ask(1, 4), machine.active
     machine.kill(1)
     assert machine.until(lambda: tasks[1].seat not in node.seats(1, "running")) <= 0.11
-    assert not node.seats(1, "unsure")
+    assert not node.graces_began(1) and tasks[1].seat in node.seats(1, "reached")
     machine.frozen.add(2)
     assert 0.5 <= machine.until(lambda: tasks[2].seat not in node.seats(1, "running")) <= 1.1
     assert node.live() == 2
@@ -344,7 +358,7 @@ def test_a_draining_relay_spreads_its_workers_moves_and_keeps_their_seats_owed()
     assert 0.3 <= machine.until(lambda: not machine.workers) <= 0.5
     assert all(isinstance(worker.hangup, Moved) for worker in workers)
     machine.run(0.02)
-    assert node.seats(1, "unsure") == EVERY_SEAT
+    assert node.seats(1, "excused") == EVERY_SEAT
 
 
 def test_a_task_on_its_way_to_a_worker_that_the_relay_sends_away_is_dealt_again():
@@ -355,4 +369,4 @@ def test_a_task_on_its_way_to_a_worker_that_the_relay_sends_away_is_dealt_again(
     machine.relay.step(Spans.of([]), machine.now)
     machine._serve_links()
     machine.run(0.02)
-    assert len(machine.active.seats(1, "returned")) == 1
+    assert len(lost_on_their_way(machine.active, 1)) == 1

@@ -19,7 +19,7 @@ from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
-from tallyhouse.wire.mesh import RESULT, ROOM_DEPTHS, Report, RoundSeats, Supply, round_key
+from tallyhouse.wire.mesh import RESULT, ROOM_DEPTHS, Progress, Report, RoundSeats, Supply, round_key
 
 GATEWAY = (0, "a")
 TICK_S = 0.005
@@ -118,7 +118,8 @@ class Bench:
         supply = Supply(workers, workers, workers, room=tuple(workers * depth for depth in ROOM_DEPTHS))
         fields["supply"] = [(need, supply), (need.at(self.spec.version), supply)]
         fields["rounds"], self._changed = list(self._changed.values()), {}
-        report = Report(self._session, next(self._reports), self.now, self.now + 60, self._applied, **fields)
+        fields["applied"] = self._applied
+        report = Report(self._session, next(self._reports), self.now, self.now + 60, **fields)
         self.shard.report(GATEWAY, report, self.now)
 
     def _read_updates(self):
@@ -143,5 +144,7 @@ class Bench:
             state = self._changed[order.key] = self._rounds.setdefault(order.key, RoundSeats(order.key))
             added = bitmaps.unpack(order.add)
             state.running = bitmaps.pack(bitmaps.unpack(state.running) | added)
-            state.offered = bitmaps.pack(bitmaps.unpack(state.offered) | added)
+            first = added & ~bitmaps.union(bitmaps.unpack(seats) for _, seats in order.attempts)
+            for attempt, seats in (0, bitmaps.pack(first)), *order.attempts:
+                state.progress.append(Progress(attempt, sent=seats, reached=seats))
             state.fills, state.seated = state.fills + 1, state.seated + added.bit_count()

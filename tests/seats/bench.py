@@ -221,8 +221,7 @@ class Bench:
             while node.reports and not node.lagging:
                 shard, report = node.reports.popleft()
                 for seats in report.rounds:
-                    told = _shown(seats, "waiting running unsure returned withdrawn")
-                    self.note(f"{node.name} says of {_round(seats.key)}: {told}")
+                    self.note(f"{node.name} says of {_round(seats.key)}: {_told(seats)}")
                 self.shards[shard].report((0, node.name), report, self.now)
         for number, shard in self.shards.items():
             sealed = len(shard.seals)
@@ -250,6 +249,15 @@ def counts(seal):
 
 def _round(key):
     return f"job {key >> 32} round {key & 0xFFFFFFFF}"
+
+
+def _told(seats):
+    parts = [_shown(seats, "waiting running withdrawn")]
+    for each in seats.progress:
+        parts.append(f"in attempt {each.attempt}, {_shown(each, 'sent reached dropped handed_back')}")
+    for each in seats.absences:
+        parts.append(f"{'excused' if each.is_excused else 'absent'} {_shown(each, 'seats')}")
+    return "; ".join(parts)
 
 
 def _shown(message, names):

@@ -8,7 +8,7 @@ from tallyhouse.gateway.roster import ZONES
 from tallyhouse.rounds.leading.labels import label
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.leading.seat_table import SeatTable
-from tallyhouse.wire.mesh import RoundSeats
+from tallyhouse.wire.mesh import Progress, RoundSeats
 from tests.seats.bench import Bench, counts
 from tests.seats.test_moves import assert_it_counts_the_slow_worker, waiting_for_one
 
@@ -44,7 +44,9 @@ def test_a_seat_that_a_lost_gateway_never_reported_is_dealt_again_and_is_not_sil
     bench.submit()
     bench.nodes["a"].kill()
     elect(bench, elections)
-    bench.run(2)
+    bench.run(2.8)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.run(0.5)
     assert bench.labels() == {"fresh": 2, "unoffered": 1}
     bench.hire("b", work_s=0)
     bench.run(0.2)
@@ -59,23 +61,24 @@ def test_a_new_route_keeps_the_seats_and_deals_again_those_that_never_arrived():
     node.updates.clear()
     bench.shards[1].attach((0, "a"), bench.now)
     node.recover()
-    bench.run(1.2)
+    bench.run(3.2)
     assert [task.round for task in slow.tasks] == [1, 2]
     assert bench.labels(1) == bench.labels(2) == {"fresh": 2, "running": 1}
 
 
 @pytest.mark.parametrize("order", list(permutations(range(4))))
 def test_a_seat_that_four_gateways_owe_is_owed_until_the_last_has_let_it_go(order):
-    table, seat = SeatTable(fanout=1, attempts=3), b"\x01"
+    table, seat = SeatTable(fanout=1, attempts=3, deadline=10), b"\x01"
+    progress = [Progress(0, sent=seat, reached=seat)]
     for session in range(4):
-        table.hear(session, RoundSeats(1, 0, running=seat, offered=seat), 0.0)
+        table.hear(session, RoundSeats(1, 0, running=seat, progress=progress), 0.0)
     for session in order:
-        assert label(table.evidence(Outlook(), 0, 0)).running == 1
+        assert label(table.evidence(Outlook())).running == 1
         if session % 2:
             table.lose(session, 0.0)
         else:
-            table.hear(session, RoundSeats(1, 0, offered=seat), 0.0)
-    assert label(table.evidence(Outlook(), 0, 0)).silent == 1
+            table.hear(session, RoundSeats(1, 0, progress=progress), 0.0)
+    assert label(table.evidence(Outlook())).silent == 1
 
 
 def test_a_round_with_its_quorum_waits_for_a_new_leader_to_hear_who_is_gone():
@@ -87,7 +90,7 @@ def test_a_round_with_its_quorum_waits_for_a_new_leader_to_hear_who_is_gone():
     bench.run(0.5)
     assert not bench.seals
     bench.nodes["a"].recover()
-    bench.run(1)
+    bench.run(2.7)  # a new leader cannot tell that no gateway was lost with the last
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
 
 

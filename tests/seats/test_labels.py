@@ -11,15 +11,16 @@ from tallyhouse.rounds.leading.labels import Evidence, label
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.rounds.replicated.state import Queued, Round
+from tallyhouse.rounds.replicated.state import Queued, Round, SeatLog
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import Report, RoundSeats
+from tallyhouse.wire.mesh import Absence, Progress, Report, RoundSeats
 from tests.rounds.bench import spec_of
 
 FANOUT = 12
 ALL = bitmaps.every(FANOUT)
 seats = st.integers(0, ALL)
-evidence = st.builds(Evidence, st.just(ALL), *[seats] * 8, st.integers(0, 14), st.integers(-2, 14), seats)
+evidence = st.builds(Evidence, st.just(ALL), *[seats] * 9, st.integers(0, 14), st.integers(-2, 14), seats)
+evidence = evidence.map(lambda each: each._replace(taken=each.taken & each.offered))
 quick = settings(max_examples=300, derandomize=True, deadline=None)
 
 
@@ -49,20 +50,40 @@ def test_the_lowest_seats_are_the_first_in_order(seats, count):
     assert bitmaps.numbers(bitmaps.lowest(seats, count)).tolist() == numbers[: max(0, count)].tolist()
 
 
+def few(random):
+    return random.randint(0, ALL) & random.randint(0, ALL)
+
+
+def random_log(random):
+    """Each seat is in attempt 0, 1 or 2, and some of the earlier attempts were handed back."""
+    past_first = random.randint(0, ALL)
+    numbers, retried = [past_first, past_first & few(random)], past_first & random.randint(0, ALL)
+    return SeatLog(numbers=list(map(bitmaps.pack, numbers)), retries=[bitmaps.pack(retried)])
+
+
 def random_states(random):
-    """What one gateway says of a round in turn. The seats that it has offered only grow."""
-    offered, zone = 0, random.choice("xy")
+    """What one gateway says of a round in turn. What it knows of each attempt only grows."""
+    attempts, zone = [[0] * 4 for _ in range(3)], random.choice("xy")
     for _ in range(random.randint(1, 5)):
-        offered |= random.randint(0, ALL) & random.randint(0, ALL)
-        running, unsure, waiting = (random.randint(0, ALL) & random.randint(0, ALL) for _ in range(3))
-        parts = waiting & ~offered, running & offered, unsure & offered, offered
-        yield RoundSeats(1, 0, *map(bitmaps.pack, parts), zones={zone: bitmaps.pack(offered)})
+        for sets in attempts:
+            sets[0] |= few(random)
+            sets[1:] = [seats | sets[0] & few(random) for seats in sets[1:]]
+        sent = bitmaps.union(sets[0] for sets in attempts)
+        yield RoundSeats(
+            key=1,
+            waiting=bitmaps.pack(few(random) & ~sent),
+            running=bitmaps.pack(few(random) & sent),
+            zones={zone: bitmaps.pack(sent)},
+            progress=[Progress(number, *map(bitmaps.pack, sets)) for number, sets in enumerate(attempts)],
+            absences=[Absence(10.0, random.random() < 0.5, bitmaps.pack(few(random) & sent))],
+        )
 
 
-def labels_after(deliveries, states, known_at):
+def labels_after(deliveries, states, known_at, log):
     """Reports arrive in this order. A gateway whose session is replaced says its last state again."""
     rounds = OpenRounds()
     table = rounds.add(Round(1, spec_of(fanout=FANOUT), Queued(b"", None, b""), b"", 0.0, 0, 0)).seats
+    table.attempts.restore(log)
     sessions = Sessions(1, rounds, Surroundings(lambda name: False, nodes=3), False, 10.0)
     sessions.attach(states, 10.0)
     first = {name: sessions[name].id for name in states}
@@ -74,8 +95,9 @@ def labels_after(deliveries, states, known_at):
             report = Report(sessions[name].id, 1, known_at[name], 100.0, rounds=states[name][-1:])
             sessions.hear(sessions[name], report, 10.5)
     sessions.judge(float("inf"), 10.5)
-    at_once = label(table.evidence(sessions.outlook, 3, 0))
-    return at_once, label(table.evidence(sessions.outlook._replace(horizon=20), 3, 0)), table.zones()
+    outlooks = sessions.outlook, sessions.outlook._replace(horizon=20, greeted=20)
+    at_once, settled = (label(table.evidence(outlook)._replace(candidates=3)) for outlook in outlooks)
+    return at_once, settled, table.zones()
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -83,8 +105,9 @@ def test_any_order_or_repeat_of_the_same_reports_gives_the_same_labels_and_zones
     random = Random(seed)
     states = {(0, node): list(random_states(random)) for node in "abc"}
     known_at = {name: random.choice([10.1, 10.3, 10.5]) for name in states}
+    log = random_log(random)
     in_order = [(name, index) for name in states for index in range(len(states[name]))]
-    at_once, settled, zones = labels_after(in_order, states, known_at)
+    at_once, settled, zones = labels_after(in_order, states, known_at, log)
 
     # Gateways' reports interleave in any way, and any may come again at any later time.
     turns = random.sample([name for name, _ in in_order], len(in_order))
@@ -92,8 +115,8 @@ def test_any_order_or_repeat_of_the_same_reports_gives_the_same_labels_and_zones
     for _ in range(5):
         at = random.randrange(len(interleaved))
         interleaved.insert(random.randint(at + 1, len(interleaved)), interleaved[at])
-    assert labels_after(interleaved, states, known_at) == (at_once, settled, zones)
+    assert labels_after(interleaved, states, known_at, log) == (at_once, settled, zones)
 
     # A report out of its turn costs a new session, and so a grace, but the labels end the same.
     shuffled = random.sample(interleaved, len(interleaved))
-    assert labels_after(shuffled, states, known_at)[1:] == (settled, zones)
+    assert labels_after(shuffled, states, known_at, log)[1:] == (settled, zones)

@@ -1,8 +1,5 @@
 """Seats keep true labels while their workers move and the coordinator is in trouble."""
 
-import math
-
-import numpy as np
 import pytest
 
 from tallyhouse.wire.frames import frame
@@ -163,9 +160,9 @@ def test_a_worker_that_was_known_dead_stays_silent_while_another_gateway_lags():
     assert bench.labels() == {"running": 1, "unknown": 1, "silent": 1}
 
 
-@pytest.mark.parametrize(("deadline", "grace_s"), [(2, 0.2), (10, 1), (60, 3)])
+@pytest.mark.parametrize(("deadline", "grace_s"), [(2, 0.2), (3, 1), (4.5, 2.5), (10, 3), (60, 3)])
 @pytest.mark.parametrize("with_leader", [False, True])
-def test_a_lost_gateway_s_workers_get_a_tenth_of_the_deadline_up_to_three_seconds(
+def test_a_lost_gateway_s_workers_get_the_deadline_less_two_seconds_up_to_three(
     deadline, grace_s, with_leader
 ):
     bench, _ = waiting_for_one(deadline=deadline)
@@ -183,7 +180,7 @@ def test_a_lost_gateway_s_workers_get_a_tenth_of_the_deadline_up_to_three_second
 def test_a_gateway_that_is_silent_with_its_whole_node_is_lost_sooner_than_one_that_is_silent_alone():
     took = {}
     for gone in True, False:
-        bench, _ = waiting_for_one(deadline=3)
+        bench, _ = waiting_for_one(deadline=2.3)  # a grace of 0.3 s
         bench.nodes["a"].freeze(gone)
         bench.run(2.5)
         took[gone] = bench.seals[0].elapsed
@@ -243,7 +240,7 @@ def test_one_seat_that_is_claimed_400_000_times_is_held_once():
         slow.send(rows)
         bench.run(0.005)
     [round_] = bench.nodes["a"].gateway.sessions[1].assignments._rounds.values()
-    assert len(round_.workers) == 1
+    assert len(round_.holds.workers) == 1
     assert_it_counts_the_slow_worker(bench, slow)
 
 
@@ -270,9 +267,9 @@ def test_a_worker_that_its_gateway_sent_away_gets_the_whole_grace():
     bench.nodes["a"].gateway.connections.move(slow.connection, [], bench.now)
     bench.run(0.01)
     slow.hang_up()
-    bench.run(1.9)
+    bench.run(2.95)
     assert bench.labels() == {"fresh": 2, "unknown": 1}
-    bench.run(0.3)
+    bench.run(0.25)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
 
 
@@ -341,7 +338,7 @@ def test_a_seat_that_was_handed_back_is_not_silent_when_its_gateway_is_lost(fail
     bench.nodes["b"].kill()
     for _ in range(failovers):
         bench.elect()
-    bench.run(2)
+    bench.run(3.2)
     assert bench.labels() == {"fresh": 1, "unoffered": 1}
 
 
@@ -393,16 +390,20 @@ def test_a_seat_waits_for_a_moving_worker_while_others_have_come_back_within_the
     assert bench.labels() == {"fresh": 2, "unknown": 1}
 
 
-def test_a_scarce_worker_is_not_spent_on_a_task_that_was_taken_back_but_had_arrived():
+@pytest.mark.parametrize(("is_sent_away", "away_s"), [(False, 0.35), (True, 2.5)])
+def test_a_scarce_worker_is_not_spent_on_a_task_that_had_arrived_unacknowledged(is_sent_away, away_s):
     bench = Bench(fanout=2, deadline=30)
     [holder] = bench.hire("a")
+    holder.freeze()
     bench.submit()
-    gateway = bench.nodes["a"].gateway
-    gateway.leases.doubt_delivery(np.array([holder.connection]), -math.inf)
+    assert holder.tasks
+    if is_sent_away:
+        bench.nodes["a"].gateway.connections.move(holder.connection, [], bench.now)
+    holder.frozen = False
     holder.hang_up()
     bench.run(0.3)
     bench.hire("b", work_s=0)
-    bench.run(0.5)
+    bench.run(away_s)
     holder.connect("c")
     holder.answer()
     bench.run(4)

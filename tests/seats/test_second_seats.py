@@ -62,7 +62,7 @@ def test_a_worker_that_brings_a_result_is_not_given_a_seat_that_waits_at_its_new
     mover.answer()
     mover.connect("b")
     bench.run(1)
-    assert "returned" not in capsys.readouterr().out
+    assert "handed_back" not in capsys.readouterr().out
     assert bench.labels(number) == {"fresh": 1, "waiting": 1}
 
 

@@ -33,11 +33,11 @@ def test_a_seat_that_no_worker_could_take_is_unoffered_until_one_comes():
 
 
 def test_waiting_sends_nothing_and_an_input_crosses_each_link_once(capsys):
-    bench = Bench(input=0, every=1, deadline=60, fanout=6, floor=1.0)
+    bench = Bench(input=0, every=2, deadline=60, fanout=6, floor=1.0)
     bench.hire("abc", slots=1)
-    bench.run(5)
+    bench.run(9.1)
     bench.hire("abc", slots=1)
-    bench.run(0.1)
+    bench.run(0.45)  # for the one report of which tasks were acknowledged
     assert max(bench.inputs_sent.values()) == 1
     capsys.readouterr()
     bench.run(0.4)
@@ -164,14 +164,14 @@ def test_a_round_whose_seats_have_all_failed_for_good_seals_at_once(attempts):
 
 @pytest.mark.parametrize("failovers", [False, True])
 def test_an_input_that_kills_its_workers_gets_only_its_attempts(failovers):
-    bench = Bench(fanout=1, floor=1.0, deadline=8)
+    bench = Bench(fanout=1, floor=1.0, deadline=16)
     workers = bench.hire("abc" * 3)
     bench.submit()
-    for step in range(80):
+    for step in range(160):
         for worker in workers:
             if worker.tasks and worker.node:
                 worker.hang_up()
-        if failovers and step % 20 == 15:
+        if failovers and step % 40 == 15:  # each begins a grace of 3 s
             bench.elect()
         bench.run(0.1)
     assert sum(len(worker.tasks) for worker in workers) == 3
@@ -294,11 +294,11 @@ def test_a_seat_has_not_failed_for_good_while_another_worker_may_be_reconnecting
     [spare] = bench.hire("b", work_s=0)
     bench.nodes["b"].kill()
     failing.answer()
-    bench.run(0.5)
+    bench.run(2.8)
     assert not bench.seals
     if returns:
         spare.connect("c")
-    bench.run(0.8)
+    bench.run(0.5)
     assert [seal.closed_by for seal in bench.seals] == ["quorum" if returns else "exhausted"]
 
 

@@ -1,4 +1,5 @@
 from collections import Counter
+from itertools import pairwise
 from random import Random
 
 import msgspec
@@ -116,17 +117,19 @@ def test_cancelling_stops_only_a_running_task():
     assert Outcome.of(finished) == Outcome("job", 2, 0, "counted", 3)
 
 
-def test_after_a_reconnect_fresh_work_goes_first_and_the_backlog_is_paced():
+def test_after_a_reconnect_the_inventory_goes_first_then_fresh_work_and_the_backlog_is_paced():
     core = connected(limits.SLOTS)
     old, _ = core.receive(tasks(*range(10, 5010)), 0)
     (fresh, _), _ = core.receive(tasks(1, 2), 9)
     for task in [*old, fresh]:
         core.finish(task, ONE, 9)
     hello = reconnect(core, 10)
-    assert (hello.identity, hello.busy) == (b"me", 1)
+    assert (hello.identity, hello.busy, hello.held) == (b"me", 1, 5002)
     loads = [rows(core.flush(core.wake_at)) for _ in range(5)]
-    assert loads[0][:2] == [(2, wire.HELD, 1000), (1, INT, 1)]
-    assert sum(map(len, loads)) == 5002
+    inventory, loads[0] = loads[0][:5002], loads[0][5002:]
+    assert sorted(inventory) == [(n, wire.HELD, 1000 if n < 10 else 0) for n in (1, 2, *range(10, 5010))]
+    assert loads[0][0] == (1, INT, 1)
+    assert sum(map(len, loads)) == 5001
     assert max(map(len, loads)) < 1100
 
 
@@ -208,8 +211,8 @@ def test_a_fleet_spreads_evenly_and_tries_every_other_node_first():
         dials = [dialer.dial, *(dialer.failed(NoWelcome(), 0) for _ in range(20))]
         assert {dial.node for dial in dials[:3]} == set(NODES)
         assert dials[1].at <= 0.3
-        assert max(dial.at for dial in dials) <= 1
-        assert [dial.patience_s for dial in dials[:5]] == [1, 2, 4, 8, 8]
+        assert all(after.at - before.at <= 0.6 for before, after in pairwise(dials))
+        assert [dial.patience_s for dial in dials[:5]] == [0.9, 0.9, 0.9, 1.8, 1.8]
 
 
 def test_the_profile_wins_over_the_welcome_and_new_nodes_are_learned():

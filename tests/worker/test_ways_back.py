@@ -1,0 +1,129 @@
+"""The real dialer is back within the longest grace, whatever a serving cluster does to it."""
+
+from random import Random
+
+import pytest
+
+from tallyhouse.errors import Unavailable
+from tallyhouse.timers import CONNECT_S, GATEWAY_SILENT_S, GREETING_S
+from tallyhouse.wire.worker import Welcome
+from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, Lost, Moved, NoWelcome
+
+GRACE_S = 3.0
+SEEDS = range(2000)
+FAULTS = "frozen", "off", "refusing"
+
+clusters = pytest.mark.parametrize("size", [3, 5])
+relays = pytest.mark.parametrize("relay", [None, "/run/relay.sock"])
+
+
+class Trip:
+    """One worker. `faults` has what is wrong with each node, and its relay is frozen if it has one."""
+
+    def __init__(self, seed, size, relay):
+        self.random, self.now = Random(seed), 0.0
+        self.nodes = {name: f"{name}:7000" for name in "abcde"[:size]}
+        self.dialer = Dialer(self.nodes, self.random, self.now, relay)
+        self.faults, self.dials = {RELAY: "frozen"}, []
+
+    def welcome(self):
+        self.dialer.welcomed(Welcome(identity=b"i", worker=1, node="a", nodes=self.nodes))
+
+    def work_on_a_node(self):
+        self.reach_a_node()
+        self.welcome()
+        self.wait(self.random.uniform(1, 10))
+
+    def wait(self, seconds):
+        self.now += seconds
+        while self.dialer.probe_at <= self.now:
+            self.dialer.probed(b"", self.dialer.probe_at)
+
+    def spoil_a_minority(self, *first):
+        others = [name for name in self.nodes if name not in first]
+        for name in self.random.sample(others, len(self.nodes) // 2 - len(first)):
+            self.faults[name] = self.random.choice(FAULTS)
+        self.faults |= dict.fromkeys(first, "frozen")
+
+    def fail_one_dial(self):
+        dial = self.dialer.dial
+        fault = self.faults[dial.node]
+        self.now = (
+            max(self.now, dial.at) + {"frozen": dial.patience_s, "off": CONNECT_S, "refusing": 0}[fault]
+        )
+        self.dials.append((dial.node, fault, round(self.now, 2)))
+        self.dialer.failed(NoWelcome() if fault == "frozen" else Unavailable(), self.now)
+
+    def reach_a_node(self):
+        while self.dialer.dial.node in self.faults:
+            self.fail_one_dial()
+        self.now = max(self.now, self.dialer.dial.at) + GREETING_S
+
+    def assert_back_in_time(self, why, lost_at):
+        self.dials.clear()
+        if why:
+            self.dialer.failed(why, self.now)
+        self.reach_a_node()
+        assert self.now - lost_at <= GRACE_S + 1e-9, f"lost at {lost_at:.2f}, then {self.dials}"
+
+
+@clusters
+@relays
+def test_from_a_frozen_node(size, relay):
+    for seed in SEEDS:
+        trip = Trip(seed, size, relay)
+        trip.work_on_a_node()
+        trip.spoil_a_minority(trip.dialer.dial.node)
+        trip.wait(GATEWAY_SILENT_S)
+        trip.assert_back_in_time(Lost(), trip.now - GATEWAY_SILENT_S)
+
+
+@clusters
+def test_from_a_frozen_relay(size):
+    for seed in SEEDS:
+        trip = Trip(seed, size, "/run/relay.sock")
+        trip.welcome()
+        trip.spoil_a_minority()
+        trip.wait(GATEWAY_SILENT_S)
+        trip.assert_back_in_time(Lost(), 0.0)
+
+
+@clusters
+@relays
+def test_from_a_node_that_sent_it_away(size, relay):
+    for seed in SEEDS:
+        trip = Trip(seed, size, relay)
+        trip.work_on_a_node()
+        trip.spoil_a_minority()
+        trip.assert_back_in_time(trip.random.choice([Moved([]), Unavailable()]), trip.now)
+
+
+@clusters
+def test_from_a_relay_that_froze_as_the_worker_returned_to_it(size):
+    for seed in SEEDS:
+        trip = Trip(seed, size, "/run/relay.sock")
+        trip.work_on_a_node()
+        trip.spoil_a_minority()
+        assert trip.dialer.probed(PROBE, trip.now)
+        trip.assert_back_in_time(Moved([RELAY]), trip.now)
+
+
+@clusters
+@relays
+def test_from_an_outage_after_which_only_a_majority_returns(size, relay):
+    for seed in SEEDS:
+        trip = Trip(seed, size, relay)
+        trip.work_on_a_node()
+        trip.faults |= {name: trip.random.choice(FAULTS) for name in trip.nodes}
+        ends_at = trip.now + trip.random.uniform(0, 20)
+        trip.dialer.failed(Lost(), trip.now)
+        returning = trip.random.sample(sorted(trip.nodes), size // 2 + 1)
+        while (began := max(trip.now, (dial := trip.dialer.dial).at)) < ends_at:
+            is_thawing = dial.node in returning and trip.faults[dial.node] == "frozen"
+            if is_thawing and ends_at + GREETING_S < began + dial.patience_s:
+                trip.now = ends_at  # it answers the dial that it had accepted
+                break
+            trip.fail_one_dial()
+        for name in returning:
+            del trip.faults[name]
+        trip.assert_back_in_time(None, ends_at)
