@@ -32,8 +32,8 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
     REQUIRE(leases.len == seats.len && leases.len == attempts.len && leases.len == tasks.len);
     REQUIRE(COUNT(live, int64_t) == size && COUNT(of_connection, int64_t) == size);
     REQUIRE(COUNT(given, int64_t) == size && COUNT(received, uint16_t) == size);
-    Seats running, reached;
-    running.used = reached.used = 0;
+    Seats running, reached, unheard;
+    running.used = reached.used = unheard.used = 0;
     OWNED rows = PyList_New(0);
     for (size_t row = 0; rows && row < COUNT(leases, int64_t); row++) {
         int64_t lease = AT(leases, int64_t, row);
@@ -45,10 +45,12 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
             int64_t count = AT(given, int64_t, connection);
             uint16_t on_their_way = count - AT(received, uint16_t, connection);
             if (AT(tasks, int64_t, row) <= count - on_their_way) add_seat(&reached, seat);
+            if (AT(live, int64_t, connection) != lease) add_seat(&unheard, seat);
         } else if (append_index(rows, row) < 0)
             return NULL;
     }
-    return rows ? Py_BuildValue("y#y#O", running.bytes, running.used, reached.bytes, reached.used, rows) : NULL;
+    if (!rows) return NULL;
+    return Py_BuildValue("y#y#y#O", running.bytes, running.used, reached.bytes, reached.used, unheard.bytes, unheard.used, rows);
 }
 
 static PyObject *group(PyObject *module, PyObject *args) {

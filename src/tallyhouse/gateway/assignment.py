@@ -6,7 +6,7 @@ described, so a description is always the whole truth as this gateway knows it.
 
 - A worker that has had a seat keeps its hold until the round is forgotten, and so is never given another.
   When it lets the seat go, or its connection closes, the hold only loses its lease.
-- A hold whose connection closed before the task was acknowledged loses its worker too. If the task did
+- A hold whose connection closed before the task was acknowledged is dropped. If the task did
   arrive, the worker says so when it connects again.
 - A lease and a seat make at most one hold, however often the worker names it.
 """
@@ -30,7 +30,6 @@ from tallyhouse.wire.mesh import Absence, FillSeats, Progress, RoundSeats, Terms
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
 NO_SEAT = -1  # in the hold of a worker that answered through another gateway
-NO_WORKER = 0
 SEAT_BITS = 16
 
 
@@ -52,12 +51,18 @@ _NO_HOLDS = Holds(*np.zeros((len(Holds._fields), 0), "i8"))
 
 @dataclass(slots=True)
 class _Offers:
-    """Of one attempt. These sets only grow: see rounds/leading/attempts.py."""
+    """Of one attempt: see rounds/leading/attempts.py."""
 
     sent: Bitmap = 0
     reached: Bitmap = 0
     dropped: Bitmap = 0
     handed_back: Bitmap = 0
+    # Their workers are silent now. It is not kept, since a gateway that is cut off misjudges them.
+    unheard: Bitmap = 0
+
+    def progress(self, attempt: int) -> Progress:
+        reached, self.unheard = self.reached | self.unheard, 0
+        return Progress(attempt, pack(self.sent), pack(reached), pack(self.dropped), pack(self.handed_back))
 
 
 Absences = dict[tuple[float, bool], Bitmap]  # by the first two fields of an Absence, on our clock
@@ -116,14 +121,12 @@ class Assignment:
 
     def add(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
         """`zones` has the number of each worker's zone."""
-        for zone, packed in _holds.group(holds.seats, zones):
-            seats, name = unpack(packed), zone_names[zone]
-            for other, held in self.zones.items() if len(self.holds.seats) else ():
-                self.zones[other] = held & ~seats
-            self.zones[name] = self.zones.get(name, 0) | seats
         for attempt, packed in _holds.group(holds.seats, holds.attempts):
             self._offers_of(attempt).sent |= (seats := unpack(packed))
             self.waiting &= ~seats
+            self.zones = {name: held & ~seats for name, held in self.zones.items()}
+        for zone, packed in _holds.group(holds.seats, zones):
+            self.zones[zone_names[zone]] = self.zones.get(zone_names[zone], 0) | unpack(packed)
         self._append(holds)
 
     def adopt(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
@@ -160,9 +163,10 @@ class Assignment:
     def describe(self, roster: Roster, leases: Leases, zero: float, now: float) -> RoundSeats:
         """`zero` is when the shard's clock began, on ours."""
         standings = leases.live, leases.of_connection, roster.unsure, roster.given, roster.received
-        running, reached, rows = _holds.sort_out(*self.holds[1:], *standings)
-        if reached:
+        running, reached, unheard, rows = _holds.sort_out(*self.holds[1:], *standings)
+        if reached or unheard:
             self._offers_of(0).reached |= unpack(reached)
+            self._offers_of(0).unheard = unpack(unheard)
         self.loose = []
         absences = self._read_leases(rows, roster, leases, now) if rows else {}
         if self._absences:
@@ -176,12 +180,7 @@ class Assignment:
             withdrawn=pack(self.withdrawn),
             seated=_holds.count_able(self.holds.leases, self.loose, leases.live, able),
             zones={zone: pack(seats) for zone, seats in self.zones.items() if seats},
-            progress=[
-                Progress(
-                    attempt, pack(each.sent), pack(each.reached), pack(each.dropped), pack(each.handed_back)
-                )
-                for attempt, each in self._offers.items()
-            ],
+            progress=[offers.progress(attempt) for attempt, offers in self._offers.items()],
             absences=[
                 Absence(since - zero, is_excused, pack(seats))
                 for (since, is_excused), seats in (*absences.items(), *self._absences.items())
@@ -191,27 +190,39 @@ class Assignment:
     def _read_leases(self, rows: list[int], roster: Roster, leases: Leases, now: float) -> Absences:
         """For the few holds that `_holds.sort_out` leaves. Returns the seats of workers that are missed."""
         missed: Absences = {}
+        ended: dict[int, int] = {}  # a row for each worker that has let a seat go
         for row, worker, lease, seat, attempt, task in zip(
             rows, *(column.take(rows).tolist() for column in self.holds), strict=True
         ):
             connection = connections_of(lease)
-            if lease != NO_LEASE and leases.of_connection[connection] == lease:
+            if lease == NO_LEASE:
+                ended[worker] = row
+            elif leases.of_connection[connection] != lease:
+                closing = leases.closings.get(lease) or Closing(Cause.EXCUSED, now, acknowledged=-1)
+                if self._close_hold(row, seat, attempt, task <= closing.acknowledged, closing):
+                    ended[worker] = row
+            else:
                 if task <= roster.acknowledged(connection):
                     self._offers_of(attempt).reached |= 1 << seat
                 if roster.unsure[connection]:
                     when = float(leases.missed_since[connection]), True
                     missed[when] = missed.get(when, 0) | 1 << seat
-                continue
-            if lease != NO_LEASE:
-                closing = leases.closings.get(lease) or Closing(Cause.EXCUSED, now, acknowledged=-1)
-                if not self._close_hold(row, seat, attempt, task <= closing.acknowledged, closing):
-                    continue
-            if connection := roster.connection_of.get(worker, 0):  # it still counts as seated
-                self.loose.append(connection)
+                elif leases.live[connection] != lease:
+                    self._offers_of(attempt).unheard |= 1 << seat
+        self._keep_ended(ended, roster)
         return missed
 
+    def _keep_ended(self, ended: dict[int, int], roster: Roster) -> None:
+        """Of the holds with no lease, keep one for each worker with no other. It still counts as seated."""
+        is_kept = self.holds.leases != NO_LEASE
+        holders = set(self.holds.workers[is_kept].tolist()) if ended else set()
+        is_kept[[row for worker, row in ended.items() if worker not in holders]] = True
+        self.loose = [roster.connection_of[worker] for worker in ended if worker in roster.connection_of]
+        if not is_kept.all():
+            self.holds = self.holds.take(is_kept)
+
     def _close_hold(self, row: int, seat: int, attempt: int, has_arrived: bool, closing: Closing) -> bool:
-        """Returns whether the hold keeps its worker."""
+        """Returns whether its worker has had the seat."""
         offers, seats = self._offers_of(attempt), 1 << seat
         self.holds.leases[row] = NO_LEASE
         if closing.cause in (Cause.OWN, Cause.EXCUSED):
@@ -222,7 +233,6 @@ class Assignment:
             return True
         if closing.cause is Cause.OWN:  # it costs an attempt, as the task may be what ended the worker
             offers.dropped |= seats
-        self.holds.workers[row] = NO_WORKER
         return False
 
     def _add_answerers(self, workers: Column) -> None:

@@ -96,7 +96,7 @@ class Connections:
         self._roster.join(arrivals, now)
         self._leases.grant(connections)
         self._tickets.seed(connections, self._roster.worker[connections])
-        self.inventories.expect(connections, came)
+        self.inventories.expect(connections, came, now)
         self._welcome(list(arrivals), now)
         self.greeted += len(arrivals)
         return connections
@@ -250,6 +250,7 @@ class Connections:
         ):
             cause = Cause.DEATH
         self._leases.close(connection, cause, since)
+        self.inventories.close(connection)
         roster.leave(connection)
         self._outbox.discard(connection)
 

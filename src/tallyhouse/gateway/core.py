@@ -244,6 +244,7 @@ class Gateway:
             open_for=None if self.connections.shut else now - self._opened,
             joining_since=min(self.connections.joining_since(now), self.queued_since),
             excused_since=self.leases.excused_since,
+            cut_short=self.connections.inventories.cut_short,
         )
         reports = ((shard, session.report(self._supplies, standing, now)) for shard, session in ready)
         return [(shard, report) for shard, report in reports if report]

@@ -15,8 +15,9 @@ def sort_out(
     unsure: Column,
     given: Column,
     received: Column,
-) -> tuple[bytes, bytes, list[int]]:
-    """The seats with a live lease; those of the usual holds whose tasks have arrived; and the other rows.
+) -> tuple[bytes, bytes, bytes, list[int]]:
+    """The seats with a live lease; those of the usual holds whose tasks have arrived; those of the usual
+    holds whose workers are silent; and the rows of the other holds.
 
     The usual hold is a first attempt, whose worker is connected and can be judged.
     """
@@ -25,7 +26,8 @@ def sort_out(
     is_open = (of_connection[connections] == leases) & (leases != NO_LEASE)
     is_usual = is_open & ~unsure[connections] & (attempts == 0)
     has_arrived = tasks <= (given - ((given - received) & 0xFFFF))[connections]
-    return _packed(seats[is_live]), _packed(seats[is_usual & has_arrived]), true_at(~is_usual).tolist()
+    running, reached, unheard = seats[is_live], seats[is_usual & has_arrived], seats[is_usual & ~is_live]
+    return _packed(running), _packed(reached), _packed(unheard), true_at(~is_usual).tolist()
 
 
 def group(seats: Column, numbers: Column) -> list[tuple[int, bytes]]:

@@ -113,7 +113,7 @@ class Intake:
         attempt, shard = divmod(address, 1 << SHARD_BITS)
         inventories = self._connections.inventories
         if note:
-            inventories.count_rows(rows["connection"])
+            inventories.count_rows(rows["connection"], now)
         if shard and note == HELD:
             self._session(shard).assignments.adopt(rows, attempt, now)
         elif shard and note:

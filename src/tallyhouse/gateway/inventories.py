@@ -20,22 +20,30 @@ class Inventories:
     def __init__(self, roster: Roster, between_frames: Column) -> None:
         size = len(roster.worker)
         self.oldest = math.inf  # when the worker came that has been awaited longest, as of the last review
+        self.cut_short = 0  # connections that have closed with rows still due
         self._roster, self._between_frames = roster, between_frames
         self._is_awaited = np.zeros(size, bool)
         self._rows_due = np.zeros(size, "i8")
         self._came = np.zeros(size)
+        self._stirred = np.zeros(size)  # when it was welcomed, or some of its inventory last came
 
-    def expect(self, connections: Column, came: list[float]) -> None:
+    def expect(self, connections: Column, came: list[float], now: float) -> None:
         """For workers that have just joined the roster."""
         roster = self._roster
         self._is_awaited[connections], self._came[connections] = roster.has_returned[connections], came
         self._rows_due[connections] = [roster.hellos[connection].held for connection in connections.tolist()]
-        self.oldest = min(self.oldest, *came)
+        self._stirred[connections], self.oldest = now, min(self.oldest, *came)
 
-    def count_rows(self, connections: Column) -> None:
+    def count_rows(self, connections: Column, now: float) -> None:
         """The connection of each HELD or RELEASED row that has come."""
         if self.oldest < math.inf:
             np.subtract.at(self._rows_due, connections, 1)
+            self._stirred[connections] = now
+
+    def close(self, connection: int) -> None:
+        if self._is_awaited[connection]:
+            self._is_awaited[connection] = False
+            self.cut_short += int(self._rows_due[connection] > 0)
 
     def brought(self, results: Column) -> Column:
         """Those of these RESULT rows that are part of an inventory."""
@@ -45,12 +53,14 @@ class Inventories:
         return brought
 
     def review(self, now: float) -> None:
-        """A worker that falls silent is awaited for as long as it would itself wait for a gateway."""
+        """An inventory that stops coming is awaited for as long as its worker would wait for a gateway."""
         if self.oldest == math.inf:
             return
         roster = self._roster
         awaited = true_at(self._is_awaited[: roster.top])
-        is_whole = roster.ready[awaited] & (self._rows_due[awaited] <= 0) & self._between_frames[awaited]
-        has_left = (roster.worker[awaited] == 0) | (roster.detector.heard[awaited] < now - MOST_PATIENCE_S)
-        self._is_awaited[awaited[is_whole | has_left]] = False
-        self.oldest = float(self._came[awaited[~(is_whole | has_left)]].min(initial=math.inf))
+        between_frames = self._between_frames[awaited]
+        is_whole = roster.ready[awaited] & (self._rows_due[awaited] <= 0) & between_frames
+        stirred = np.where(between_frames, self._stirred[awaited], roster.detector.heard[awaited])
+        is_over = is_whole | (stirred < now - MOST_PATIENCE_S)
+        self._is_awaited[awaited[is_over]] = False
+        self.oldest = float(self._came[awaited[~is_over]].min(initial=math.inf))

@@ -44,12 +44,13 @@ TIDY_S = 0.3
 
 
 class Standing(NamedTuple):
-    """What a gateway says of itself to every shard, on its own clock. `Report` describes the last three."""
+    """What a gateway says of itself to every shard, on its own clock. `Report` describes most of it."""
 
     judged_at: float  # how current its workers' standings are
     open_for: float | None
     joining_since: float
     excused_since: float
+    cut_short: int  # see `Inventories`
 
 
 class ShardSession:
@@ -73,6 +74,7 @@ class ShardSession:
         self._supply: dict[Need, Supply] = {}  # as the leader has it
         self._wanted_bytes = 0, 0  # likewise
         self._zones: list[str] = []  # likewise
+        self._cut_short = 0  # likewise
         self._returners: list[int] = []  # that the leader has yet to be told of
         self._reported = self._tidied = -math.inf
 
@@ -158,6 +160,7 @@ class ShardSession:
             known_at=self.clock.read(self._known_at),
             open_for=standing.open_for,
             joining_since=self.clock.read(self._joining_since),
+            is_cut_short=standing.cut_short > self._cut_short,
             excused_since=self.clock.read(standing.excused_since),
             caught_up_at=self.clock.read(self._caught_up_at),
             applied=self._applied,
@@ -169,6 +172,7 @@ class ShardSession:
             wanted_bytes=wanted_bytes,
             service=self._service if self._sent == 1 else None,
         )
+        self._cut_short = standing.cut_short
         if self._returners:
             report.returners, self._returners = np.array(self._returners, "<u8").tobytes(), []
         if batch is not None:

@@ -200,6 +200,7 @@ class Report(Notice):
     open_for: float | None  # seconds for which it has taken workers without a break; None while it does not
     caught_up_at: float = math.inf  # when no task or fresh result last had to wait in it; likewise
     joining_since: float = math.inf  # when the first connection came whose inventory is still awaited
+    is_cut_short: bool = False  # since the last report, a connection has closed before its inventory came
     excused_since: float = -math.inf  # when the last of the workers in `Supply.excused` left
     applied: int = 0  # the serial of the last update that it has applied
     out_of_step: bool = False  # it missed an update, and needs a new session

@@ -31,6 +31,7 @@ from tallyhouse.wire.worker import BEAT, Welcome
 MOVE_PAUSE_S = 0.02
 FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or take a half...
 MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it passes a probe and then gives no Welcome
+RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
 
 RELAY = "(relay)"  # in place of a node's name
 PROBE = frame(BEAT)  # a relay that is serving answers with the same bytes
@@ -117,16 +118,18 @@ class Dialer:
         was_welcomed, self._is_welcomed = self._is_welcomed, False
         if self.dial.node != RELAY:
             self._blame_node(why)
+            is_relay_due = now >= self._relay_at and (was_welcomed or not self._failures % RELAY_TURN)
+            if self.relay and (is_relay_due or (isinstance(why, Moved) and RELAY in why.nodes)):
+                return self._dial_relay(now)
         elif was_welcomed and isinstance(why, Lost):  # one more try spares the nodes a machine's handshakes
             self._patience_s /= self._bad_nodes
             return self._dial_relay(now)
         else:
             self._leave_relay(now)
-        if self.relay and (now >= self._relay_at or (isinstance(why, Moved) and RELAY in why.nodes)):
-            return self._dial_relay(now)
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
-        pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * max(1, self._failures), MOST_PAUSE_S))
+        steps = 1 if self.dial.node == RELAY else self._failures
+        pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * steps, MOST_PAUSE_S, self._patience_s))
         return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
 
     @property

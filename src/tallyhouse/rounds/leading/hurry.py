@@ -32,7 +32,7 @@ def hurry(open_round: OpenRound, sessions: Sessions) -> None:
     open_round.slow_at = math.inf
     for session in sessions:
         share = seats.shares.get(session.number)
-        if share and (theirs := (share.running | share.queued) & ~seats.fresh):
+        if share and (theirs := (share.offered | share.queued) & ~seats.fresh):
             session.next_update.hurry.append((round_.key, bitmaps.pack(theirs), round_.started))
 
 

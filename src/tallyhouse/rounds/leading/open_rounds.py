@@ -123,6 +123,10 @@ class OpenRounds:
             if open_round.seats.lose(session, lost_at):
                 self._changed[key] = None
 
+    def renew_graces(self, greeted: float, since: float) -> None:
+        for open_round in self.by_key.values():
+            open_round.seats.renew_graces(greeted, since)
+
     def settle(self, runs: bytes, reports: Iterable[tuple[tuple[Session, Report], bytes]]) -> None:
         """`runs` are what is to be logged of these reports, each of which comes with its outcomes."""
         unplaced: dict[int, bitmaps.Bitmap] = {}

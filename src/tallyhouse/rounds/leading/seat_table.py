@@ -26,7 +26,7 @@ from tallyhouse.rounds.replicated.state import SeatLog
 from tallyhouse.timers import RECONNECT_S, grace_s, pause_grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, unpack
-from tallyhouse.wire.mesh import RoundSeats
+from tallyhouse.wire.mesh import Progress, RoundSeats
 
 FINAL_FAILURES = Code.ABSTAINED, *SIZE_REFUSALS  # another worker would fare no better
 
@@ -46,10 +46,15 @@ class Share:
     seated: int = 0
     strangers: int = 0  # at most so many more of its workers have had a seat, as it has yet to confirm
     zones: dict[str, bytes] = field(default_factory=dict)
+    progress: list[Progress] = field(default_factory=list)
 
     @property
     def queued(self) -> Bitmap:
         return self.unconfirmed | self.waiting
+
+    @property
+    def offered(self) -> Bitmap:
+        return bitmaps.union(unpack(progress.sent) for progress in self.progress)
 
 
 class News(NamedTuple):
@@ -167,6 +172,7 @@ class SeatTable:
             attempts.unsent |= share.withdrawing & share.withdrawn
             share.unconfirmed = share.withdrawing = share.strangers = 0
         sent_before, is_for_log = attempts.sent, False
+        share.progress = report.progress
         for progress in report.progress:
             is_for_log |= attempts.hear(progress)
         absent = 0
@@ -182,12 +188,12 @@ class SeatTable:
         self._verdicts.add(lost, clock - HORIZON_SLACK_S)
         if suspected := lost & ran_before & ~(absent | self.failed | given_up):
             self._verdicts.add(suspected, clock - HORIZON_SLACK_S + pause_grace_s(self._deadline))
-        if silent := lost & ran_before & ~(absent | attempts.reached | self.queued):
-            attempts.reach(silent)  # this session saw the worker fall silent, so no lost task explains it
         frees_seats = lost & ~attempts.reached or given_up != given_up_before
-        return News(
-            is_for_log or bool(silent), was_unconfirmed, bool(had_queue or share.waiting or frees_seats), lost
-        )
+        return News(is_for_log, was_unconfirmed, bool(had_queue or share.waiting or frees_seats), lost)
+
+    def renew_graces(self, greeted: float, since: float) -> None:
+        """Workers that were back, and had yet to say what they held, may have lost their way again."""
+        self._graces.add(self._graces.after(greeted), since + grace_s(self._deadline))
 
     def lose(self, session: int, lost_at: float) -> bool:
         """A session has ended, which is no news of any worker. Returns whether it had a share."""

@@ -106,6 +106,8 @@ class Sessions:
         session.is_stale = -math.inf < report.known_at < clock - LAG_S
         if report.open_for is None and session.has_workers:
             self._lost_at = clock
+        if report.is_cut_short:
+            self._rounds.renew_graces(self.outlook.greeted, clock)
         if report.service:
             self.outages.hear(report.service)
         self._rounds.hear(session.number, report.rounds, clock)
@@ -203,4 +205,5 @@ class Sessions:
         if session.has_workers or not session.has_told_all:
             self._lost_at = max(self._lost_at, lost_at)
         session.lost = True
+        self._rounds.renew_graces(self.outlook.greeted, lost_at)
         self._rounds.lose(session.number, lost_at)
