@@ -114,12 +114,14 @@ class Faults(RelayFaults):
         roles, step_s = {"gateway", *self._some(["gateway", "replica"])}, self.random.choice([0.6, 1.4, 1.4])
 
         def look(left):
-            if all(node.whole for node in self.world.nodes):
-                homes = [worker.visit.node for worker in self.world.workers if worker.visit]
-                node, left = max(self.world.nodes, key=lambda node: homes.count(node.name)), left - 1
-                node.kill([part for part in node.parts if part[0] in roles])
-                self._lasting(node, node.start, seconds=0.05)
-            self.clock.after(step_s, partial(look, left) if left else self._finished)
+            if not all(node.whole for node in self.world.nodes):
+                self.clock.after(LOOK_S, look, left)
+                return
+            homes = [worker.visit.node for worker in self.world.workers if worker.visit]
+            node = max(self.world.nodes, key=lambda node: homes.count(node.name))
+            node.kill([part for part in node.parts if part[0] in roles])
+            self._lasting(node, node.start, seconds=0.05)
+            self.clock.after(step_s, partial(look, left - 1) if left > 1 else self._finished)
 
         if not self.active:
             self.active += 1

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.gateway import roster
-from tallyhouse.gateway.leases import Leases
+from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import FIRST_CODE
@@ -27,6 +27,7 @@ from tallyhouse.rounds.leading import verdicts
 from tallyhouse.rounds.leading.ballots import Ballots
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.outages import Outages
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.sessions import Sessions
@@ -174,8 +175,8 @@ def takeover_does_not_wait(evidence, table, outlook, *workers):
     return evidence(table, Outlook() if outlook.taking_over else outlook, *workers)
 
 
-@bug(Sessions, "_outage_ends", "no_majority", workload="long")
-def no_grace_after_an_outage(outage_ends, sessions):
+@bug(Outages, "grace_ends", "no_majority", workload="long")
+def no_grace_after_an_outage(grace_ends, outages, *arguments):
     return -math.inf
 
 
@@ -185,8 +186,8 @@ def no_grace_after_a_lost_gateway(lose, rounds, session, lost_at):
 
 
 @bug(Leases, "close", "sent_away", workload="long")
-def moving_workers_are_silent(close, leases, connection, may_return, is_our_doing, is_direct):
-    close(leases, connection, False, False, is_direct)
+def moving_workers_are_silent(close, leases, connection, cause, since):
+    close(leases, connection, Cause.DEATH, since)
 
 
 @bug(Outlook, "expects_workers", "duplicates", workload="long")
@@ -200,8 +201,8 @@ def dead_workers_seats_are_running(*arguments):
 
 
 @bug(SeatTable, "__init__", "worker_deaths")
-def attempts_have_no_limit(init, table, fanout, attempts):
-    init(table, fanout, 100)
+def attempts_have_no_limit(init, table, fanout, attempts, deadline):
+    init(table, fanout, 100, deadline)
 
 
 @bug(Ballots, "are_decided", "duplicates", workload="long")
