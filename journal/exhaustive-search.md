@@ -60,6 +60,9 @@ And five that were not known:
 | A waiting seat turns unoffered while its only worker is between two links of a lagging relay. | `relayed-dealing pause-relay@0.02 move-relay@0.02` |
 | Tasks that never arrived use up attempts. | `relayed-dealing kill-gateway-a@0.02 pause-relay@3.02` |
 
+On the seats that replaced those, with inventories, numbered attempts and acknowledged tasks, every single fault and a seventh of the pairs
+gave no failure: of 12,347 cases, 10,031 passed, 2,307 were moot and 9 were excused. The slice in `make test`, which has a case of each fault above, passes.
+
 ## Wrong guesses
 
 - The first run reported a stuck round that was the rig's own doing. A fault at 0.01 s lost the entry that held the input, which no client then sent again.
