@@ -21,10 +21,10 @@ def spec(**fields):
 class Cluster:
     """Its capacity is in rounds a second. Each periodic job asks for one, and a backlog for `submits`."""
 
-    def __init__(self, capacity, priorities=(), submits=0, submit_priority=0):
+    def __init__(self, capacity, priorities=(), submits=0, submit_priority=0, seed=0):
         self.capacity, self.submits, self.backlog = capacity, submits, spec(priority=submit_priority)
         self.jobs = [spec(every=1.0, priority=priority) for priority in priorities]
-        self.control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
+        self.control = Overload(Surroundings(lambda name: False), Random(seed), 0.0)
         self.control.suit(self.jobs)
         self.steps, self.queued = itertools.count(1), 0.0
         self.at_workers = deque([0] * round(WORK_S / STEP_S))
@@ -57,15 +57,22 @@ def test_nothing_is_shed_within_capacity():
     assert set(started.values()) == {20}
 
 
-@pytest.mark.parametrize(("offered", "most_lag_s"), [(150, 0.5), (200, 0.5), (400, 0.5), (800, 1.2)])
-@pytest.mark.parametrize("periodic", [True, False])
-def test_past_capacity_goodput_holds_and_lag_is_bounded(offered, most_lag_s, periodic):
-    """The more that is asked for, the further a climb can overshoot before its lag shows."""
-    cluster = Cluster(100, [0] * offered) if periodic else Cluster(100, submits=offered)
+def assert_goodput_holds_and_lag_is_bounded(cluster):
     cluster.run(15)
     started, worst_s = cluster.run(30)
     assert started.total() > 0.9 * 100 * 30
-    assert worst_s < most_lag_s
+    assert worst_s < 0.5
+
+
+@pytest.mark.parametrize("offered", [150, 200, 400, 800])
+@pytest.mark.parametrize("seed", range(40))
+def test_periodic_jobs_past_capacity(offered, seed):
+    assert_goodput_holds_and_lag_is_bounded(Cluster(100, [0] * offered, seed=seed))
+
+
+@pytest.mark.parametrize("offered", [150, 200, 400, 800])
+def test_a_backlog_past_capacity(offered):
+    assert_goodput_holds_and_lag_is_bounded(Cluster(100, submits=offered))
 
 
 def test_jobs_of_one_priority_skip_equal_shares():

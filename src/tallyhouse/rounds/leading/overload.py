@@ -24,6 +24,7 @@ from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.leading.turns import Turns
 from tallyhouse.rounds.replicated.state import load_of
 
 # Lags.
@@ -53,7 +54,7 @@ BURST_S = 0.1  # of their allowance, that submitted inputs may save up
 
 class Overload:
     def __init__(self, surroundings: Surroundings, rng: random.Random, clock: float) -> None:
-        self._kept, self._rng, self._looked = surroundings, rng, clock
+        self._kept, self._looked = surroundings, clock
         self.lag_s = TARGET_S if self.is_on else 0.0
         self._quickest_commit_s, self._commit_lag_s = SLOWEST_COMMIT_S, 0.0
         self._calm_s = 0.0  # for which lag has been calm
@@ -62,7 +63,7 @@ class Overload:
         self._periodic: dict[int, float] = {}  # the rate that they ask for together,
         self._submitted: dict[int, float] = defaultdict(float)  # and at which its inputs have been starting
         self._savings: dict[int, float] = {}  # by priority: seats that submitted inputs may start
-        self._credits: dict[int, float] = {}  # by periodic job: the part of a start that it has earned
+        self._turns: dict[int, Turns] = defaultdict(lambda: Turns(rng))  # by priority
         self._held_at = clock if self.is_on else -math.inf  # when an input last had to wait
 
     @property
@@ -112,9 +113,8 @@ class Overload:
         """Whether a periodic job should skip the start that is due. Ask once for each."""
         if not self.is_on:
             return False
-        credit = self._credits.get(job_id, self._rng.random()) + self._periodic_share(spec)
-        self._credits[job_id] = credit % 1
-        return credit < 1
+        turns, share = self._turns[spec.priority], self._periodic_share(spec)
+        return not turns.take(job_id, spec.fanout + ROUND_SEATS, share)
 
     def holds_back(self, spec: JobSpec) -> bool:
         """Whether a submitted input should stay queued."""
@@ -172,7 +172,8 @@ class Overload:
         if rate > SPARE_SHARE * self._asked and (not self._holds_inputs or self._calm_s > 4 * CALM_FOR_S):
             kept.start_rate, self._calm_s = math.inf, 0.0
             kept.pressure = 0.9 * SUSTAIN_S  # so that it is soon on again if the climb went too far
-            self._credits, self._savings = {}, {}
+            self._turns.clear()
+            self._savings.clear()
 
     def _left_for(self, priority: int) -> float:
         """The rate that lag and higher priorities leave."""
