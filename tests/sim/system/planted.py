@@ -175,7 +175,7 @@ def takeover_does_not_wait(evidence, table, outlook, *workers):
     return evidence(table, Outlook() if outlook.taking_over else outlook, *workers)
 
 
-@bug(Outages, "grace_ends", "no_majority", workload="long")
+@bug(Outages, "grace_ends", "no_majority", workload="scarce")
 def no_grace_after_an_outage(grace_ends, outages, *arguments):
     return -math.inf
 
