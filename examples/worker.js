@@ -16,6 +16,11 @@ const FLOAT = 1, ERROR = 4, HELD = 6, RELEASED = 7;
 const FIRST_CODE = 0xffffff00, CANCELLED = FIRST_CODE + 65;
 const BEAT_MS = 250, SILENT_MS = 1500, GRACE_MS = 7000;
 
+// With these, a worker that loses its node is back within 3 s, which is the longest that its seats wait for it.
+const CONNECT_MS = 450; // for TCP alone
+const FIRST_PATIENCE_MS = 900, MOST_PATIENCE_MS = 1800; // for TLS and a welcome, shared by the nodes that may be frozen
+const FIRST_PAUSE_MS = 300, MOST_PAUSE_MS = 600, MOVE_PAUSE_MS = 20; // at most, between two attempts
+
 // As much MessagePack as this worker needs.
 
 function pack(value) {
@@ -74,13 +79,29 @@ const usesTls = (address) => (forcedTls ? forcedTls === "true" : ![address, ...O
 const isPrivate = (pem) => new crypto.X509Certificate(pem).subject.split("\n").includes("O=Tallyhouse private CA");
 const checkServerIdentity = ca?.every(isPrivate) ? () => undefined : tls.checkServerIdentity;
 
-// A seal keeps the text of an error for good, so credentials are taken out first.
+// A seal keeps the text of an error for good, so credentials are taken out first. Everyday text must stay as it is.
+
+const SECRET_NAME = /(_(KEYS?|TOKEN|PASS|PW|PAT|CREDS|AUTH|COOKIE|JWT)|APIKEY|SECRETS?|PASS(WORD|WD|PHRASE)|CREDENTIALS?)(_\d+)?$/i;
+const SETTING_NAME = /^_MAX_|_(EOS|BOS|PAD|UNK|SEP|MASK|STOP)_TOKEN$|_(SORT|PRIMARY|PARTITION|CACHE|ANSWER|LABEL|PUBLIC)_KEYS?$/i;
+const HINTING_NAME = /KEY|TOKEN|SECRET|PASS|CREDENTIAL|AUTH/i;
+const SECRET_SHAPES = [
+  /(?<=:\/\/[^\s:/@]{0,256}:)(?!\d{1,5}\/)\S{1,1024}(?=@)/g, // the password in a URL
+  /(?<=\b(Bearer|Basic) )(?=\S+[A-Z\d])\S{12,}/g,
+  /\bsk-(?=[\w-]*[A-Z\d])[\w-]{16,}/g,
+];
+
+// A name such as JUDGE_KEY is believed. One such as TOKEN_FOR_JUDGE needs a value that looks random.
+function isSecret([name, value]) {
+  const isPath = /^[~.]{0,2}(\/[\w.-]*)+$/.test(value) && (value.includes(".") || fs.existsSync(value));
+  if (value.length < 6 || isPath) return false;
+  const looksRandom = (value.match(/[A-Za-z\d]{16,}/g) ?? []).some((run) => /\d[A-Za-z]/.test(run));
+  return (SECRET_NAME.test(`_${name}`) && !SETTING_NAME.test(`_${name}`)) || (HINTING_NAME.test(name) && looksRandom);
+}
+
 function redact(text) {
-  const secrets = Object.entries(process.env)
-    .filter(([name, value]) => /KEY|TOKEN|SECRET|PASS|CREDENTIAL|AUTH/i.test(name) && value.length >= 6)
-    .map(([, value]) => value);
-  for (const secret of [token, ...secrets].sort((a, b) => b.length - a.length)) text = text.replaceAll(secret, "[redacted]");
-  return text.replace(/(?<=:\/\/[^\s:/@]{0,256}:)\S{1,1024}(?=@)|(?<=\b(Bearer|Basic) )\S{12,}|\bsk-[\w-]{16,}/g, "[redacted]");
+  const values = [token, ...Object.entries(process.env).filter(isSecret).map(([, value]) => value)];
+  for (const secret of [...values.sort((a, b) => b.length - a.length), ...SECRET_SHAPES]) text = text.replaceAll(secret, "[redacted]");
+  return text;
 }
 
 // The worker.
@@ -88,19 +109,27 @@ function redact(text) {
 const tasks = new Map(); // by job and origin: {ticket, deadline, frame}, from the offer to the outcome
 const refusers = new Set();
 let nodes = listed, node, socket, beat, identity = Buffer.alloc(0);
-let welcomed = false, draining = false, done = 0, busy = 0;
+let welcomed = false, draining = false, done = 0, busy = 0, received = 0;
+let failedNodes = [], failures = 0; // the nodes in the order in which they last failed, and the failures since a welcome
 
 const keyOf = (ticket) => ticket.toString("hex", 0, 8);
 
-function send(type, payload = Buffer.alloc(0)) {
-  if (!welcomed && type !== HELLO) return;
+function frame([type, payload = Buffer.alloc(0)]) {
   const header = Buffer.alloc(8);
   header.writeUInt32LE(payload.length, 0);
   header.writeUInt16LE(type, 4);
   header.writeUInt16LE(done & 0xffff, 6);
-  socket.write(Buffer.concat([header, payload]));
+  return Buffer.concat([header, payload]);
+}
+
+// Each message is a type and a payload. Every write ends with a BEAT that acknowledges the tasks received.
+function send(...messages) {
+  if (!welcomed) return;
+  const count = Buffer.alloc(2);
+  count.writeUInt16LE(received & 0xffff);
+  socket.write(Buffer.concat([...messages, [BEAT, count]].map(frame)));
   clearTimeout(beat);
-  beat = setTimeout(send, BEAT_MS, BEAT);
+  beat = setTimeout(send, BEAT_MS);
 }
 
 function row(ticket, kind, word = 0) {
@@ -112,10 +141,11 @@ function row(ticket, kind, word = 0) {
 }
 
 async function onTask(ticket, [, handler, , input, startMs, remainingMs]) {
+  received++;
   const held = tasks.get(keyOf(ticket));
   if (held || draining) {
     done++;
-    if (!held?.ticket.equals(ticket)) send(NUMBERS, row(ticket, RELEASED));
+    if (!held?.ticket.equals(ticket)) send([NUMBERS, row(ticket, RELEASED)]);
     return;
   }
   const task = { ticket: Buffer.from(ticket), deadline: performance.now() + startMs + remainingMs };
@@ -129,7 +159,7 @@ async function onTask(ticket, [, handler, , input, startMs, remainingMs]) {
   }
   busy--;
   done++; // only now is the slot free, even if the task was cancelled long ago
-  if (tasks.get(keyOf(task.ticket)) === task) send(...task.frame);
+  if (tasks.get(keyOf(task.ticket)) === task) send(task.frame);
 }
 
 function onOutcome(outcome) {
@@ -145,13 +175,14 @@ function onWelcome(welcome) {
   identity = Buffer.from(welcome.identity);
   nodes = { ...welcome.nodes, ...listed };
   refusers.clear();
+  failures = 0;
   if (welcomed) return;
   welcomed = true;
-  send(draining ? DRAIN : BEAT);
-  for (const task of [...tasks.values()].sort((a, b) => b.deadline - a.deadline)) {
-    const leftMs = Math.max(0, Math.floor(task.deadline - performance.now()));
-    send(...(task.frame ?? [NUMBERS, row(task.ticket, HELD, leftMs)]));
-  }
+  // The inventory goes first: a HELD row for each task that has no outcome, whether or not it has finished.
+  const held = [...tasks.values()].sort((a, b) => b.deadline - a.deadline);
+  const leftMs = (task) => Math.max(0, Math.floor(task.deadline - performance.now()));
+  send(...(draining ? [[DRAIN]] : []), ...held.map((task) => [NUMBERS, row(task.ticket, HELD, leftMs(task))]));
+  for (const task of held) if (task.frame) send(task.frame);
 }
 
 function onReject({ error, message }) {
@@ -160,26 +191,47 @@ function onReject({ error, message }) {
   if (2 * refusers.size > Object.keys(nodes).length) process.exit(1);
 }
 
-function connect(wanted) {
+// One that has never failed, at random, or else the longest untried. So a frozen node is dialled once in each pass.
+function chooseNode(wanted) {
   const names = Object.keys(nodes);
-  const choices = [names.filter((name) => wanted.includes(name)), names.filter((name) => name !== node), names]
+  const choices = [names.filter((name) => wanted.includes(name)), names.filter((name) => !failedNodes.includes(name))]
     .find((list) => list.length);
-  node = choices[Math.floor(Math.random() * choices.length)];
+  return choices ? choices[Math.floor(Math.random() * choices.length)] : failedNodes.find((name) => name in nodes);
+}
+
+// A crowded node is as slow to answer as a frozen one, so patience grows once every node has failed.
+function patienceMs() {
+  const count = Object.keys(nodes).length, mayBeFrozen = count >= 5 ? 2 : 1;
+  return (failures < count ? FIRST_PATIENCE_MS : MOST_PATIENCE_MS) / mayBeFrozen;
+}
+
+function connect(wanted) {
+  node = chooseNode(wanted);
   const [, host, port] = nodes[node].match(/^\[?(.*?)\]?:(\d+)$/);
   const where = { host, port: Number(port) + 2 };
   socket = usesTls(nodes[node]) ? tls.connect({ ...where, ca, checkServerIdentity }) : net.connect(where);
   socket.setNoDelay(true);
 
-  let rest = Buffer.alloc(0), moveTo = [];
-  const silence = setTimeout(() => socket.destroy(), SILENT_MS);
+  const dialledAt = performance.now();
+  let rest = Buffer.alloc(0), moveTo, giveUp;
+  function giveUpAfter(ms) {
+    clearTimeout(giveUp);
+    giveUp = setTimeout(() => socket.destroy(), ms);
+  }
+  giveUpAfter(CONNECT_MS);
+  socket.on("connect", () => giveUpAfter(patienceMs()));
   socket.on("error", (error) => console.error(`node ${node}: ${error.message}`));
   socket.on("close", () => {
+    clearTimeout(giveUp);
+    failedNodes = [...failedNodes.filter((name) => name !== node), node];
+    failures++;
+    const pauseMs = Math.random() * (moveTo ? MOVE_PAUSE_MS : Math.min(FIRST_PAUSE_MS * failures, MOST_PAUSE_MS));
+    const spentMs = welcomed ? 0 : performance.now() - dialledAt; // a failed attempt counts toward the pause
     welcomed = false;
-    clearTimeout(silence);
-    setTimeout(connect, Math.random() * 300, moveTo);
+    setTimeout(connect, Math.max(0, pauseMs - spentMs), moveTo ?? []);
   });
   socket.on("data", (data) => {
-    silence.refresh();
+    giveUpAfter(SILENT_MS);
     rest = Buffer.concat([rest, data]);
     while (rest.length >= 8 && rest.length >= 8 + rest.readUInt32LE(0)) {
       const type = rest.readUInt16LE(4), count = rest.readUInt16LE(6);
@@ -195,20 +247,22 @@ function connect(wanted) {
   });
 
   done = 0;
-  send(HELLO, pack({
+  received = busy;
+  socket.write(frame([HELLO, pack({
     protocol: 1,
     token,
     name: process.argv[3] ?? `js-${process.pid}`,
     handlers: Object.keys(handlers).map((name) => [name, null]),
     slots: 32,
     busy,
+    held: tasks.size,
     identity,
-  }));
+  })]));
 }
 
 process.on("SIGTERM", () => {
   draining = true;
-  send(DRAIN);
+  send([DRAIN]);
   const end = performance.now() + GRACE_MS;
   setInterval(() => tasks.size && performance.now() < end || process.exit(0), 50);
 });

@@ -332,7 +332,8 @@ def test_the_javascript_worker_refuses_an_empty_ca(profile):
 
 @needs_node
 def test_the_javascript_workers_errors_lose_their_credentials(gateway, profile, monkeypatch, tmp_path):
-    monkeypatch.setenv("JUDGE_SECRET", PLAIN)
+    for name, value in {**SETTINGS, "JUDGE_SECRET": PLAIN, "TOKEN_FOR_JUDGE": BODY[::-1]}.items():
+        monkeypatch.setenv(name, value)
     write_profile(tmp_path / "js.toml", replace(gateway.profile, token="the-token"))
     throwing = JS_WORKER.read_text().replace("return input.text", "throw new Error(input);")
     (tmp_path / "worker.js").write_text(
@@ -342,3 +343,8 @@ def test_the_javascript_workers_errors_lose_their_credentials(gateway, profile, 
         gateway.accept()
         gateway.send(tasks(1, input=f"the-token {PLAIN} sk-{BODY} db://a:hunter2@db"))
         assert gateway.row()[2] == b"Error: [redacted] [redacted] [redacted] db://a:[redacted]@db"
+        gateway.send(tasks(2, input=f"401 for {BODY[::-1]}"))
+        assert gateway.row()[2] == b"Error: 401 for [redacted]"
+        everyday = " ".join(SETTINGS.values()) + " Basic understanding of sk-learn-compatible-models"
+        gateway.send(tasks(3, input=everyday))
+        assert gateway.row()[2].decode() == f"Error: {everyday}"

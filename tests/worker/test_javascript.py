@@ -1,0 +1,62 @@
+"""The example worker in JavaScript keeps its seats through a lost connection and a frozen node."""
+
+import contextlib
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tallyhouse import timers, values
+from tallyhouse.config.profile import write_profile
+from tallyhouse.wire import worker as wire
+from tests.worker.hosts import running
+from tests.worker.scripted import Gateway, outcomes, rows_in, tasks
+
+JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
+WORDS = {"handler": "words", "input": {"text": "two words"}}
+
+pytestmark = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+
+
+def next_write(gateway):
+    """The origins and kinds of the rows before the next BEAT, and the tasks that it acknowledges."""
+    rows = []
+    while True:
+        kind, _, payload = gateway.frame()
+        if kind == wire.BEAT:
+            return rows, wire.RECEIVED.unpack(payload)[0]
+        rows += [row[:2] for row in rows_in(kind, payload)]
+
+
+def next_rows(gateway):
+    return next(write for write in (next_write(gateway) for _ in range(40)) if write[0])
+
+
+def test_it_acknowledges_tasks_and_begins_a_new_connection_with_its_inventory(gateway, profile):
+    with running("node", JS_WORKER, profile):
+        assert gateway.accept().held == 0
+        assert next_write(gateway) == ([], 0)
+        gateway.send(tasks(1, **WORDS))
+        assert next_rows(gateway) == ([(1, values.FLOAT)], 1)
+        gateway.send(outcomes(1, 1) + tasks(2, start_ms=60_000, **WORDS) + tasks(3, **WORDS))
+        assert next_rows(gateway) == ([(3, values.FLOAT)], 3)
+        hello = gateway.accept()
+        assert (hello.busy, hello.held) == (1, 2)
+        assert next_write(gateway) == ([(2, wire.HELD), (3, wire.HELD)], 1)
+        assert next_write(gateway) == ([(3, values.FLOAT)], 1)
+
+
+def test_it_is_back_within_its_grace_when_two_nodes_of_five_are_frozen(gateway, tmp_path):
+    with contextlib.closing(Gateway()) as frozen:  # it takes connections, and says nothing
+        nodes = {"a": gateway.address, "b": frozen.address, "c": frozen.address}
+        nodes |= {"d": gateway.address, "e": gateway.address}
+        write_profile(tmp_path / "js.toml", replace(gateway.profile, nodes=nodes))
+        with running("node", JS_WORKER, tmp_path / "js.toml"):
+            gateway.accept()
+            for _ in range(4):  # a whole pass over the nodes
+                next_write(gateway)
+                lost_at = time.monotonic()
+                gateway.accept()
+                assert time.monotonic() - lost_at < timers.LONGEST_GRACE_S - timers.GATEWAY_SILENT_S
