@@ -194,6 +194,18 @@ def test_pause_update_resume_close_and_delete(client, crew):
     assert anew.id != job.id and anew.submit(4).round == 1
 
 
+@pytest.mark.parametrize("standing", [{}, {"input": 100}])
+def test_closing_a_periodic_job_lets_its_queued_inputs_run_and_nothing_after_them(crew, standing):
+    crew.hire(echo, 1)
+    job = crew.job(th.Sum(), fanout=1, every=0.2, deadline=5, paused=True, **standing)
+    for number in range(8):
+        job.submit(number)
+    job.resume()
+    job.close()
+    assert job.info().opened < 8
+    assert [seal.value for seal in job.seals(timeout=10)] == list(range(8))
+
+
 def test_changes_made_at_once_all_land(shared, crew):
     async def drive():
         async with th.aio.connect(shared.profile()) as client:

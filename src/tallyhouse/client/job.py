@@ -238,7 +238,7 @@ class Job:
         )
 
     async def close(self) -> None:
-        """Take no more inputs. Rounds finish, unless a pause or a period keeps them queued; seals stay."""
+        """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
         await self._change(state="closed")
 
     async def delete(self) -> None:

@@ -144,6 +144,7 @@ class Jobs(dict[int, Job]):
         job.spec = spec
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
+            self._set_standing(job, None)
         else:
             job.state = call.state or job.state
         job.serials.pop(call.client, None)
@@ -155,8 +156,10 @@ class Jobs(dict[int, Job]):
         return job
 
     def _finishes_queue(self, job: Job) -> bool:
-        """Inputs that wait only for free slots are as good as started, so closing does not drop them."""
-        return self.format > 1 and bool(job.queue) and job.state == "running" and job.spec.every is None
+        """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""
+        if self.format == 1 or (self.format == 2 and job.spec.every is not None):
+            return False  # as it was when the entry was written
+        return bool(job.queue) and job.state == "running"
 
     def _drop_inputs(self, job: Job) -> None:
         self._set_standing(job, None)
