@@ -286,6 +286,13 @@ def test_a_thin_round_is_asked_again_only_on_request(crew, release):
         job.submit(0, key="a", retry="thick")
 
 
+def test_the_command_names_a_version_that_gave_no_grade(shared, crew, release, tmp_path):
+    release("r3", raises)
+    (tmp_path / "in.jsonl").write_text("1\n2\n")
+    run = tallyhouse(shared, "submit", panel(crew).name, tmp_path / "in.jsonl")
+    assert run.returncode == 3 and "No grades from version 'r3'." in run.stderr
+
+
 def test_the_command_names_its_version_counts_reused_grades_and_passes_changed_rows(
     shared, crew, release, tmp_path
 ):

@@ -116,6 +116,13 @@ def test_a_table_reaches_the_handler_whole_however_it_was_saved(submit, job):
     assert job.info().submitted == len(QUESTIONS)
 
 
+def test_the_columns_are_shown_when_only_one_is_sent(tmp_path, capsys):
+    (tmp_path / "sheet.csv").write_text(sheet(","))
+    assert [each.value for each in read_inputs(tmp_path / "sheet.csv", input_field="question")] == TEXTS
+    told = "Read 12 records with 2 columns: 'question', 'answer'. Only 'question' is sent.\n"
+    assert capsys.readouterr().err == told
+
+
 def test_every_record_of_a_packed_or_wrapped_file_reaches_the_handler_or_none_does(submit, job):
     first, second = lzma.compress(lines(QUESTIONS[:6])), lzma.compress(lines(QUESTIONS[6:]))
     wrapped = json.dumps({"version": "1", "data": {"test": QUESTIONS}})

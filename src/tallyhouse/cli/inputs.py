@@ -105,21 +105,21 @@ def read_inputs(
             inputs[key] = Input(place, key, value)
         if not inputs:
             raise Invalid("it has no inputs")
-    if input_field is None:
-        _show_columns("field" if format in ("json", "jsonl") else "column", [each.value for each in records])
+    noun = "field" if format in ("json", "jsonl") else "column"
+    _show_columns(noun, [each.value for each in records], input_field)
     return list(inputs.values())
 
 
-def _show_columns(noun: str, records: list[Any]) -> None:
+def _show_columns(noun: str, records: list[Any], input_field: str | None) -> None:
     """So that the user can see how the file was read before the first seal."""
     names = list(dict.fromkeys(name for record in records if isinstance(record, dict) for name in record))
     if names:
         listed = ", ".join(map(values.shown, names[:COLUMNS_SHOWN])) + (
             ", ..." if names[COLUMNS_SHOWN:] else ""
         )
-        click.echo(
-            f"Read {counted(len(records), 'record')} with {counted(len(names), noun)}: {listed}.", err=True
-        )
+        read = f"Read {counted(len(records), 'record')} with {counted(len(names), noun)}: {listed}."
+        sent = "" if input_field is None else f" Only {values.shown(input_field)} is sent."
+        click.echo(read + sent, err=True)
 
 
 def json_lines(path: Path) -> Iterator[tuple[int, Any]]:

@@ -31,12 +31,14 @@ class _Tally:
     reused: int = 0  # grades, which short rounds are not
     version: str | None = None
     short_keys: list[str] = field(default_factory=list)
+    short_versions: set[str | None] = field(default_factory=set)
     changed_keys: list[str] = field(default_factory=list)  # which have a round with another input
 
     def add(self, seal: Seal) -> None:
         self.statuses[seal.status] += 1
         if seal.status == "short":
             self.short_keys.append(str(seal.key))
+            self.short_versions.add(seal.version)
         else:
             self.reused += bool(seal.reused)
             self.version = seal.version or self.version
@@ -118,6 +120,8 @@ def _summarize(job: str, tally: _Tally) -> None:
     if grades := rounds - len(tally.short_keys):
         new_and_reused = f"{grades - tally.reused:,} new and {tally.reused:,} reused"
         click.echo(f"Grades from {describe_version(tally.version)}: {new_and_reused}.", err=True)
+    elif tried := sorted(filter(None, tally.short_versions)):
+        click.echo(f"No grades from {' or '.join(map(describe_version, tried))}.", err=True)
     if rounds:
         counts = ", ".join(f"{count:,} {status}" for status, count in sorted(tally.statuses.items()))
         click.echo(f"{counted(rounds, 'round')}: {counts}.", err=True)
