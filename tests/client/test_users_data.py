@@ -135,9 +135,10 @@ def test_a_bad_body_is_refused_with_the_text_at_fault(shared, echoes, body, told
         (th.Stats(lo=0, hi=10), 11.5, ["out_of_range", "11.5"]),
         (th.Sum(), "7/10", ["wrong_type", "'7/10'"]),
         ({"verdict": th.Vote(["pass"])}, {"verdict": "Pass."}, ["not_a_choice", "verdict", "'Pass.'"]),
-        (th.Vote(["pass"]), "Well, " * 100_000, ["not_a_choice", "Well, Well"]),
+        (th.Vote(["pass"]), "Well, " * 10_000, ["not_a_choice", "Well, Well"]),
+        (th.Vote(["pass"]), "Well, " * 100_000, ["not_a_choice", "a value of 600,005 bytes"]),  # private
     ],
-    ids=range(5),
+    ids=range(6),
 )
 def test_a_refused_value_is_shown_in_the_explanation(shared, crew, aggregate, value, told):
     crew.hire(lambda task, number: value, 1)
