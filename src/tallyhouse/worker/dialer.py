@@ -30,7 +30,8 @@ from tallyhouse.wire.worker import BEAT, Welcome
 
 MOVE_PAUSE_S = 0.02
 FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or take a half...
-MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it passes a probe and then gives no Welcome
+MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it takes the worker back and then fails it,
+RELAY_CALM_S = 30.0  # unless it served for this long in between
 RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
 
 RELAY = "(relay)"  # in place of a node's name
@@ -69,7 +70,8 @@ class Dialer:
 
     __slots__ = (
         "_failures", "_is_welcomed", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at",
-        "_relay_pause_s", "_returning", "_tried", "avoid", "dial", "probe_at", "profile", "relay",
+        "_relay_has_failed", "_relay_pause_s", "_returning", "_tried", "avoid", "dial", "probe_at", "profile",
+        "relay",
     )  # fmt: skip
 
     dial: Dial
@@ -86,6 +88,7 @@ class Dialer:
         self.probe_at = inf  # when to send PROBE to the relay, and hand its reply to `probed`
         self._relay_at = now  # from then the relay is worth another try
         self._relay_pause_s = FIRST_RELAY_PAUSE_S
+        self._relay_has_failed = False  # after a welcome
         self._returning = False  # the relay has passed a probe, and given no Welcome since
         self._is_welcomed = False  # on the attempt in use
         self._tried: list[str] = []  # the nodes that have failed, in the order in which they last did
@@ -96,7 +99,7 @@ class Dialer:
         self._nodes, self._is_welcomed = welcome.nodes, True
         self._forgive()
         if self.dial.node == RELAY:
-            self._relay_pause_s, self._returning = FIRST_RELAY_PAUSE_S, False
+            self._returning = False
         elif self.relay:
             self.probe_at = self._relay_at
 
@@ -121,11 +124,9 @@ class Dialer:
             is_relay_due = now >= self._relay_at and (was_welcomed or not self._failures % RELAY_TURN)
             if self.relay and (is_relay_due or (isinstance(why, Moved) and RELAY in why.nodes)):
                 return self._dial_relay(now)
-        elif was_welcomed and isinstance(why, Lost):  # one more try spares the nodes a machine's handshakes
+        elif self._leave_relay(was_welcomed, now) and isinstance(why, Lost):
             self._patience_s /= self._bad_nodes
-            return self._dial_relay(now)
-        else:
-            self._leave_relay(now)
+            return self._dial_relay(now)  # one more try may spare the nodes a whole machine's handshakes
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
         steps = 1 if self.dial.node == RELAY else self._failures
@@ -152,11 +153,17 @@ class Dialer:
         if isinstance(why, NoWelcome) and self._failures >= count:
             self._patience_s = MOST_PATIENCE_S / self._bad_nodes
 
-    def _leave_relay(self, now: float) -> None:
-        """A relay's refusal is never final. If the cluster meant it, the nodes will say the same."""
-        if self._returning:
-            self._relay_pause_s, self._returning = min(2 * self._relay_pause_s, MOST_RELAY_PAUSE_S), False
+    def _leave_relay(self, was_welcomed: bool, now: float) -> bool:
+        """Returns whether it had served well. Its refusal is never final, as the nodes can repeat it."""
+        has_served = was_welcomed and (not self._relay_has_failed or now > self.dial.at + RELAY_CALM_S)
+        if has_served:
+            self._relay_pause_s = FIRST_RELAY_PAUSE_S
+        elif was_welcomed or self._returning:
+            self._relay_pause_s = min(2 * self._relay_pause_s, MOST_RELAY_PAUSE_S)
+        self._relay_has_failed |= was_welcomed
+        self._returning = False
         self._rest_relay(now)
+        return has_served
 
     def _dial_relay(self, now: float) -> Dial:
         assert self.relay
