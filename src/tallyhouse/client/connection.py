@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from tallyhouse.config.profile import Profile
 from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
 from tallyhouse.model.view import FRONT_PORT, endpoint
-from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster
+from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster, Forward
 from tallyhouse.wire.calls import Call
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
 
@@ -77,7 +77,10 @@ class _Peer:
 
 
 class Connection:
-    """Keeps links to a few nodes, in random order. A node that fails a call goes to the back."""
+    """Keeps links to a few nodes, in random order. A node that fails a call goes to the back.
+
+    A call for a shard goes first to its leader's node. That saves a hop, and no other node's loss delays it.
+    """
 
     def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
         if node is not None and node not in profile.nodes:
@@ -91,6 +94,7 @@ class Connection:
         self._peers: dict[str, _Peer] = {}
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._failures: dict[str, TallyhouseError] = {}  # why each node's last dial failed
+        self._leaders: dict[int, str] = {}  # by shard
         self._changed = asyncio.Event()
         self._company = asyncio.Event()
         self._company.set()
@@ -114,7 +118,7 @@ class Connection:
         deadline = deadline or Deadline(self.timeout)
         failures = silences = 0
         while True:
-            peer = self._best() or await self._wait_for_peer(deadline)
+            peer = self._at_leader(call) or self._best() or await self._wait_for_peer(deadline)
             sent = monotonic()
             try:
                 async with deadline.limit() as limit:
@@ -153,6 +157,10 @@ class Connection:
     def _best(self) -> _Peer | None:
         return next(iter(self._open_peers()), None)
 
+    def _at_leader(self, call: object) -> _Peer | None:
+        peer = self._peers.get(self._leaders.get(call.shard, "")) if isinstance(call, Forward) else None
+        return peer if peer and peer.link.open and not peer.suspect else None
+
     async def _wait_for_peer(self, deadline: Deadline) -> _Peer:
         try:
             async with deadline.limit():
@@ -175,6 +183,7 @@ class Connection:
             raise type(refusals[0])(*refusals[0].args)
 
     def _demote(self, node: str) -> None:
+        self._leaders = {shard: leader for shard, leader in self._leaders.items() if leader != node}
         if node in self._order:
             self._order.remove(node)
             self._order.append(node)
@@ -255,6 +264,7 @@ class Connection:
         while not self.pinned:
             with contextlib.suppress(TallyhouseError, TimeoutError):
                 info: ClusterInfo = await self.call(DescribeCluster(), ClusterInfo)
+                self._leaders = info.leaders
                 for node in info.nodes.keys() - self._addresses.keys():
                     self._order.insert(random.randint(0, len(self._order)), node)
                 for node in info.nodes.keys() - self._given:

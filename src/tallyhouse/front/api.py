@@ -100,8 +100,10 @@ class Front:
             case api.CountLive():
                 return await count_live(self.router, call)
             case api.DescribeCluster():
+                links = filter(None, map(self.mesh.leader, range(len(view.groups))))
+                leaders = {link.greeting.group: link.greeting.to for link in links}
                 return api.ClusterInfo(
-                    id=config.cluster, node=config.name, nodes=view.nodes, groups=view.groups
+                    id=config.cluster, node=config.name, nodes=view.nodes, groups=view.groups, leaders=leaders
                 )
             case api.ReadStatus():
                 return await read_status(self.router)

@@ -24,7 +24,16 @@ from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
 from tallyhouse.timers import GATEWAY_BEAT_S, GATEWAY_SILENT_S
-from tallyhouse.wire.mesh import IDLE_BEAT_S, TICK_S, TICK_SLACK_S, LiveWorkers, Report, Update
+from tallyhouse.wire.mesh import (
+    IDLE_BEAT_S,
+    LOAD_HALF_LIFE_S,
+    TICK_S,
+    TICK_SLACK_S,
+    LiveWorkers,
+    Load,
+    Report,
+    Update,
+)
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
@@ -69,6 +78,7 @@ class Gateway:
             roster, self.connections, self.outbox, relays, joins, tickets, self.session, self._greet
         )
         self._supplies: Supplies = {}
+        self._load, self._tasks_counted = Load(), 0
         self._changes = Changes(set(), set(), set())  # that rounds have yet to take note of
         self._noted = -math.inf
         self._received = -math.inf
@@ -245,13 +255,24 @@ class Gateway:
             joining_since=min(self.connections.joining_since(now), self.queued_since),
             excused_since=self.leases.excused_since,
             cut_short=self.connections.inventories.cut_short,
+            load=self._load,
         )
         reports = ((shard, session.report(self._supplies, standing, now)) for shard, session in ready)
         return [(shard, report) for shard, report in reports if report]
 
+    def _measure_load(self, elapsed_s: float) -> None:
+        live, top = self.roster.live, slice(self.roster.top)
+        new_tasks, self._tasks_counted = self._dispatch.tasks - self._tasks_counted, self._dispatch.tasks
+        self._load = Load(
+            workers=int(np.count_nonzero(live[top])),
+            relayed=int(np.count_nonzero(live[top] & self.relays.is_relayed[top])),
+            tasks=self._load.tasks * 0.5 ** (elapsed_s / LOAD_HALF_LIFE_S) + new_tasks,
+        )
+
     def _upkeep(self, now: float) -> None:
         """After the reports, which rounds are waiting for."""
         if now - self._kept >= UPKEEP_S:
+            self._measure_load(now - self._kept)
             self._kept = now
             self.rebalancer.upkeep(now)
             self.connections.upkeep(now)

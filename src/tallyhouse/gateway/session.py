@@ -31,6 +31,7 @@ from tallyhouse.wire.mesh import (
     LEAD_BEAT_S,
     TICK_S,
     TICK_SLACK_S,
+    Load,
     Report,
     Sealed,
     Service,
@@ -41,6 +42,8 @@ from tallyhouse.wire.mesh import (
 
 REPORT_ROUNDS = 1000  # whose seats one report describes
 TIDY_S = 0.3
+NEWS_S = TICK_S - 2 * TICK_SLACK_S  # between reports that carry no result or seat, at most,
+NEWS_WORKER_S = 0.00002  # and for each worker
 
 
 class Standing(NamedTuple):
@@ -51,6 +54,7 @@ class Standing(NamedTuple):
     joining_since: float
     excused_since: float
     cut_short: int  # see `Inventories`
+    load: Load
 
 
 class ShardSession:
@@ -94,7 +98,10 @@ class ShardSession:
         return next_multiple(IDLE_BEAT_S, self._reported)
 
     def may_report(self, now: float) -> bool:
-        return self.id is not None and (self.tick is None or now >= self.report_by)
+        """A large gateway's supply changes in every step, so that alone is not worth a report each time."""
+        if self.id is None or self.tick is not None:
+            return now >= self.report_by
+        return self.busy or now >= self._reported + min(NEWS_S, NEWS_WORKER_S * len(self._roster.hellos))
 
     def joined(self, connections: Column) -> None:
         self.results.joined(connections)
@@ -170,6 +177,7 @@ class ShardSession:
             supply=supply,
             dropped=dropped,
             wanted_bytes=wanted_bytes,
+            load=standing.load,
             service=self._service if self._sent == 1 else None,
         )
         self._cut_short = standing.cut_short

@@ -68,7 +68,7 @@ class ShardApp(App):
         super().__init__(replica)
         config = replica.config
         self._anchor = Anchor(config.anchor(replica.group), lambda: self.service.machine.stood_still)
-        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name), thread_time)
+        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name), thread_time, config.name)
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )

@@ -105,6 +105,7 @@ class ClusterInfo(Struct, kw_only=True):
     node: str  # the one that answered
     nodes: dict[str, NodeInfo]
     groups: list[list[str]] = []  # by group number: the nodes that should hold its replicas
+    leaders: dict[int, str] = {}  # by group number, as far as that node knows
 
 
 class ReadStatus(Call, kw_only=True):

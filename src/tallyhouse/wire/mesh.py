@@ -33,6 +33,7 @@ ECHO_S = 0.1  # a leader is answered at least this often, to show that the link 
 TICK_S = 0.032  # between a busy shard's entries: see rounds.pace
 TICK_SLACK_S = 0.002  # ticks this close are served together
 HURRY_S = 0.05  # for a leader's hurry to reach the workers
+LOAD_HALF_LIFE_S = 1.0
 CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists
 ROOM_DEPTHS = 1, 2, 4, 8, 16, 32, 64, 128, 256  # see Supply
@@ -190,6 +191,14 @@ class Supply(Struct, array_like=True, frozen=True, gc=False):
         return self
 
 
+class Load(NamedTuple):
+    """How busy a gateway's live workers are, whatever their kind."""
+
+    workers: int = 0
+    relayed: int = 0  # of them
+    tasks: float = 0.0  # given lately; a task counts for half after LOAD_HALF_LIFE_S
+
+
 class Report(Notice):
     """From a gateway to a shard's leader."""
 
@@ -216,6 +225,7 @@ class Report(Notice):
     result_zones: bytes = b""  # for each result, the number of its worker's zone, in one byte
     zones: list[str] | None = None  # the names for those numbers, when they change
     service: Service | None = None  # the latest from any leader, in a session's first report
+    load: Load = Load()
 
 
 class LiveWorkers(Notice):

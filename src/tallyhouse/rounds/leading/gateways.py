@@ -6,14 +6,16 @@ from dataclasses import dataclass, field
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
-from tallyhouse.wire.mesh import LEAD_BEAT_S, Report, Supply, Update
+from tallyhouse.wire.mesh import LEAD_BEAT_S, Load, Report, Supply, Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
 SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
 PART_SEATS = 350  # of one round that one gateway is dealt, unless all have more
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
-NO_SUPPLY = Supply()
+NO_SUPPLY, NO_LOAD = Supply(), Load()
+STAKE_S = 3.0  # which is longer than a gateway keeps waiting results without sending them again
+NEWS_S = 0.1  # for which news of other gateways' rounds gathers
 LAG_HALF_LIFE_S = 1.0
 FARTHEST_S = 0.25  # a round trip to a gateway
 INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,
@@ -43,6 +45,8 @@ class Session:
     opened_at: float | None = None  # since when it has been taking workers
     joining_since: float = math.inf  # these two are as last reported
     excused_since: float = -math.inf
+    load: Load = NO_LOAD
+    has_stake_until: float = -math.inf  # it has lately had seats or results
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
@@ -72,6 +76,15 @@ class Session:
             self.update = Update(self.id, self.updates + 1)
         return self.update
 
+    def has_update(self, clock: float) -> bool:
+        """A gateway with no stake in the shard's rounds is told of them only now and then."""
+        if (update := self.update) is None:
+            return False
+        is_urgent = (
+            update.start is not None or update.fills or update.outcomes or update.grant or update.needs
+        )
+        return bool(is_urgent) or clock < self.has_stake_until or clock >= self.updated_at + NEWS_S
+
     def take_update(self, clock: float) -> Update:
         update, self.update = self.next_update, None
         update.clock, self.updates, self.updated_at = clock, update.serial, clock
@@ -83,6 +96,9 @@ class Session:
         self.caught_up_at = max(self.caught_up_at, min(clock, report.caught_up_at))
         self.distance_s = min(self.distance_s, clock - self.caught_up_at)
         self.joining_since, self.excused_since = report.joining_since, report.excused_since
+        self.load = report.load
+        if report.results or report.rounds:
+            self.has_stake_until = clock + STAKE_S
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
         self.fresh_bytes, self.late_bytes = report.wanted_bytes

@@ -138,7 +138,7 @@ class Leader:
         """
         self._grants.give(self.sessions, sum(len(report.blobs) for _, report, _ in self._reports), clock)
         stale_at = clock - (IDLE_BEAT_S if self.rounds.by_key or self._admission.has_jobs else IDLE_UPDATE_S)
-        due = [session for session in self.sessions if session.update or session.updated_at < stale_at]
+        due = [each for each in self.sessions if each.has_update(clock) or each.updated_at < stale_at]
         updates = [(session.name, session.take_update(clock)) for session in due]
         pace = self._pacer.pace(clock) if updates else 0.0
         for _, update in updates:

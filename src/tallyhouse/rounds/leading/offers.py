@@ -16,6 +16,7 @@ from typing import NamedTuple
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session, deal, deal_by_node, preferred
+from tallyhouse.rounds.leading.homes import home
 from tallyhouse.rounds.leading.hurry import hold_s, lull_at
 from tallyhouse.rounds.leading.labels import Labels, forfeited, label
 from tallyhouse.rounds.leading.open_rounds import OpenRound
@@ -120,7 +121,8 @@ class Offers:
             for session in self._sessions
             if table.shares.get(session.number, _NO_SHARE).has_terms or session.can_take_input(size)
         ]
-        nearby = set(preferred(sessions, need, wanted, self._surroundings.place))
+        place, node = self._surroundings.place, self._surroundings.node
+        nearby = set(home(sessions, need, wanted, node) or preferred(sessions, need, wanted, place))
         idle = [self._idle(open_round, session) if session in nearby else 0 for session in sessions]
         counts = deal_by_node(sessions, idle, wanted, self._rng)
         if (rest := wanted - sum(counts)) and not self._awaits_window(open_round, sessions):

@@ -12,6 +12,7 @@ from tallyhouse.rounds.leading.gateways import Name
 class Surroundings:
     is_gone: Callable[[Name], bool]  # whether a silent gateway is beyond the other replicas' reach too
     stopwatch: Stopwatch = lambda: 0.0
+    node: str = ""  # that this replica runs on
     blocked: str = ""  # why no round may open
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
