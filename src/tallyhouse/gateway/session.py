@@ -40,7 +40,7 @@ from tallyhouse.wire.mesh import (
     job_of,
 )
 
-REPORT_ROUNDS = 1000  # whose seats one report describes
+REPORT_ROUNDS = 200  # described between two updates, so that no step of the leader has many more to read
 TIDY_S = 0.3
 NEWS_S = TICK_S - 2 * TICK_SLACK_S  # between reports that carry no result or seat, at most,
 NEWS_WORKER_S = 0.00002  # and for each worker
@@ -71,6 +71,7 @@ class ShardSession:
         self.results = ResultQueue(roster, outbox, self.assignments)
         self._roster, self._outbox, self._dispatch = roster, outbox, dispatch
         self._sent = self._applied = 0  # the serials of the last report and update
+        self._rounds_left = REPORT_ROUNDS  # to describe before the next update
         self._out_of_step = False
         self._known_at = self._caught_up_at = -math.inf  # on our clock
         self._joining_since = math.inf  # as of `_known_at`
@@ -84,7 +85,7 @@ class ShardSession:
 
     @property
     def busy(self) -> bool:
-        return bool(self.id and (self.results.busy or self.assignments.changed))
+        return bool(self.id and (self.results.busy or (self.assignments.changed and self._rounds_left)))
 
     @property
     def report_by(self) -> float:
@@ -117,7 +118,7 @@ class ShardSession:
         if update.serial > self._applied + 1:
             self._out_of_step, self._reported = True, -math.inf
             return
-        self._applied, self.pace = update.serial, update.pace
+        self._applied, self.pace, self._rounds_left = update.serial, update.pace, REPORT_ROUNDS
         self._service = max(self._service, update.service)
         self.clock.heard(update.session[0], update.clock, now)
         self.tick = None if update.tick is None else min(update.tick - self.clock.offset, now + LEAD_BEAT_S)
@@ -150,7 +151,8 @@ class ShardSession:
         if self.tick is not None and now >= self.tick - TICK_SLACK_S:
             # The outcomes will name the next, but may come after our next step.
             self.tick = None if batch is None or self.results.has_unsent else self.tick + TICK_S
-        rounds = self.assignments.take_changes(REPORT_ROUNDS, -self.clock.offset, now)
+        rounds = self.assignments.take_changes(self._rounds_left, -self.clock.offset, now)
+        self._rounds_left -= len(rounds)
         supply, dropped = self._supply_news(supplies)
         wanted_bytes = self.results.wanted_bytes
         if not (is_due or batch or rounds or supply or dropped or wanted_bytes != self._wanted_bytes):

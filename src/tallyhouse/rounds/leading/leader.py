@@ -95,12 +95,14 @@ class Leader:
         self.sessions.attach(gateways, clock)
 
     def report(self, name: Name, report: Report, clock: float) -> bool:
-        """Returns whether the gateway may now be due an update: for a new session, or with a grant."""
+        """Returns whether the gateway may now be due an update: for a new session, a grant or more rounds."""
         session = self.sessions[name]
         known_before = session.known_at
         if not self.sessions.hear(session, report, clock):
             return session.lost
         self._pacer.heard(session.number, clock)
+        if report.more:
+            session.updated_at = -math.inf  # it describes no more rounds until its next update
         if report.results:
             self._reports.append((session, report, known_before))
         if report.returners:
@@ -110,7 +112,7 @@ class Leader:
         may_admit = report.supply and self._admission.has_jobs
         if report.results or report.rounds or may_admit or self.sessions.takeover_ends:
             self._next_look = 0.0
-        return any(report.wanted_bytes)
+        return any(report.wanted_bytes) or report.more
 
     def check_room(self, new: JobSpec, old: JobSpec | None) -> None:
         jobs = [job.spec for job in self._machine.jobs.values() if not job.ended]

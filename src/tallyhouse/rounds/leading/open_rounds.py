@@ -5,14 +5,14 @@ entry follows what has happened, and not how many rounds are open.
 """
 
 import heapq
-import itertools
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.leading.looks import Looks
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
@@ -20,7 +20,7 @@ from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import Report, RoundSeats
 
-LOOKS = 1000  # for one entry, besides those at rounds whose timers have run out
+STALE_TIMERS = 1000  # that may be kept, besides one for each open round
 
 
 @dataclass(slots=True, eq=False)
@@ -52,13 +52,16 @@ class OpenRound:
 class OpenRounds:
     def __init__(self) -> None:
         self.by_key: dict[int, OpenRound] = {}  # in the order of opening
-        self._changed: dict[int, None] = {}
+        self._changed: dict[int, None] = {}  # since the last entry
+        self._looks = Looks()  # those that are due a look
         self._unlogged: dict[int, None] = {}
         self._timers: list[tuple[float, int]] = []  # a heap
 
     @property
     def next_look(self) -> float:
-        return -math.inf if self._changed else self._timers[0][0] if self._timers else math.inf
+        if self._changed or self._looks:
+            return -math.inf
+        return self._timers[0][0] if self._timers else math.inf
 
     @property
     def has_unlogged(self) -> bool:
@@ -78,9 +81,10 @@ class OpenRounds:
 
     def remove(self, key: int) -> None:
         del self.by_key[key]
+        self._looks.discard(key)
         self._changed.pop(key, None)
         self._unlogged.pop(key, None)
-        if len(self._timers) > 2 * len(self.by_key) + LOOKS:
+        if len(self._timers) > 2 * len(self.by_key) + STALE_TIMERS:
             self._timers = [(at, key) for at, key in self._timers if key in self.by_key]
             heapq.heapify(self._timers)
 
@@ -95,16 +99,22 @@ class OpenRounds:
             open_round.look_at = at
             heapq.heappush(self._timers, (at, open_round.round.key))
 
-    def take_due(self, clock: float) -> list[OpenRound]:
+    def look_now(self, key: int) -> None:
+        """In the entry that is being made, if that has time."""
+        if key in self.by_key:
+            self._looks.add([key])
+
+    def take_due(self, clock: float) -> Iterator[OpenRound]:
+        """Those that the caller does not ask for keep their turns for the next entry."""
         keys: dict[int, None] = {}
         while self._timers and self._timers[0][0] <= clock:
             at, key = heapq.heappop(self._timers)
             if key in self.by_key and self.by_key[key].look_at == at:
                 self.by_key[key].look_at, keys[key] = math.inf, None
-        keys.update(dict.fromkeys(itertools.islice(self._changed, LOOKS)))
-        for key in keys:
-            self._changed.pop(key, None)
-        return [self.by_key[key] for key in keys]
+        self._looks.add(keys | self._changed)
+        self._changed = {}
+        while self._looks:
+            yield self.by_key[self._looks.take(lambda key: self.by_key[key].round.due <= clock)]
 
     def hear(self, session: int, reports: list[RoundSeats], clock: float) -> None:
         for report in reports:

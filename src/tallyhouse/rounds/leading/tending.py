@@ -29,6 +29,8 @@ from tallyhouse.wire.mesh import Sealed, job_of
 ENTRY_BYTES = 4 * limits.MIB
 ENTRY_SEALS = 500
 ENTRY_SEALING_S = 2 * STEP_S  # however many jobs have seals to work out
+ENTRY_LOOKING_S = 0.025  # at rounds, which is well under the election timeout,
+ENTRY_LOOKS = 32  # but an entry looks at this many, however long they take
 RELOOK_S = 0.02  # at a round whose labels may change with no news of its own,
 RELOOK_ROUNDS = 200  # and as long again for each so many open rounds, which bounds the work
 
@@ -88,12 +90,15 @@ class Tending:
         """Adds seals to the entry, and what the log must know of seats."""
         self._notice_new_workers()
         tended, self._allowance = Tended(), Allowance(self._surroundings.stopwatch)
-        for open_round in self._rounds.take_due(entry.clock):
+        stopwatch = self._surroundings.stopwatch
+        stop_at = stopwatch() + ENTRY_LOOKING_S
+        for looks, open_round in enumerate(self._rounds.take_due(entry.clock), 1):
             key = open_round.round.key
-            while key in self._rounds.by_key and key not in tended.sealed and key not in tended.orders:
-                if not self._look(self._rounds.by_key[key], entry, tended):
-                    break
-                key += 1  # the job's next round may have been waiting only for this one
+            is_tended = key in tended.sealed or key in tended.orders
+            if not is_tended and self._look(open_round, entry, tended):
+                self._rounds.look_now(key + 1)  # the job's next round may have been waiting only for this one
+            if looks >= ENTRY_LOOKS and stopwatch() >= stop_at:
+                break
         return tended
 
     def demand(self) -> dict[Need, Demand]:
