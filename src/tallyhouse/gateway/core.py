@@ -20,6 +20,7 @@ from tallyhouse.gateway.rebalancer import Rebalancer
 from tallyhouse.gateway.relays import Relays, Rhythm
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession, Standing
+from tallyhouse.gateway.standbys import Standbys
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
@@ -71,6 +72,7 @@ class Gateway:
         self.outbox = Outbox(roster, tickets, relays)
         self.connections = Connections(node, roster, self.leases, self.outbox, relays, tickets, authorize)
         self.rebalancer = Rebalancer(node, roster, self.connections, relays, rng)
+        self.standbys = Standbys(node, relays, rng)
         joins = Joins(relays, roster, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
         self._dispatch = Dispatch(roster, self.leases, self.outbox)

@@ -120,7 +120,7 @@ class Intake:
             self._session(shard).assignments.release(rows, attempt, now)
         elif shard:
             self._session(shard).results.add((rows, blobs))
-            if len(brought := inventories.brought(rows)):
+            if blobs and len(brought := inventories.brought(rows)):  # these may wait for a grant
                 self._session(shard).assignments.adopt(brought, attempt, now)
         elif not note:
             self._outbox.answer(rows, np.full(len(rows), Code.NOT_OFFERED, "<u4"))

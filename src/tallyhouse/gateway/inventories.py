@@ -1,7 +1,7 @@
 """Workers that have reconnected, and have yet to say all that they hold.
 
 Such a worker is back, though the gateway does not know its seats. So no grace may end meanwhile, and every
-result that it sends names a seat that it holds, as its HELD rows do.
+value that it sends names a seat that it holds, as its HELD rows do.
 
 An inventory is whole once the worker has answered its welcome, has sent as many rows as its Hello promised,
 and is not in the middle of a frame.

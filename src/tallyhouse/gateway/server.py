@@ -144,6 +144,7 @@ class Server:
             self._wake.set()
         elif isinstance(notice, WorkerCounts):
             self.core.rebalancer.balance(notice.nodes)
+            self.core.standbys.note_nodes(notice.nodes, monotonic())
 
     def _closed(self, group: int, link: Link) -> None:
         if self._links.get(group) is link:

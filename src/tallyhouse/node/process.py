@@ -10,6 +10,7 @@ import signal
 import sys
 from collections.abc import Awaitable, Callable
 
+import numpy.ma  # noqa: F401  NumPy would import it at the first `unique`, and stall a failover for 0.1 s
 import uvloop
 
 from tallyhouse.config.node import NodeConfig

@@ -123,6 +123,8 @@ class Relay:
         elif kind == REJECT:
             reject = decode(_reject, payload)
             raise errors.by_name(reject.error)(reject.message)
+        elif kind == MOVE and link is self.links.standby:
+            self.links.move_standby(decode(_names, payload), now)
         elif link is not self.links.active:
             return
         elif kind == wire.OFFERS:

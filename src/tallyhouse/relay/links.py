@@ -101,6 +101,11 @@ class Links:
             self._redial(Moved(nodes), now)
         self._moving = True
 
+    def move_standby(self, nodes: list[str], now: float) -> None:
+        """Its gateway wants the standby on one of these nodes."""
+        if self.standby and self.active and not self._moving and self.active.dial.node not in nodes:
+            self.fail(self.standby, Moved(nodes), now)
+
     def fail(self, link: Link, why: TallyhouseError, now: float) -> None:
         if link is self.active:
             self.active = None

@@ -1,6 +1,7 @@
 """A shard replica's application: carries gateways' reports and clients' commands to the pure shard."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import AsyncIterator, Callable
@@ -68,7 +69,9 @@ class ShardApp(App):
         super().__init__(replica)
         config = replica.config
         self._anchor = Anchor(config.anchor(replica.group), lambda: self.service.machine.stood_still)
-        self._surroundings = Surroundings(lambda name: self._routes.is_gone(name), thread_time, config.name)
+        self._surroundings = Surroundings(
+            lambda name: self._routes.is_gone(name), thread_time, config.name, self._silent_s
+        )
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )
@@ -264,6 +267,10 @@ class ShardApp(App):
                 strain.measure()
                 seats = sum(round_.spec.fanout for round_ in self.service.machine.open.values())
                 self._surroundings.stretch = strain.stretch if seats < SMALL_SEATS else 1.0
+
+    def _silent_s(self, node: str) -> float:
+        heard = (link.heard for link in self.replica.links if link.greeting.node == node)
+        return monotonic() - max(heard, default=-math.inf)
 
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]

@@ -9,6 +9,7 @@ from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
 
 AHEAD_S = 0.16  # a periodic round opens this early at most, so that its tasks can wait to share frames
+QUEUED_AHEAD_S = 0.4  # or this, if its input is queued. An election then delays no start.
 ELECTION_S = 1.0  # starts delayed by less than this all run; after a longer gap at most the last one does
 
 
@@ -29,7 +30,7 @@ class Schedule:
     def review(self, job: Job, not_before: float = 0.0) -> None:
         if job.spec.every is None or not may_start(job):
             return
-        at = max(not_before, job.next_start - _ahead(job.spec.every))
+        at = max(not_before, job.next_start - _ahead(job))
         if at < self._at.get(job.id, math.inf):
             self._at[job.id] = at
             heapq.heappush(self._heap, (at, job.id))
@@ -44,7 +45,7 @@ class Schedule:
             job = self._jobs.get(job_id)
             if job is None or job.spec.every is None or not may_start(job):
                 continue
-            if job.next_start - _ahead(job.spec.every) > clock:
+            if job.next_start - _ahead(job) > clock:
                 self.review(job)
             else:
                 yield job
@@ -61,7 +62,7 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
     if job.input is None:
         room = min(room, len(job.queue))
     assert spec.every
-    count = max(1, math.floor((clock + _ahead(spec.every) - job.next_start) / spec.every) + 1)
+    count = max(1, math.floor((clock + _ahead(job) - job.next_start) / spec.every) + 1)
     times = range(count)
     if not room:
         times = range(count, count)
@@ -72,6 +73,7 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
     return skip, [job.next_start + k * spec.every for k in times[:room]]
 
 
-def _ahead(every: float) -> float:
+def _ahead(job: Job) -> float:
     """Short, next to the period, since a new standing input misses a round that has opened."""
-    return min(AHEAD_S, every / 10)
+    assert job.spec.every
+    return min(QUEUED_AHEAD_S, job.spec.every / 5) if job.queue else min(AHEAD_S, job.spec.every / 10)

@@ -187,7 +187,11 @@ class Sessions:
         return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
 
     def _take_over(self, ends: float, clock: float) -> None:
-        awaited = any(not each.has_told_all and not self._is_gone(each, clock, TAKEOVER_S) for each in self)
+        """It does not wait for the node whose silence caused the election. Its seats have their grace."""
+        untold = (
+            each for each in self if not each.has_told_all and not self._is_gone(each, clock, TAKEOVER_S)
+        )
+        awaited = any(not self._is_on_a_silent_node(each, clock) for each in untold)
         if clock > self._led_at + MOST_TAKEOVER_S:
             awaited = False  # a gateway that keeps restarting must not hold up every vacant seat
         if awaited or (not self._named and clock < ends):
@@ -195,6 +199,12 @@ class Sessions:
         else:
             self.takeover_ends = None
             self._rounds.touch(self._rounds.by_key)
+
+    def _is_on_a_silent_node(self, session: Session, clock: float) -> bool:
+        """Silent since well before the election, while most gateways have answered this leader."""
+        if 2 * sum(each.has_told_all for each in self) <= len(self):
+            return False
+        return self._surroundings.silent_s(session.name[1]) > clock - self._led_at + TAKEOVER_S
 
     def _is_gone(self, session: Session, clock: float, patience: float) -> bool:
         """Whether it has gone with its whole node. Any other silent gateway may be busy, or cut off."""

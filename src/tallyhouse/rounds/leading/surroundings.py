@@ -13,6 +13,7 @@ class Surroundings:
     is_gone: Callable[[Name], bool]  # whether a silent gateway is beyond the other replicas' reach too
     stopwatch: Stopwatch = lambda: 0.0
     node: str = ""  # that this replica runs on
+    silent_s: Callable[[str], float] = lambda node: 0.0  # how long nothing has come from a node
     blocked: str = ""  # why no round may open
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
