@@ -97,7 +97,7 @@ class Worker:
         self.connection = _dial(world.relay if dial.node == RELAY else world.nodes[dial.node])
         world.note(f"{self.name} dials {dial.node}" + ("" if self.connection else ", and is refused"))
         if self.connection:
-            self.connection.up.send(self.core.connect(now + dial.patience_s), now)
+            self.connection.up.send(self.core.connect(now + dial.patience_s, now), now)
         else:
             self.dialer.failed(Unavailable("the connection was refused"), now)
 

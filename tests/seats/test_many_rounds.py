@@ -3,8 +3,8 @@
 import pytest
 
 from tallyhouse.gateway.session import REPORT_ROUNDS
+from tallyhouse.rounds.leading.looks import Looks
 from tallyhouse.rounds.leading.offers import Offers
-from tallyhouse.rounds.leading.turns import Turns
 from tallyhouse.wire.mesh import round_key
 from tests.seats.bench import TICK_S, Bench
 
@@ -100,7 +100,7 @@ def test_a_gateway_describes_few_rounds_while_its_leader_is_busy_and_all_of_them
 
 
 def test_jobs_take_turns_and_an_overdue_round_goes_first_in_its_job():
-    turns, taken = Turns(), []
+    turns, taken = Looks(), []
     turns.add(round_key(*each) for each in [(1, 3), (1, 2), (1, 1), (1, 4), (2, 7), (3, 1)])
     turns.discard(round_key(3, 1))
     while turns:

@@ -4,7 +4,7 @@ Such a worker is back, though the gateway does not know its seats. So no grace m
 value that it sends names a seat that it holds, as its HELD rows do.
 
 An inventory is whole once the worker has answered its welcome, has sent as many rows as its Hello promised,
-and is not in the middle of a frame.
+and is not in the middle of a frame. One whose Hello promises none is not awaited.
 """
 
 import math
@@ -30,9 +30,11 @@ class Inventories:
     def expect(self, connections: Column, came: list[float], now: float) -> None:
         """For workers that have just joined the roster."""
         roster = self._roster
-        self._is_awaited[connections], self._came[connections] = roster.has_returned[connections], came
-        self._rows_due[connections] = [roster.hellos[connection].held for connection in connections.tolist()]
-        self._stirred[connections], self.oldest = now, min(self.oldest, *came)
+        held = [roster.hellos[connection].held for connection in connections.tolist()]
+        is_awaited = roster.has_returned[connections] & [rows != 0 for rows in held]
+        self._is_awaited[connections], self._rows_due[connections] = is_awaited, [rows or 0 for rows in held]
+        self._came[connections], self._stirred[connections] = came, now
+        self.oldest = float(self._came[connections[is_awaited]].min(initial=self.oldest))
 
     def count_rows(self, connections: Column, now: float) -> None:
         """The connection of each HELD or RELEASED row that has come."""

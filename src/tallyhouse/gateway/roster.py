@@ -212,7 +212,7 @@ def check_hello(hello: Hello, checked: set[tuple[Kind, str]]) -> None:
     check_name("the worker's name", hello.name)
     if not (1 <= hello.slots <= limits.SLOTS and 0 <= hello.busy <= limits.SLOTS):
         raise Invalid(f"slots must be from 1 to {limits.SLOTS:,}, and busy from 0 to that")
-    if not 0 <= hello.held <= 2 * UNANSWERED_ROWS:
+    if not 0 <= (hello.held or 0) <= 2 * UNANSWERED_ROWS:
         raise Invalid(f"held must be from 0 to {2 * UNANSWERED_ROWS:,}")
     if (Kind.of(hello), hello.zone) in checked:
         return

@@ -273,7 +273,7 @@ class Workers:
             hello = self.hellos[number]
             hello.busy = running if running <= limits.SLOTS else 0
             if is_ready:  # its inventory is then all that comes before the next STATE
-                hello.held = 0
+                hello.held = None
             serial = self._serials[number] = link.SERIAL.pack(next(self._serial) & 0xFFFFFFFF)
             self.upward.append(frame(link.JOIN, serial + encode(hello), number))
 

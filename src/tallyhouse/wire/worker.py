@@ -4,7 +4,8 @@ In each frame from a worker, the header's count is the number of tasks that it h
 this connection, modulo 65,536. The gateway takes the worker's free slots from that.
 
 Two facts keep seats exact. A worker that reconnects begins with its **inventory**: a HELD row for each task
-that has no outcome. And each of its writes **acknowledges** the tasks that have reached it.
+that is running, or has no outcome and is not past its deadline. And each of its writes **acknowledges** the
+tasks that have reached it.
 """
 
 import struct
@@ -52,7 +53,7 @@ class Hello(Struct, kw_only=True):
     zone: str = ""
     slots: int = 32
     busy: int = 0  # tasks still running from an earlier connection
-    held: int = 0  # the HELD and RELEASED rows of its inventory, which will follow the Welcome
+    held: int | None = None  # its tasks that are not past their deadlines; a row will follow for each
     identity: bytes = b""  # from the first Welcome, so that a worker that reconnects stays the same worker
     keys: bool = False  # asks for each round's key in its offers
 

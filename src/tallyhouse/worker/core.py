@@ -58,9 +58,9 @@ class WorkerCore:
     """Keeps each task from its offer to its outcome, across any number of connections."""
 
     __slots__ = (
-        "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at", "_on_welcome",
-        "_received", "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried",
-        "lingering", "running", "tasks", "wake_at", "welcome",
+        "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at",
+        "_on_welcome", "_received", "_splitter", "_told", "draining", "first_sent", "hangup", "hello",
+        "hurried", "lingering", "running", "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -73,6 +73,7 @@ class WorkerCore:
         self.hurried = -inf  # tasks that had started by then get no lull
         self._on_welcome = on_welcome
         self._crowded = hello.slots * 3 // 4
+        self._connected = -inf
         self._reset()
 
     def _reset(self) -> None:
@@ -86,12 +87,13 @@ class WorkerCore:
         self._fresh: list[Task] = []
         self._late: deque[Task] = deque()
 
-    def connect(self, give_up_at: float) -> bytes:
+    def connect(self, give_up_at: float, now: float = -inf) -> bytes:
         """The first bytes of a new connection, which must be welcomed by `give_up_at`."""
         self._reset()
         self.wake_at = self._give_up_at = give_up_at
         self.hello.busy = self._received = min(self.running + self.lingering, limits.SLOTS)
-        self.hello.held = len(self.tasks)  # any that ends before the Welcome is RELEASED
+        self._connected = now
+        self.hello.held = sum(task.deadline > now for task in self.tasks.values())  # or RELEASED, if one ends
         return frame(wire.HELLO, msgspec.msgpack.encode(self.hello))
 
     def disconnect(self) -> errors.TallyhouseError:
@@ -303,7 +305,8 @@ class WorkerCore:
             self.hurried = now  # a HURRY may have gone to the last connection
         for task in self.tasks.values():
             left_ms = max(0, int((task.deadline - now) * 1000))
-            self._controls.append(pack_row(task.ticket, wire.HELD, left_ms.to_bytes(8, "little")))
+            if not task.row or task.deadline > self._connected:
+                self._controls.append(pack_row(task.ticket, wire.HELD, left_ms.to_bytes(8, "little")))
             if task.row:
                 (self._fresh if left_ms else self._late).append(task)
 

@@ -172,7 +172,7 @@ class Session:
         try:
             if not self._connection.closed.is_set():
                 self._transport = transport
-                transport.write(self._core.connect(give_up_at))
+                transport.write(self._core.connect(give_up_at, monotonic()))
                 self._follow()
             await self._connection.closed.wait()
         finally:

@@ -116,7 +116,7 @@ class Worker(Machine):
             end.bytes_per_s = self._uplink_bytes_per_s
             end.peer.on_write = partial(self._tap_gateway, end, Splitter(1 << 30))
         self._extra = [self._finished[work] for work in sorted(self.awaited) if not self._core_has(work)]
-        end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s))
+        end.write(self.core.connect(self.process.time() + self._dialer.dial.patience_s, self.process.time()))
         self._follow()
 
     def note_issued(self, job, origin, seat, node):

@@ -158,7 +158,7 @@ class Link:
             return
         self.watch()
         if line.ready:
-            self.write(self.core.connect(self._give_up_at), now)
+            self.write(self.core.connect(self._give_up_at, now), now)
             self.arm(now)
 
     def hang_up(self, now: float, reset: bool = False) -> None:
