@@ -4,6 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -237,6 +238,26 @@ def test_single_submits_and_periodic_rounds_leave_a_broken_version(crew, release
     assert sum(round.result(30).status == "short" for round in rounds) <= 6
     periodic = panel(crew, every=0.1, deadline=1, input=0)
     assert sum(periodic.seal(number).status == "short" for number in range(1, 31)) <= 2
+
+
+def test_single_submits_keep_to_a_version_that_has_graded_while_it_has_room(crew, release):
+    release("sound", gives(1), slots=2)
+    jobs = [panel(crew, deadline=1, late_window=0) for _ in range(10)]
+    for job in jobs:
+        job.submit(0, key="first").result(10)
+    release("broken", raises, slots=50)
+    time.sleep(4)  # for those rounds to leave the shard's memory
+    seals = [job.submit(number, key=f"k{number}").result(10) for number in range(3) for job in jobs]
+    assert Counter((seal.version, seal.status) for seal in seals) == {("sound", "complete"): 30}
+
+
+def test_stored_grades_follow_a_roll_back_once_the_fleet_has_gone(crew, release):
+    job, first_half = panel(crew), dict(list(ITEMS.items())[:30])
+    for version, value, items in ("r1", 1, first_half), ("r2", 2, ITEMS), ("r1", 1, ITEMS):
+        judges = release(version, gives(value))
+        assert grades(job.map(items)) == {(version, value): len(items)}
+        judges.leave()
+    assert grades(job.map(ITEMS)) == {("r1", 1): 60}
 
 
 def test_inputs_that_no_version_can_grade_do_not_move_a_file_to_another_version(crew, release):

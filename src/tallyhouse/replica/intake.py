@@ -79,7 +79,11 @@ class Intake:
         grades = Counter(asked.version for asked in rounds if asked.status != "short")
         if self._served(job):
             return Versions(self._leader().fleet.for_a_run(job, grades), UNDECIDED, tags, submitted)
-        stored = max((asked.version for asked in rounds), key=grades.__getitem__, default=UNDECIDED)
+        stored = max(
+            (asked.version for asked in rounds),
+            key=lambda version: (grades[version], version == job.last_version),
+            default=UNDECIDED,
+        )
         has_no_choice = stored == UNDECIDED and (bool(rounds) or not job.takes_inputs)
         return Versions([], None if has_no_choice else stored, tags, submitted)
 

@@ -83,8 +83,9 @@ class Fleet:
     def choices(self, job: Job, spec: JobSpec) -> list[Need]:
         """What the workers of the job's next round may have, the best first.
 
-        An input may be bound to a version. Otherwise a job that names none keeps to its last round's while
-        that has room, so that late work can join, and is spread over sound versions by their free workers.
+        An input may be bound to a version. Otherwise a submitted one tries that of the job's last grade,
+        which is known to work. Next, a job keeps to its last round's while that has room, so that late work
+        can join, and is spread over sound versions by their free workers.
         """
         if (bound := _bound_version(job, 0)) != UNDECIDED:
             return [spec.need.at(bound)]
@@ -97,10 +98,11 @@ class Fleet:
             return needs or [spec.need.at(UNDECIDED)]
         last = self._machine.rounds.get(round_key(job.id, job.opened))
 
-        def merit(need: Need) -> tuple[bool, float]:
+        def merit(need: Need) -> tuple[bool, bool, float]:
             free = self.total(need).free
+            is_proven = spec.every is None and need.version == job.last_version
             stays = last is not None and last.version == need.version and free >= spec.fanout
-            return stays, self._rng.random() ** (1 / (free + 1))
+            return is_proven, stays, self._rng.random() ** (1 / (free + 1))
 
         return sorted(self.sound(job, spec), key=merit, reverse=True)
 
