@@ -2,10 +2,15 @@
 
 A round's seats (see assignment.py) do not depend on the gateway having heard of it, since a worker may bring
 one from elsewhere. Only a round that is known to have sealed is passed over.
+
+A relay that switches here brings seats in every open round, and others are about to. Their inventories
+**gather** for a moment, so that each round is changed and described once. Their results go on meanwhile.
 """
 
 import itertools
 import math
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -19,23 +24,28 @@ from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE
 from tallyhouse.timers import BEAT_S
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import FillSeats, RoundSeats, job_of
+from tallyhouse.wire.mesh import RESULT, FillSeats, RoundSeats, job_of
 from tallyhouse.wire.worker import HELD
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
 ACKNOWLEDGED_S = (
     BEAT_S + 0.15
 )  # by then a live worker has acknowledged a task, so its round is reported again
+GATHER_ROWS = 256  # so many at once are a crowd's
+GATHER_S = 0.15
 
 
 class SeatAssignments:
     def __init__(self, shard: int, roster: Roster, leases: Leases) -> None:
         self.open: set[int] = set()  # the rounds that the shard's leader has said are open
         self.changed: dict[int, Assignment] = {}
+        self.gathering_since = math.inf  # no grace may end later than that, until they are adopted
         self._shard, self._roster, self._leases = shard, roster, leases
         self._rounds: dict[int, Assignment] = {}
         self._last_sealed: dict[int, int] = {}  # a round's key, by job. A job's rounds seal in order.
         self._report_again: dict[int, float] = {}  # when, by round; the soonest first
+        self._gathered: dict[int, list[tuple[Column, Column]]] = {}  # rows and their leases, by attempt
+        self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
 
     def restart(self, open_rounds: list[int]) -> None:
         """A new session is told of every round."""
@@ -61,16 +71,32 @@ class SeatAssignments:
 
     def adopt(self, rows: Column, attempt: int, now: float) -> None:
         """RESULT rows from workers' inventories. The word of a HELD is the milliseconds that its task has."""
-        rows = self._of_unsealed_rounds(rows)
-        if not len(rows):
-            return
+        if len(rows) >= GATHER_ROWS:
+            self.gathering_since = min(self.gathering_since, now)
+        leases = self._leases.of_connection[rows["connection"]]
+        self._gathered.setdefault(attempt, []).append((rows, leases))
+        if self.gathering_since == math.inf:
+            self._adopt_gathered(now)
+
+    def _adopt_gathered(self, now: float) -> None:
+        gathered, self._gathered, self.gathering_since = self._gathered, {}, math.inf
+        for attempt, parts in gathered.items():
+            rows = np.frombuffer(b"".join(rows.tobytes() for rows, _ in parts), RESULT)
+            leases = np.concatenate([leases for _, leases in parts])
+            if len(kept := self._of_unsealed_rounds(rows)):
+                self._add_holds(rows.take(kept), leases[kept], attempt, now)
+        later, self._after_gathering = self._after_gathering, []
+        for action in later:
+            action()
+
+    def _add_holds(self, rows: Column, leases: Column, attempt: int, now: float) -> None:
         roster, connections = self._roster, rows["connection"].astype("i8")
         is_running = rows["kind"] == HELD
         dues = now + np.minimum(rows["word"] * is_running / 1000, DAY)
         np.maximum.at(roster.busy_until, connections, dues)
         holds = Holds(
             workers=rows["worker"].astype("i8"),
-            leases=self._leases.of_connection[connections],
+            leases=leases,
             seats=rows["seat"].astype("i8"),
             attempts=np.full(len(rows), attempt),
             tasks=roster.brought[connections],
@@ -83,11 +109,14 @@ class SeatAssignments:
             round_ = self._round(key)
             round_.adopt(holds.take(part), zones[part], roster.zones)
             round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
-            if is_running[part.start] and round_.terms is None:
+            if round_.terms is None and due > now:
                 round_.note_deadline(now, due)
 
     def release(self, rows: Column, attempt: int, now: float) -> None:
         """A task that is given up as too old was running at the deadline, and so stays owed."""
+        if self._gathered:
+            self._after_gathering.append(partial(self.release, rows, attempt, now))
+            return
         roster = self._roster
         is_leaving = roster.leaving[rows["connection"]] & ~roster.moving[rows["connection"]]
         named = zip(rows[["key", "worker", "seat"]].tolist(), is_leaving.tolist(), strict=True)
@@ -97,6 +126,9 @@ class SeatAssignments:
 
     def refuse(self, rows: Column, outcomes: Column) -> None:
         """Results that did not take their seats. Another worker may be given each of them."""
+        if self._gathered:
+            self._after_gathering.append(partial(self.refuse, rows, outcomes))
+            return
         named = zip(rows[["key", "worker", "seat"]].tolist(), outcomes.tolist(), strict=True)
         for (key, worker, seat), outcome in dict(named).items():
             if round_ := self._rounds.get(key):
@@ -123,6 +155,8 @@ class SeatAssignments:
 
     def note_time(self, now: float) -> None:
         """A leader that loses this gateway must know which tasks had arrived."""
+        if now >= self.gathering_since + GATHER_S:
+            self._adopt_gathered(now)
         for key, _ in list(itertools.takewhile(lambda item: item[1] <= now, self._report_again.items())):
             del self._report_again[key]
             self._rounds[key].note_change()
@@ -169,12 +203,12 @@ class SeatAssignments:
         return self._rounds[key]
 
     def _of_unsealed_rounds(self, rows: Column) -> Column:
-        """In order of round, and with no row twice."""
-        keys, places = np.unique(rows["key"], return_inverse=True)
+        """Their places, in order of round. Of a connection's rows for one seat, only the last is taken."""
+        keys, rounds = np.unique(rows["key"], return_inverse=True)
         is_unsealed = [
             key > self._last_sealed.get(job_of(key), 0) or key in self.open for key in keys.tolist()
         ]
-        kept = true_at(np.array(is_unsealed, bool)[places])
-        names = (places[kept] << SEAT_BITS | rows["connection"][kept]) << SEAT_BITS | rows["seat"][kept]
-        unsealed: Column = rows.take(kept[np.unique(names, return_index=True)[1]])
-        return unsealed
+        kept = true_at(np.array(is_unsealed, bool)[rounds])[::-1]
+        names = (rounds[kept] << SEAT_BITS | rows["connection"][kept]) << SEAT_BITS | rows["seat"][kept]
+        places: Column = kept[np.unique(names, return_index=True)[1]]
+        return places

@@ -160,7 +160,8 @@ class ShardSession:
         self._wanted_bytes = wanted_bytes
         more = bool(self.assignments.changed)
         if not more and not self.results.has_fresh:
-            self._known_at, self._joining_since = standing.judged_at, standing.joining_since
+            self._known_at = standing.judged_at
+            self._joining_since = min(standing.joining_since, self.assignments.gathering_since)
             self._caught_up_at = min(now, self._dispatch.behind_since)
         self._sent, self._reported = self._sent + 1, now
         report = Report(
@@ -198,6 +199,7 @@ class ShardSession:
         self.results.upkeep(self.id is not None, self.pace, now)
         if now - self._tidied >= TIDY_S:
             self._tidied = now
+            self.assignments.note_time(now)
             self.assignments.tidy(now)
 
     def _restart(self, session: tuple[int, int], open_rounds: list[int]) -> None:

@@ -39,6 +39,7 @@ RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 IDLE_UPDATE_S = 2.0
 ALERT_S = 1.0  # before a periodic start, in which a shard does not rest
 ENTRY_COMMANDS = 2000
+RESULT_WEIGHT = 3  # bytes of values that take as long as a byte of results; an entry has 44,000 at most
 WAITING_COMMANDS = 20_000
 
 Reply = Callable[[Answer | None], None]
@@ -268,7 +269,7 @@ class Leader:
             session, report, _ = self._reports.popleft()
             if not session.lost:
                 taken.append((session, report))
-                size += len(report.results) * 8 + len(report.blobs)
+                size += len(report.results) * RESULT_WEIGHT + len(report.blobs)
                 entry.names |= report.names
         if not taken:
             return
