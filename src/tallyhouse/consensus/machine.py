@@ -17,6 +17,7 @@ class Machine:
         self.snapshot_wanted = False
         self.saving = False
         self.error = ""
+        self.settled_at = -math.inf  # until then a routine snapshot may wait
         self._log = log
         self._tuning = tuning
         self._random = random
@@ -46,12 +47,11 @@ class Machine:
         return not self.saving and now >= self._retry_at
 
     def next_save(self, purge: bool, now: float) -> Save | None:
-        due = (
-            purge
-            or self.snapshot_wanted
-            or self.applied - self.snapshot_index >= self._interval_entries
-            or self._log.size_bytes(self.snapshot_index, self.applied) >= self._interval_bytes
+        intervals = max(
+            (self.applied - self.snapshot_index) / self._interval_entries,
+            self._log.size_bytes(self.snapshot_index, self.applied) / self._interval_bytes,
         )
+        due = purge or self.snapshot_wanted or intervals >= (2 if now < self.settled_at else 1)
         if not due or not self.may_save(now):
             return None
         return Save(self._log.position(self.applied), self.service.snapshot(), purge)

@@ -233,6 +233,7 @@ class Member:
         fell_silent = self._follower and self._tuning.loyalty_s < now - self._follower.heard_at < math.inf
         if fell_silent or (self._leader and not self._leader.is_handing_over):
             self._election.end_term(now)
+            self._machine.settled_at = now + self._tuning.settle_s
         leader, self._leader, self._follower = self._leader, None, None
         if leader:
             self._election.postpone(None, now)
@@ -275,7 +276,7 @@ class Member:
             self._applied_at = now
         won = self._election.step(may_lead, now)
         if self._term != term:
-            self._follower = None
+            self._follower, self._machine.settled_at = None, now + self._tuning.settle_s
         if won:
             self._election.postpone(self._placement.me, now)
             self._leader = Leader(

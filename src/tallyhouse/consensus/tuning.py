@@ -45,4 +45,5 @@ class Tuning:
     apply_bytes: int = 4 * MIB  # likewise
     apply_gap_s: float = 0.08  # on a follower
     snapshot_bytes: int = 128 * MIB
+    settle_s: float = 3.0  # after a term ends, in which a routine snapshot would slow the failover
     snapshot_entries: int = 20_000

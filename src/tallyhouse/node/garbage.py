@@ -7,22 +7,27 @@ the last one. That stalled a loop for up to 60 ms just when it was most needed.
 import asyncio
 import ctypes
 import gc
+import math
 import sys
+from time import monotonic
 
 YOUNG_S = 1.0
 GROWTH = 2  # of the heap, before all of it is searched; little here makes cycles that last
+BUSY_S = 0.005  # a loop that is this late with a timer has better things to do,
+MOST_PUT_OFF = 4  # but only so many times in a row
 TRIM_S = 60.0
 
 
-def collect_steadily(blocks: int = 0) -> None:
+def collect_steadily(blocks: int = 0, due: float = math.inf, put_off: int = 0) -> None:
     """Takes over from the automatic collector, for as long as the running loop lasts."""
     gc.disable()
-    if sys.getallocatedblocks() > GROWTH * blocks:
+    put_off = put_off + 1 if monotonic() > due + BUSY_S and put_off < MOST_PUT_OFF else 0
+    if not put_off and sys.getallocatedblocks() > GROWTH * blocks:
         gc.collect()
         blocks = sys.getallocatedblocks()
-    else:
+    elif not put_off:
         gc.collect(0)
-    asyncio.get_running_loop().call_later(YOUNG_S, collect_steadily, blocks)
+    asyncio.get_running_loop().call_later(YOUNG_S, collect_steadily, blocks, monotonic() + YOUNG_S, put_off)
 
 
 def trim_steadily() -> None:

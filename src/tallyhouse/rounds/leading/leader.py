@@ -38,6 +38,8 @@ from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Update, job_o
 RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 IDLE_UPDATE_S = 2.0
 ALERT_S = 1.0  # before a periodic start, in which a shard does not rest
+SLOW_ENTRY_S = 0.03  # after such an entry, its seals go to their readers before the next is made,
+HANDING_OUT_S = 0.002  # which takes a few turns of the loop
 ENTRY_COMMANDS = 2000
 RESULT_WEIGHT = 3  # bytes of values that take as long as a byte of results; an entry has 44,000 at most
 WAITING_COMMANDS = 20_000
@@ -86,7 +88,8 @@ class Leader:
         self._barriers: list[Reply] = []
         self._routes: Routes = {}
         self._pending = _Pending()
-        self._next_look = 0.0
+        self._next_look = self._paused_until = 0.0
+        self._has_slow_seals = False
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
         for job in machine.jobs.values():
             self._admission.review(job)
@@ -139,6 +142,8 @@ class Leader:
 
         One whose clock had drifted would seem to lag, and lag keeps inputs from starting.
         """
+        if self._has_slow_seals:  # counted from now, as applying them took a while
+            self._has_slow_seals, self._paused_until = False, clock + HANDING_OUT_S
         self._grants.give(self.sessions, sum(len(report.blobs) for _, report, _ in self._reports), clock)
         stale_at = clock - (IDLE_BEAT_S if self.rounds.by_key or self._admission.has_jobs else IDLE_UPDATE_S)
         due = [each for each in self.sessions if each.has_update(clock) or each.updated_at < stale_at]
@@ -150,7 +155,7 @@ class Leader:
 
     @property
     def wake_at(self) -> float:
-        return max(self._pacer.next_entry, self._next_look)
+        return max(self._pacer.next_entry, self._next_look, self._paused_until)
 
     def is_idle(self, clock: float) -> bool:
         """Whether nothing would be late if this leader fell silent and were replaced a little slowly."""
@@ -191,6 +196,8 @@ class Leader:
     def applied(self, entry: Entry, answers: list[Answer], clock: float) -> None:
         pending, self._pending = self._pending, _Pending()
         self.overload.committed(clock - entry.clock)
+        if entry.seals and clock - entry.clock > SLOW_ENTRY_S:
+            self._has_slow_seals, self._paused_until = True, clock + HANDING_OUT_S
         for session, outcomes in pending.outcomes:
             session.next_update.outcomes.append(outcomes)
         for key in pending.tended.sealed:
