@@ -61,8 +61,11 @@ backup-drill: .venv/.dev
 # Checks every promise through 40 mixed faults, then 200 aimed at a sealing leader: 6 cores, 15 minutes.
 promises: .venv/.dev
 	rm -rf out/promises
-	$(BIN)/python -m tests.promises chaos out/promises/chaos --faults 40; chaos=$$?; \
-	$(BIN)/python -m tests.promises failover out/promises/failover --faults 200 && exit $$chaos
+	failed=0; \
+	for relays in 0 2; do for trial in chaos panels; do \
+		$(BIN)/python -m tests.promises $$trial out/promises/$$trial-$$relays --faults 40 --relays $$relays || failed=1; \
+	done; done; \
+	$(BIN)/python -m tests.promises failover out/promises/failover --faults 200 && exit $$failed
 
 # Checks the recovery rules exhaustively. It needs spin and gcc, 4 cores, 12 GB and about 3 minutes.
 model:

@@ -1,4 +1,4 @@
-"""`python -m tests.promises chaos|failover|check FOLDER`: the long trials, and checking a kept record."""
+"""`python -m tests.promises TRIAL FOLDER`: the long trials, and checking a kept record."""
 
 import argparse
 import math
@@ -11,20 +11,24 @@ from threading import Timer
 from tests.promises import faults, report
 from tests.promises.fleet import question
 from tests.promises.record import Record, read_folder
-from tests.promises.trial import Trial, mixed_jobs, steady_jobs
+from tests.promises.trial import PANEL_SLOTS, Trial, mixed_jobs, panel_jobs, steady_jobs
 
 FLEETS = [20] * 6
 SHARDS = 4  # one of them for the steady jobs
 CALM_S = 3
 
 
-def chaos(folder, count, only=()):
-    """Every kind of fault in turn, mostly on a leader, while workers freeze, die and are replaced."""
-    kinds = [getattr(faults, name) for name in only] or faults.ALL
+def deal(count, only, relays):
+    kinds = [getattr(faults, name) for name in only] or faults.ALL + (faults.OF_RELAYS if relays else ())
     deck = [kind for _ in range(math.ceil(count / len(kinds))) for kind in random.sample(kinds, len(kinds))]
+    return deck[:count]
+
+
+def chaos(folder, count, only, **workers):
+    """Every kind of fault in turn, mostly on a leader, while workers freeze, die and are replaced."""
     jobs = mixed_jobs(80, 0.1) | steady_jobs(80)
-    with Trial(folder, jobs, FLEETS, shards=SHARDS, gateways=2, proxies=True) as trial:
-        for fault in deck[:count]:
+    with Trial(folder, jobs, FLEETS, shards=SHARDS, gateways=2, proxies=True, **workers) as trial:
+        for fault in deal(count, only, trial.relays):
             time.sleep(CALM_S)
             fleet, action = random.choice(trial.fleets), random.choice(["freeze", "kill", None, None])
             meanwhile = Timer(random.uniform(0, 0.6), trial.signal, (fleet, action))
@@ -41,7 +45,21 @@ def chaos(folder, count, only=()):
         return trial.finish()
 
 
-def failover(folder, count, only=()):
+def panels(folder, count, only, **workers):
+    """The same faults, while slots are scarce and no worker stops. So no long round may lose any seat."""
+    fleets = [10] * 4
+    jobs, workers = panel_jobs(sum(fleets)), workers | {"slots": PANEL_SLOTS}
+    with Trial(folder, jobs, fleets, shards=2, gateways=2, proxies=True, **workers) as trial:
+        for fault in deal(count, only, trial.relays):
+            time.sleep(random.uniform(0.5, CALM_S))
+            fault(
+                trial, trial.leader(random.randrange(3)), random.choice([0.4, random.uniform(0.6, 2), 3, 6])
+            )
+        time.sleep(CALM_S)
+        return trial.finish()
+
+
+def failover(folder, count, only, **workers):
     """Kills and freezes a shard's leader, or its whole node, just as it seals a round."""
     target = {"aggregate": "sum", "fanout": 40, "late": "carry", "close": "deadline"}
     quick = target | {"every": 0.25, "deadline": 0.25, "input": question("q", work_s=0.3)}
@@ -49,7 +67,7 @@ def failover(folder, count, only=()):
     targets = {f"target-{n}": steady if n < 2 else quick for n in range(2 * SHARDS)}
     jobs = targets | mixed_jobs(60, 0.1) | steady_jobs(60)
     kinds = only or ("kill", "freeze", "kill_process", "freeze_process")
-    with Trial(folder, jobs, FLEETS, shards=SHARDS, gateways=2, probes=True) as trial:
+    with Trial(folder, jobs, FLEETS, shards=SHARDS, gateways=2, probes=True, **workers) as trial:
         time.sleep(CALM_S)
         for n in range(count):
             name, kind = random.choice(list(targets)), kinds[n % len(kinds)]
@@ -65,21 +83,26 @@ def failover(folder, count, only=()):
         return trial.finish()
 
 
+TRIALS = {trial.__name__: trial for trial in (chaos, panels, failover)}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("trial", choices=["chaos", "failover", "check"])
+    parser.add_argument("trial", choices=[*TRIALS, "check"])
     parser.add_argument("folder", type=Path, help="for the record and the nodes' files")
     parser.add_argument("--faults", type=int, default=len(faults.ALL))
     parser.add_argument("--only", nargs="+", default=(), help="names from faults.py")
     parser.add_argument("--seed", type=int, default=0, help="fixes the faults, though not the timing")
+    parser.add_argument("--relays", type=int, default=0)
+    parser.add_argument("--pythons", nargs="+", default=[sys.executable], help="of the workers' releases")
     args = parser.parse_args()
     random.seed(args.seed)
     if args.trial == "check":
         record = Record(read_folder(args.folder))
     else:
         args.folder.mkdir(parents=True)
-        trial = chaos if args.trial == "chaos" else failover
-        record = trial(args.folder.absolute(), args.faults, args.only)
+        workers = {"relays": args.relays, "pythons": args.pythons}
+        record = TRIALS[args.trial](args.folder.absolute(), args.faults, args.only, **workers)
     findings = report.check(record)
     broken = report.describe(record, [finding for finding in findings if not finding.starved])
     if starved := report.describe(record, [finding for finding in findings if finding.starved]):

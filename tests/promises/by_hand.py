@@ -16,7 +16,9 @@ WAIT_S = 10
 
 
 class ByHand:
-    def __init__(self, profile, handler, slots=32):
+    def __init__(self, profile, handler, slots=32, acknowledges=True):
+        """Workers of the first releases do not acknowledge their tasks."""
+        self._acknowledges = acknowledges
         self._profile, self._handler = tomllib.loads(profile.read_text()), handler
         self._identity, self._socket, self._tickets = b"", None, []
         self._slots, self.done = slots, 0  # tasks that it says are finished
@@ -27,10 +29,13 @@ class ByHand:
         while (reply := self._greet(node, len(held))).get("error") == "Unavailable" and monotonic() < limit:
             sleep(0.05)
         assert "identity" in reply, reply
-        self._identity = reply["identity"]
-        self._send(BEAT)
+        self._identity, self._received = reply["identity"], len(held)
+        self.beat()
         for ticket in held:
             self._send(NUMBERS, ticket + struct.pack("<Hq", HELD, WAIT_S * 1000))
+
+    def beat(self):
+        self._send(BEAT, struct.pack("<H", self._received) if self._acknowledges else b"")
 
     def _greet(self, node, busy):
         self.close()
@@ -43,7 +48,7 @@ class ByHand:
             "identity": self._identity,
             "slots": self._slots,
             "busy": busy,
-        }
+        } | ({"held": busy} if self._acknowledges else {})
         self._send(HELLO, msgspec.msgpack.encode(hello | {"handlers": [[self._handler, None]]}))
         return msgspec.msgpack.decode(self._next(WELCOME, REJECT, beat=False))
 
@@ -77,12 +82,14 @@ class ByHand:
             if len(self._buffer) >= (end := HEADER.size + size):
                 payload, self._buffer = self._buffer[HEADER.size : end], self._buffer[end:]
                 if kind == TASKS:
+                    self._received += count
+                    self.beat()
                     self._tickets += struct.unpack_from("22s" * count, payload)
                 if kind in wanted:
                     return payload
                 continue
             if beat:
-                self._send(BEAT)
+                self.beat()
             try:
                 data = self._socket.recv(1 << 16)
             except TimeoutError:

@@ -102,7 +102,10 @@ def combine(aggregate, values):
     if aggregate == "histogram":
         bins = Counter(bisect_right(EDGES, value) for value in values)
         return [bins[n] for n in range(1, len(EDGES))]
-    return sum(values)
+    if aggregate == "vote":
+        (winner, most), *rest = Counter(values).most_common()
+        return [None if rest and rest[0][1] == most else winner, Counter(values)]
+    return values if aggregate == "collect" else sum(values)
 
 
 def results_are_what_was_sent(record):

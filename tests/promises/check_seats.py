@@ -1,7 +1,8 @@
 """Promise 4: each seal's seats, held to the tasks that workers wrote down and to the faults.
 
 A seat may leave the base when its worker was stopped, or when a grace ran out. Moving or reconnecting
-excuses nothing, and a time without a majority only makes the grace longer.
+excuses nothing, and a time without a majority only makes the grace longer. Every way back must fit in the
+longest grace, so a round that has that grace loses no seat of a live worker, whatever else fails.
 """
 
 import math
@@ -13,7 +14,12 @@ from tests.promises.fleet import BAD
 from tests.promises.record import RESTART_S, Finding
 
 OUTAGE_GRACE_S = 3.0
-MOST_GRACE_S = 3.0  # for the workers of a lost gateway, who get a tenth of the deadline
+MOST_GRACE_S = 3.0
+
+
+def grace_s(deadline):
+    """For a worker whose node, gateway or relay was lost, froze, stopped or sent it away."""
+    return min(MOST_GRACE_S, max(deadline - 2, deadline / 10))
 
 
 class SealedRound:
@@ -23,7 +29,7 @@ class SealedRound:
         self.record, self.who, self.seal = record, (name, round), record.seals[name, round]
         self.began, self.at = record.starts[name, round], record.sealed_at(name, round)
         self.read_at = record.first_read.get((name, round), math.inf)
-        self.grace_s = min(MOST_GRACE_S, record.jobs[name].deadline / 10)
+        self.grace_s = grace_s(record.jobs[name].deadline)
         self.fresh = {seat for _, origin, seat in self.seal.listed if origin == round}
         self.holders, self.seats_of = defaultdict(dict), defaultdict(set)
         for worker, seat, arrived, _, _ in record.tasks[name, round]:
@@ -50,6 +56,24 @@ class SealedRound:
             and not self._grace_ran_out(worker)
         }
 
+    def surely_candidates(self):
+        """Live workers with no seat in the round, which had let down no work like it."""
+        record, deadline = self.record, self.record.jobs[self.who[0]].deadline
+        return {
+            worker
+            for worker, visits in record.visits.items()
+            if worker not in self.seats_of
+            and visits[0][0] < self.began - COUNT_S
+            and self.read_at <= record.spans_of(worker)[0][2]
+            and not self._grace_ran_out(worker)
+            and not any(at < self.read_at and deadline <= most for at, most in record.let_downs[worker])
+        }
+
+    def most_holders(self):
+        """A fault of the coordinator uses up no attempt, unless the job has only one."""
+        attempts = self.record.jobs[self.who[0]].attempts
+        return attempts if attempts == 1 else attempts + len(self.record.faults_in(self.began, self.read_at))
+
     def maybe_running(self):
         """Open seats, but for those whose workers had all been stopped for longer than they may count."""
         dead = {seat for seat, holders in self.holders.items() if all(map(self._is_long_dead, holders))}
@@ -57,7 +81,7 @@ class SealedRound:
 
     def has_cause_for_doubt(self):
         record, since = self.record, self.at - self.grace_s - COUNT_S
-        arrivals = [at for _, _, at in record.rows["connected"]]
+        arrivals = [at for _, _, at in record.rows["connected"] + record.rows["linked"]]
         stops = [at for _, _, _, at, _ in record.rows["fleet"]]
         return (
             record.faults_in(since - RESTART_S, self.read_at)
@@ -65,8 +89,10 @@ class SealedRound:
             or any(since <= at <= self.read_at + COUNT_S for at in arrivals + stops)
         )
 
-    def lost_a_gateway(self):
+    def may_have_outrun_a_grace(self):
         """A node that stops in good order only moves its workers."""
+        if self.grace_s == MOST_GRACE_S:
+            return False
         faults = self.record.faults_in(self.began - COUNT_S, self.read_at)
         return any(fault.workers and fault.kind != "terminate" for fault in faults)
 
@@ -85,17 +111,19 @@ class SealedRound:
 
     def _grace_ran_out(self, worker):
         """A ground for giving it up stands until it has been back for as long as a live count may take."""
+        if self.grace_s == MOST_GRACE_S:
+            return False
         visits = self.record.visits[worker]
         for fault in self.record.faults_in(self.at - COUNT_S - RESTART_S, self.read_at):
-            before = [node for at, node in visits if at < fault.began][-1:]
-            during = [node for at, node in visits if fault.began <= at <= fault.ended]
-            if not fault.workers or fault.partial or not {*before, *during} & {*fault.nodes}:
+            before = [way for at, way in visits if at < fault.began][-1:]
+            during = [way for at, way in visits if fault.began <= at <= fault.ended]
+            if not fault.workers or fault.partial or not set().union(*before, *during) & {*fault.nodes}:
                 continue
             if fault.outage:
                 ran_out = fault.ended - SETTLE_S + OUTAGE_GRACE_S
             else:
                 ran_out = fault.began + max(self.grace_s, SETTLE_S * (fault.kind == "terminate"))
-            left = [at for at, node in visits if at > fault.began and node not in fault.nodes]
+            left = [at for at, way in visits if at > fault.began and way.isdisjoint(fault.nodes)]
             back = min([fault.ended + RESTART_S, *(left[-1:] if left and left[-1] < fault.ended else [])])
             if fault.outage:
                 back = max([back, *(at for at, _ in visits if at < self.read_at + COUNT_S)])
@@ -123,9 +151,11 @@ def seats_are_true(record):
             or stopped,
             "unknown without a cause": not seal.unknown or it.has_cause_for_doubt(),
             "offered seats called unoffered": seal.unoffered <= seal.fanout - len(seen)
-            or it.lost_a_gateway(),
-            "silent though nothing was lost": not seal.silent or stopped or it.lost_a_gateway(),
-            "too many attempts": all(len(ws) <= record.jobs[name].attempts for ws in it.holders.values()),
+            or it.may_have_outrun_a_grace(),
+            "unoffered beside a worker that could take it": not seal.unoffered
+            or seal.owed >= len(held - failing) + len(it.surely_candidates()),
+            "silent though nothing was lost": not seal.silent or stopped or it.may_have_outrun_a_grace(),
+            "too many attempts": all(len(ws) <= it.most_holders() for ws in it.holders.values()),
         }
         for rule in [rule for rule, holds in rules.items() if not holds]:
             names = "fresh", "owed", "waiting", "unknown", "silent", "failed", "unoffered"

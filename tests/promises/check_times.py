@@ -2,17 +2,17 @@
 
 import math
 from bisect import bisect_left
+from collections import Counter
 
 from tests.promises.check_answers import CLOCK_S, share
 from tests.promises.clients import ROAMING
 from tests.promises.fleet import BAD
-from tests.promises.record import RESTART_S, Finding
+from tests.promises.record import HOLD_S, RESTART_S, Finding
 
 GRACE_S = 1.0
 COUNT_S = 2.0
 SETTLE_S = 0.5  # a worker leaves one node, or finds it gone, this long before it reaches the next
 SHIFT_S = 0.1
-HOLD_S = 0.25  # a worker may keep a result for its next frame, which is this far off at most
 RUN = 20  # rounds in a row that must all look late before the schedule is called shifted
 
 
@@ -100,13 +100,36 @@ def status_adds_up(record):
             or (status == "complete" and job.close != "deadline")
             or seal.closed_by == "exhausted",
             "exhausted with seats left": seal.closed_by != "exhausted"
-            or seal.fresh + seal.failed == job.fanout,
+            or seal.fresh + seal.failed + (seal.unknown if job.attempts == 1 else 0) == job.fanout,
             "more waiting and unknown than owed": 0 <= seal.waiting <= seal.owed - seal.unknown <= seal.owed,
+            "vote closed undecided": not _waits_for_its_winner(job)
+            or seal.elapsed > job.deadline - 1e-3
+            or not seal.owed
+            or _lead(seal) > seal.owed,
             "short value unguarded": seal.guarded == (status == "short"),
         }
         for rule, holds in rules.items():
             if not holds:
                 yield Finding(4, rule, f"{name} {round}: {seal.status}, {seats}", record.starts[name, round])
+
+
+def _waits_for_its_winner(job):
+    return job.aggregate == "vote" and job.close == "auto" and not job.every
+
+
+def _lead(seal):
+    most, second, *_ = *sorted(seal.value[1].values() if seal.value else (), reverse=True), 0, 0
+    return most - second
+
+
+def _votes_to_decide(record, job, seats):
+    """How many of these results, taken as they were sent, left no other seats able to change the winner."""
+    counts = Counter()
+    for n, (_, value) in enumerate(sorted(record.results[seat] for seat in seats), 1):
+        counts[value] += 1
+        if 2 * counts[value] > job.fanout:
+            return n
+    return job.fanout
 
 
 def closes_at_its_quorum(record):
@@ -116,6 +139,8 @@ def closes_at_its_quorum(record):
         most = share(max(job.floor, job.quorum), job.fanout)
         fresh = [(worker, name, round, seat) for worker, origin, seat in seal.listed if origin == round]
         sent = sorted((record.results[seat][0], seat[0]) for seat in fresh if seat in record.results)
+        if _waits_for_its_winner(job):
+            most = max(most, _votes_to_decide(record, job, record.results.keys() & fresh))
         if job.close not in ("auto", "quorum") or len(sent) < most:
             continue
         due = max(sent[most - 1][0] + job.grace, record.sealed_at(name, round - 1) if round > 1 else 0)
@@ -161,7 +186,7 @@ def _surely_heard(record, began, ended):
     faulty, heard = {node for fault in faults for node in fault.nodes}, 0
     for worker, visits in record.visits.items():
         n = bisect_left(visits, (ended + SETTLE_S,))
-        if n and visits[n - 1][0] <= began and visits[n - 1][1] not in faulty:
+        if n and visits[n - 1][0] <= began and not visits[n - 1][1] & faulty:
             heard += any(first <= began and ended <= last for _, first, last, _ in record.spans_of(worker))
     return heard
 
@@ -175,6 +200,14 @@ def _surely_up(record, began, ended):
     )
 
 
+def _is_behind(record, at):
+    """Whether a process that holds workers is running, yet too far behind to say which of them live."""
+    return any(
+        fault.starving or (fault.kind == "freeze relay" and fault.ended < at)
+        for fault in record.faults_in(at - COUNT_S, at)
+    )
+
+
 def live_count(record):
     """The 2 s are counted back from the answer."""
     for node, _, at, count, age in record.rows["live"]:
@@ -182,7 +215,7 @@ def live_count(record):
         outage, detail = record.outage_in(at - COUNT_S, at), f"{node} said {count}, {age} s old"
         rule = None
         if count is None:
-            rule = None if faults or outage else "unknown with a majority"
+            rule = None if faults or outage or _is_behind(record, at) else "unknown with a majority"
         elif any(f.cut_off and f.began + COUNT_S < at < f.ended for f in faults):
             rule = "cut off, but gave a count"
         elif age > COUNT_S:

@@ -11,9 +11,9 @@ import msgspec
 ROOT = Path(__file__).parents[2]
 
 
-def spawn(module, *args, errors):
+def spawn(module, *args, errors, python=sys.executable):
     """Runs a module of this package, to be told things on stdin and to answer on stdout."""
-    command = [sys.executable, "-m", f"tests.promises.{module}", *map(str, args)]
+    command = [python, "-m", f"tests.promises.{module}", *map(str, args)]
     with open(errors, "ab") as stderr:
         pipe = subprocess.PIPE
         return subprocess.Popen(command, cwd=ROOT, stdin=pipe, stdout=pipe, stderr=stderr, bufsize=0)

@@ -25,6 +25,8 @@ AGGREGATES = {
     "sum": (th.Sum, lambda total: total),
     "stats": (th.Stats, lambda stats: [stats.count, stats.mean, stats.min, stats.max]),
     "histogram": (partial(th.Histogram, EDGES), lambda histogram: list(map(int, histogram.counts))),
+    "vote": (th.Vote, lambda vote: [vote.winner, vote.counts]),
+    "collect": (th.Collect, lambda items: [int(each.item) for each in items]),
 }
 ROAMING = ("roaming-1", "roaming-2")  # readers that may use any node, so that promise 3 covers them
 LEAD_S = 0.5
@@ -87,7 +89,7 @@ class Clients:
             assert [job.name for job in jobs if (await job.info()).shard == shard] == apart
         return jobs
 
-    async def create(self, name, aggregate, input, apart=False, **settings):
+    async def create(self, name, aggregate, input, apart=False, pace_s=None, **settings):
         periodic = "every" in settings
         return await self.admin.job(
             name, handler=HANDLER, aggregate=AGGREGATES[aggregate][0](), paused=periodic,
@@ -104,7 +106,7 @@ class Clients:
             spec = msgspec.structs.asdict(job.spec) | {"aggregate": plan["aggregate"], "shard": shard}
             self.write("job", job.name, spec | {"first": asked + LEAD_S, "slack": monotonic() - asked})
             if not job.spec.every:
-                loops += [self.submit(job.name, plan["input"]) for _ in range(2)]
+                loops += [self.submit(job.name, plan["input"], plan.get("pace_s", 0.2)) for _ in range(2)]
             elif job.spec.late == "auto":
                 loops.append(self.steer(job, plan["input"]))
             elif self.plan["probes"] and shard not in probed:
@@ -117,7 +119,7 @@ class Clients:
             self.write("read", reader, job.name, seal.round, monotonic(), fingerprint(seal.record))
             self.latest[job.name] = max(seal.round, self.latest.get(job.name, 0))
 
-    async def submit(self, name, input):
+    async def submit(self, name, input, pace_s):
         """Two of these send the same keys, each too impatient to sit out a failover."""
         jobs = [await (await self.connect()).job(name) for _ in range(2)]
         for n in itertools.count():
@@ -127,7 +129,7 @@ class Clients:
                     async with asyncio.timeout(random.choice([0.002, 0.1, 1])):
                         round = await random.choice(jobs).submit(input | {"name": key}, key=key)
             self.write("submitted", name, key, round.round, monotonic())
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(pace_s)
 
     async def steer(self, job, input):
         for n in itertools.count():

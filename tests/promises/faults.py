@@ -1,10 +1,12 @@
-"""What is done to nodes. Each fault takes a trial, a node and how long it lasts, and undoes itself."""
+"""What is done to nodes and relays. A fault takes a trial, a node and a duration, and undoes itself."""
 
+import math
 import os
 import random
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 
@@ -185,9 +187,78 @@ def reboot_all(trial, node, seconds):
     _kill_many(trial, "reboot all", trial.cluster.names, seconds, rebooted=True)
 
 
+def freeze_majority(trial, node, seconds):
+    """One of the two comes back well after the other, and workers that dial it get no answer."""
+    first, last = random.sample([node, random.choice(others(trial, node))], 2)
+    with trial.fault("freeze", [last]):
+        with trial.fault("freeze majority", [first, last], outage=True, heals=False):
+            trial.cluster.pause(first)
+            trial.cluster.pause(last)
+            time.sleep(seconds)
+            trial.cluster.resume(first)
+        time.sleep(4)
+        trial.cluster.resume(last)
+
+
+def _starve(pid, seconds):
+    """It runs for a fifth of each second."""
+    for _ in range(math.ceil(seconds)):
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.8)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.2)
+
+
+def starve_process(trial, node, seconds):
+    process, pid = _pick(trial, node, None)
+    with trial.fault(f"starve {process}", [node], **_reach(process), starving="gateway" in process):
+        _starve(pid, seconds)
+
+
+def _stop_relay(trial, kind, stop, seconds):
+    relay = random.choice(trial.relays)
+    with trial.fault(kind, [relay.name]):
+        relay.process.send_signal(stop)
+        relay.process.wait()
+        time.sleep(seconds)
+        relay.start()
+
+
+def kill_relay(trial, node, seconds):
+    _stop_relay(trial, "kill relay", signal.SIGKILL, seconds)
+
+
+def terminate_relay(trial, node, seconds):
+    _stop_relay(trial, "terminate", signal.SIGTERM, seconds)
+
+
+def freeze_relay(trial, node, seconds):
+    relay = random.choice(trial.relays)
+    with trial.fault("freeze relay", [relay.name]):
+        relay.freeze()
+        time.sleep(seconds)
+        relay.thaw()
+
+
+def starve_relay(trial, node, seconds):
+    relay = random.choice(trial.relays)
+    with trial.fault("starve relay", [relay.name], starving=True):
+        _starve(relay.process.pid, seconds)
+
+
+def lose_relay_and_node(trial, node, seconds):
+    """The relay's workers must find a node while one of the three is failing too."""
+    with ThreadPoolExecutor() as pool:
+        relay = pool.submit(random.choice([kill_relay, terminate_relay, freeze_relay]), trial, node, seconds)
+        time.sleep(random.uniform(0, 1.5))
+        random.choice([freeze, freeze, kill, isolate])(trial, node, seconds)
+        relay.result()
+
+
+OF_RELAYS = (kill_relay, terminate_relay, freeze_relay, starve_relay, lose_relay_and_node) * 2
 ALL = (
     *(kill, freeze, terminate, kill_process, kill_process, freeze_process, freeze_process),
     *(isolate, deafen, mute, cut_link, cut_link, cut_one_way, cut_one_way),
     *(stall_disk, reboot, empty_disk, damage_disk, old_disk),
-    *(cut_all, kill_majority, reboot_all),
+    *(cut_all, kill_majority, reboot_all, freeze_majority, starve_process),
 )

@@ -5,6 +5,7 @@ A task's input says how to behave. A result is written down before the cluster c
 
 import asyncio
 import logging
+import os
 import random
 import re
 import signal
@@ -19,24 +20,27 @@ from tests.promises.child import end, obey, spawn, write_line
 HANDLER = "answer"
 TOP = 10**9  # good values are from 0 to this
 DRAG_EVERY = 11  # longer than a job remembers, so that the slow round surprises its leader
+DISSENT = 0.15  # of the prompt voters, which makes most votes close
 BAD = {None: "handler_error", "6": "wrong_type"}  # and the reason that each must be refused with
 
 
-def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0, drag_s=0.0):
+def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0, drag_s=0.0, **more):
     """An input. Most answer within `work_s`, a share `slow` within `slow_s`, and a share `bad` wrongly.
 
-    All take `least_s` longer, and in one round of every DRAG_EVERY also `drag_s`.
+    All take `least_s` longer, and in one round of every DRAG_EVERY also `drag_s`. Of `more`, `laggard_s`
+    delays the same two workers in every five, who say "fail" in a `vote`, and `size` pads the value as text.
     """
     times = {"work_s": work_s, "slow_s": slow_s, "least_s": least_s, "drag_s": drag_s}
-    return {"name": name, "slow": slow, "bad": bad} | times
+    return {"name": name, "slow": slow, "bad": bad} | times | more
 
 
 class Fleet:
-    """One process with `count` workers, named NAME-0 and up."""
+    """One process with `count` workers, named NAME-0 and up. Another `python` may have another release."""
 
-    def __init__(self, profile, folder, name, count):
+    def __init__(self, profile, folder, name, count, slots, relay, python):
         self.name, self.count, self.log = name, count, Path(folder) / f"{name}.fleet"
-        self.process = spawn("fleet", profile, self.log, name, count, errors=self.log.with_suffix(".stderr"))
+        arguments = profile, self.log, name, count, slots, relay
+        self.process = spawn("fleet", *arguments, errors=self.log.with_suffix(".stderr"), python=python)
 
     def wait(self):
         """Until its workers begin to connect."""
@@ -52,8 +56,9 @@ class Fleet:
         end(self.process)
 
 
-def _worker(profile, name, write):
-    worker = th.Worker(profile, name=name, slots=256)
+def _worker(profile, name, slots, write):
+    worker = th.Worker(profile, name=name, slots=slots)
+    lags = int(name.partition("-")[2]) % 5 < 2
 
     @worker.handler(HANDLER)
     async def answer(task):
@@ -61,13 +66,16 @@ def _worker(profile, name, write):
         write("task", *seat, time.monotonic(), task.remaining, ask["name"])
         most_s = ask["slow_s" if random.random() < ask["slow"] else "work_s"]
         drag_s = 0 if task.round % DRAG_EVERY else ask["drag_s"]
-        await asyncio.sleep(ask["least_s"] + drag_s + random.uniform(0, most_s))
+        lag_s = ask.get("laggard_s", 0) if lags else 0
+        await asyncio.sleep(ask["least_s"] + drag_s + lag_s + random.uniform(0, most_s))
         # Drawn afresh on each run, so that only the value really sent can explain a seal.
         value = random.choice(list(BAD)) if random.random() < ask["bad"] else random.randrange(TOP)
+        if ask.get("vote"):
+            value = "fail" if lags or random.random() < DISSENT else "pass"
         write("result", *seat, time.monotonic(), value)
         if value is None:
             raise RuntimeError("asked to fail")
-        return value
+        return str(value).ljust(ask["size"]) if "size" in ask else value
 
     @worker.on_outcome
     def note(told):
@@ -80,21 +88,25 @@ def _worker(profile, name, write):
 class _Connections(logging.Handler):
     """The library's log is the one place that says which node a worker is on."""
 
-    def __init__(self, write):
+    def __init__(self, write, relay):
         super().__init__()
-        self._write = write
+        self._write, self._relay = write, relay
 
     def emit(self, entry):
-        if found := re.fullmatch(r"worker '(.*)' is connected to node '(.*)'", entry.getMessage()):
-            self._write("connected", *found.groups(), time.monotonic())
+        pattern = r"worker '(.*)' is connected to node '(.*)'( through its relay)?"
+        if found := re.fullmatch(pattern, entry.getMessage()):
+            worker, node, relayed = found.groups()
+            self._write("connected", worker, [node, self._relay] if relayed else [node], time.monotonic())
         elif "failed round" not in entry.getMessage():
             print(f"{time.monotonic():.3f}", self.format(entry), file=sys.stderr)
 
 
-async def _serve(profile, log, name, count):
+async def _serve(profile, log, name, count, slots, relay):
+    os.environ["TALLYHOUSE_RELAY"] = relay
     with open(log, "ab", buffering=0) as file:
-        logging.basicConfig(level=logging.INFO, handlers=[_Connections(partial(write_line, file))])
-        workers = [_worker(profile, f"{name}-{n}", partial(write_line, file)) for n in range(int(count))]
+        write = partial(write_line, file)
+        logging.basicConfig(level=logging.INFO, handlers=[_Connections(write, Path(relay).name)])
+        workers = [_worker(profile, f"{name}-{n}", int(slots), write) for n in range(int(count))]
         print(flush=True)
         await asyncio.gather(*(worker.serve() for worker in workers))
 

@@ -5,12 +5,15 @@ import statistics
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
 
 from tests.promises.child import read_lines
+from tests.promises.fleet import BAD
 
+HOLD_S = 0.25  # a worker may keep a result for its next frame, which is this far off at most
 RESTART_S = 2.0  # from the end of an outage, for an election and for clients to dial again
 
 
@@ -25,7 +28,7 @@ class Finding(NamedTuple):
 @dataclass
 class Fault:
     kind: str
-    nodes: list
+    nodes: list  # or relays
     began: float
     ended: float
     workers: bool = True  # the workers on its nodes may have gone unheard
@@ -33,6 +36,7 @@ class Fault:
     partial: bool = False  # its nodes still had a majority in reach
     outage: bool = False  # no majority was left
     cut_off: bool = False  # its nodes heard nobody
+    starving: bool = False  # a process ran only now and then, so that no node could know the count
     aim: list | None = None  # the job and round that were about to seal
 
 
@@ -93,11 +97,34 @@ class Record:
 
     @cached_property
     def visits(self):
-        """By worker: when it connected, and to which node."""
-        visits = defaultdict(list)
-        for worker, node, at in self.rows["connected"]:
-            visits[worker].append((at, node))
+        """By worker: when it or its relay connected, and the node and any relay that it then relied on."""
+        own, visits = defaultdict(list), defaultdict(list)
+        for worker, way, at in self.rows["connected"]:
+            own[worker].append((at, way))
+        for worker, connections in own.items():
+            for (began, way), (ended, _) in pairwise([*connections, (math.inf, None)]):
+                visits[worker].append((began, {*way}))
+                visits[worker] += [
+                    (at, {node, relay})
+                    for relay, node, at in self.rows["linked"]
+                    if relay in way and began < at < ended
+                ]
         return visits
+
+    @cached_property
+    def let_downs(self):
+        """By worker: when it may have earned the bench, and the longest deadline that this covers."""
+        found = defaultdict(list)
+        for (worker, *_), (at, value) in self.results.items():
+            if value in BAD:
+                found[worker].append((at, math.inf))
+        for (job, round), tasks in self.tasks.items():
+            for worker, seat, at, remaining, _ in tasks:
+                due, who = at + remaining - HOLD_S, (worker, job, round, seat)
+                ends = [self.results.get(who, [math.inf]), *self.outcomes.get(who, ())]
+                if min(end[0] for end in ends) > due:
+                    found[worker].append((due, self.jobs[job].deadline))
+        return found
 
     def spans_of(self, worker):
         return self.lives[worker.partition("-")[0]][1]

@@ -14,7 +14,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
-from tests.promises.by_hand import BEAT, MOVE, WAIT_S, ByHand
+from tests.promises.by_hand import MOVE, WAIT_S, ByHand
 from tests.promises.check_seats import OUTAGE_GRACE_S
 from tests.promises.check_times import COUNT_S
 
@@ -35,8 +35,8 @@ def until(condition, what):
 class Busy(ByHand):
     """It stays live, and keeps its task until told to finish."""
 
-    def __init__(self, profile, node):
-        super().__init__(profile, "h", slots=1)
+    def __init__(self, profile, node, **options):
+        super().__init__(profile, "h", slots=1, **options)
         self.join(node)
 
     def join(self, node):
@@ -56,9 +56,6 @@ class Busy(ByHand):
     def freeze(self):
         self._alive = False
         self._thread.join()
-
-    def beat(self):
-        self._send(BEAT)
 
     def move_when_told(self, node):
         self._next(MOVE)
@@ -111,8 +108,8 @@ def client(cluster):
 
 @pytest.fixture
 def hire(cluster):
-    def hire(node):
-        cleanup.callback((worker := Busy(cluster.profile("worker"), node)).die)
+    def hire(node, **options):
+        cleanup.callback((worker := Busy(cluster.profile("worker"), node, **options)).die)
         return worker
 
     with ExitStack() as cleanup:
@@ -181,6 +178,21 @@ def test_seats_that_were_filled_through_another_gateway_and_then_lost_stay_silen
         worker.die()
     lose_leaders(failovers)
     assert crowd.seats() == (5, 0, 5, 0)
+
+
+@failovers
+def test_seats_whose_tasks_were_never_acknowledged_go_to_other_workers(crowd, hire, lose_leaders, failovers):
+    newcomers = [hire("a", acknowledges=False) for _ in range(5)]
+    until(lambda: all(worker.task for worker in newcomers), "the five seats to be offered")
+    for worker in newcomers:
+        worker.die()
+    lose_leaders(failovers)
+    for worker in crowd.ten[:5]:
+        worker.finish()
+    until(lambda: all(worker.task for worker in crowd.ten), "the five seats to be offered again")
+    for worker in crowd.ten[:5]:
+        worker.finish()
+    assert crowd.seats() == (10, 0, 0, 0)
 
 
 def seat_ten(client, workers):

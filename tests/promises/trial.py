@@ -4,6 +4,8 @@ import itertools
 import json
 import os
 import socket
+import sys
+import tempfile
 import time
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
@@ -17,10 +19,12 @@ from tests.promises.child import end, read_lines, spawn, write_line
 from tests.promises.fleet import Fleet, question
 from tests.promises.network import HOST, REPLICA_PORT, Network
 from tests.promises.record import Record, read_folder
+from tests.promises.relays import Relay
 from tests.promises.starvation import Starvation
 
 HEAL_S = 60
 OUTCOMES_S = 10
+PANEL_SLOTS = 4
 
 
 def mixed_jobs(fanout, every):
@@ -55,6 +59,23 @@ def steady_jobs(fanout):
     }
 
 
+def panel_jobs(workers):
+    """Long deadlines that hang on a slow minority, which misses every deadline of a hasty job beside them.
+
+    They keep the slow workers busy for most of PANEL_SLOTS, so seats wait after any fault.
+    """
+    slow = question("q", work_s=0.1, laggard_s=3)
+    long = {"aggregate": "sum", "fanout": workers, "deadline": 30, "late": "refuse", "input": slow}
+    return {
+        "everyone": long | {"every": 4, "quorum": 1},
+        "most": long | {"every": 5, "deadline": 10, "fanout": workers * 2 // 3},
+        "once": long | {"every": 7, "deadline": 10, "fanout": workers // 2, "attempts": 1},
+        "hasty": long | {"every": 0.7, "deadline": 0.5},
+        "vote": long | {"aggregate": "vote", "pace_s": 4, "quorum": 0.5, "input": slow | {"vote": True}},
+        "large": long | {"aggregate": "collect", "every": 6, "input": slow | {"size": 300_000}},
+    }
+
+
 def _listens(port):
     with suppress(OSError), socket.create_connection((HOST, port)):
         return True
@@ -62,7 +83,22 @@ def _listens(port):
 
 
 class Trial:
-    def __init__(self, folder, jobs, fleets, *, shards=2, gateways=1, proxies=False, probes=False):
+    def __init__(
+        self,
+        folder,
+        jobs,
+        fleets,
+        *,
+        shards=2,
+        gateways=1,
+        proxies=False,
+        probes=False,
+        relays=0,
+        slots=256,
+        pythons=(sys.executable,),
+    ):
+        """Processes of workers take the relays in turn, and likewise the `pythons`."""
+        self._slots, self._pythons = slots, itertools.cycle(pythons)
         self.folder, self.fleets, self._serials = Path(folder), [], itertools.count()
         with ExitStack() as self._cleanup:
             enter = self._cleanup.enter_context
@@ -74,6 +110,10 @@ class Trial:
             self.network = enter(closing(Network(self.cluster))) if proxies else None
             self.cluster.start()
             self.client = enter(th.connect(self.cluster.profile("admin")))
+            sockets = Path(enter(tempfile.TemporaryDirectory()))  # whose paths must be short
+            relay = partial(Relay, self.cluster.profile("worker"), sockets, self.folder, write=self.write)
+            self.relays = [enter(relay(f"relay-{n}")) for n in range(relays)]
+            self._ways = itertools.cycle([relay.where for relay in self.relays] or [""])
             self.hire(*fleets)
             self.client.wait_for_workers(sum(fleets), timeout=HEAL_S)
             self._start_clients(jobs, probes)
@@ -97,14 +137,18 @@ class Trial:
         self.jobs = {line[1]: line[2] for line in lines if line[0] == "job"}
 
     def hire(self, *counts):
-        profile, began = self.cluster.profile("worker"), monotonic()
-        fleets = [Fleet(profile, self.folder, f"w{next(self._serials)}", count) for count in counts]
+        began = monotonic()
+        fleets = list(map(self._start_fleet, counts))
         for fleet in fleets:
             self._cleanup.callback(fleet.kill)
         for fleet in fleets:
             fleet.wait()
             self.write("fleet", fleet.name, fleet.count, "start", began, monotonic())
         self.fleets += fleets
+
+    def _start_fleet(self, count):
+        profile, name = self.cluster.profile("worker"), f"w{next(self._serials)}"
+        return Fleet(profile, self.folder, name, count, self._slots, next(self._ways), next(self._pythons))
 
     def signal(self, fleet, action):
         """Freeze, thaw or kill a process of workers."""
@@ -115,16 +159,17 @@ class Trial:
             self.fleets.remove(fleet)
 
     @contextmanager
-    def fault(self, kind, nodes, *, at=0.0, **facts):
-        """Brackets a fault on these nodes, which begins at the time `at`. The facts are record.Fault's."""
+    def fault(self, kind, nodes, *, at=0.0, heals=True, **facts):
+        """Brackets a fault on these nodes or relays, from the time `at`. The facts are record.Fault's."""
         time.sleep(max(0, at - monotonic()))
         began = monotonic()
         yield
-        for node in nodes:
+        for node in set(nodes) & set(self.cluster.names):
             self.wait_for_ports(node, listening=True)
         facts |= {"kind": kind, "nodes": nodes, "began": began, "ended": monotonic()}
         self.write("fault", facts)
-        self.wait_until_healed(kind)
+        if heals:
+            self.wait_until_healed(kind)
 
     def wait_for_ports(self, node, listening):
         config, limit = self.cluster.config(node), monotonic() + HEAL_S
@@ -145,7 +190,7 @@ class Trial:
             time.sleep(0.05)
 
     def _pids(self):
-        ours = [self._clients, *(fleet.process for fleet in self.fleets)]
+        ours = [self._clients, *(each.process for each in self.fleets + self.relays)]
         nodes = [pid for node in self.cluster.names for pid in self.cluster.pids(node).values()]
         return nodes + [process.pid for process in ours]
 
