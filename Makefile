@@ -58,7 +58,7 @@ SCALE ?= 1
 backup-drill: .venv/.dev
 	$(BIN)/python -m tests.operations.backup_under_load --scale $(SCALE)
 
-# Checks every promise through 40 mixed faults, then 200 aimed at a sealing leader: 6 cores, 15 minutes.
+# Checks every promise through mixed faults, with relays and without, then at a sealing leader: 6 cores, 30 minutes.
 promises: .venv/.dev
 	rm -rf out/promises
 	failed=0; \

@@ -4,9 +4,10 @@
 belief could be in both. `tests/promises/` was written from the contract, the docs and the client library,
 without reading the audit, `rounds/` or `gateway/`. Its workers are real `th.Worker`s in separate processes.
 
-    make promises                              # 40 mixed faults, then 200 aimed at a sealing leader
+    make promises                              # chaos and panels, with relays and without, then 200 failovers
     python -m tests.promises check FOLDER      # judge a kept record again
     python -m tests.promises chaos FOLDER --only mute cut_link --faults 6
+    python -m tests.promises panels FOLDER --relays 2 --pythons OLD/bin/python    # workers of another release
 
 Do not edit `src/` during a run: each restarted node loads the code as it then is.
 
@@ -25,7 +26,7 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 1. A receipt outlives a close; a ticket counts for no other worker, and in no recreated job; a deleted job's open round gives receipts and cannot be read | `test_lifetimes.py` |
 | 2. Past retention a round is `expired` on every node, and never missing | `test_lifetimes.py` |
 | 2. No gap or repeat; seals in order; the same record and contributors everywhere; never "missing" | `same_for_all` |
-| 2. The result is what was sent (`Sum`, `Stats`, `Histogram`, kept values) | `results_are_what_was_sent` |
+| 2. The result is what was sent (`Sum`, `Stats`, `Histogram`, `Vote`, `Collect`, kept values) | `results_are_what_was_sent` |
 | A key gives one round, which asks that key's input | `one_round_a_key` |
 | 3. In a reader's hands by the deadline plus 1 s, on the reader's clock | `on_time` |
 | 3. No shifted schedule; starts skipped only without a majority, and not replayed | `schedule_holds` |
@@ -34,8 +35,12 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 4. Floor, quorum and status; seats add up; no early close; a short value raises | `status_adds_up` |
 | 4. Away from faults, a round closes within 0.5 s of its quorum, and holding keeps no result out for longer | `closes_at_its_quorum`, `prompt_results_are_fresh` |
 | 4. Running, waiting, unknown, silent, failed and unoffered agree with what the workers saw; graces; `attempts` | `seats_are_true` |
+| 4. A round whose deadline is 5 s or more loses no live worker's seat, whatever else fails | `seats_are_true`, `test_panels.py` |
+| 4. No seat is unoffered beside a live worker that has let down no work like it | `seats_are_true` |
+| 4. A job with one attempt never has two workers on a seat, and others have one more only for each fault | `seats_are_true` |
+| 4. A vote with no period stays open while its owed seats could change the winner | `status_adds_up` |
 | 4. A gateway that is cut from the leader alone keeps its seats | `test_faults.py` |
-| 4. Through up to two failovers, seats that found no free worker keep waiting or go to workers that come free, and lost ones stay silent | `test_seats.py` |
+| 4. Through up to two failovers, seats that found no free worker keep waiting or go to workers that come free, lost ones stay silent, and unacknowledged ones are dealt again | `test_seats.py` |
 | 4. Silent seats are offered again for the floor; a seat is owed by its second worker that moved to the gateway of its first | `test_seats.py` |
 | 4. A worker that a node sends away still owes its seat; while no worker or gateway has a fault, no seat that reached a worker is silent | `test_seats.py`, `seats_are_true` |
 | 5. Policy, window, share, earliest open round; each refusal's reason is true | `late_work_follows_the_policy`, `refusals_are_true` |
@@ -48,8 +53,8 @@ second, and for rounds that a reader has only just had. At the end all history i
 | Useless workers are benched and return; death waves; slow fleets leave no growing queue | `test_bench.py`, `test_faults.py` |
 
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
-muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed; all
-rebooted. Worker processes are killed and frozen meanwhile. A restart lasts until the new processes listen: one without
+muted; one link cut both ways or one; all links cut; a stalled, old, empty or damaged disk; a majority killed or
+frozen; all rebooted; one process starved; a relay killed, stopped, frozen or starved, also while a node fails. Worker processes are killed and frozen meanwhile. A restart lasts until the new processes listen: one without
 a pause first waits for the old ones' ports to close. `test_checker.py` plants 50 faults in a real record, and each must be
 caught by the expected rule.
 
@@ -63,14 +68,14 @@ Four gaps that earlier checks found are closed by tests elsewhere:
 | A worker that brings a seat is not called silent before it is judged | `tests/seats/test_failovers.py` |
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
-a flood of late work, five nodes, TLS, the other aggregates, floats, values that are not numbers, HTTP, backups, tokens,
+a flood of late work, five nodes, TLS, the other aggregates, floats, HTTP, backups, tokens,
 forced recovery and membership changes. Nor are `decided`, that `grace` is waited out, which round gets a new input,
 tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
 of a snapshot, or that rebalancing ends even, over nodes or a node's gateways. Nor are `after`, pausing, counts filtered by
 handler, that unwanted tasks are cancelled, `explain`, the command line, or memory over more than 90 s. Nor are gateway-only nodes,
 programs as workers, that a stopping node is empty within 3 s, a move that takes most of its 0.75 s, or that leadership returns to its preferred node.
 Nor are that a count's age is true (it is only held to 2 s), a task's seed, `Conflict`, mismatched protocols and formats, metrics or health checks. The long runs put one fault
-on the nodes at a time, and their workers never fill their 256 slots. The load is under 1% of the contract's, so the native loops see only small
+on the nodes at a time, and only `panels` fills its workers' slots. Promise 8 and shedding under overload are not checked. The load is under 1% of the contract's, so the native loops see only small
 batches. One shard has jobs that allow a tick, but no client can see whether it ticked.
 
 Silence is held to 2 s, where the docs say 1 s, or less for a whole node. Near a fault on a gateway or on workers, a seal may call as many seats
@@ -692,6 +697,71 @@ The leader now tells that gateway to forget the offer (`FillSeats.void`), with a
 
 The test of a task that was lost with its connection became two in `e2988f1`. Together they are as strict: one still requires the seat
 to go silent, and the other requires a task that was just sent to be dealt again.
+
+## The thirteenth check, at `62b6c90` and `f716889`
+
+Seats had been rewritten around inventories, numbered attempts and one grace. The machine's load was 16 to 75 on 32 cores.
+
+The checker gained relays, votes, values of 300 KB, workers of other releases and the `panels` trial. In that trial no worker stops, slots are
+scarce, and the same two workers in five are slow. They miss every deadline of a hasty job, and long rounds hang on them. Against the
+nodes of `cf1cad2` it found a vote that was `complete` with 8 seats unoffered, within six faults.
+
+| Run | Commit | Faults | Results | Found, apart from what starvation explains |
+| --- | --- | --- | --- | --- |
+| `panels`, direct | `62b6c90` | 24 | 8,362 | An unknown count |
+| `panels`, relays, two runs | `62b6c90` | 46 | 15,819 | Nothing |
+| `panels`, workers of `50255a9` and `cf1cad2`, the latter through a relay | `62b6c90` | 34 | 10,547 | Nothing |
+| `chaos`, direct | `62b6c90` | 24 | 532,534 | **3 rounds `complete` without a live worker's seat**; an unknown count |
+| `chaos`, relays | `62b6c90` | 20 | 524,802 | Nothing |
+| Outages of 2.5 and 6 s under a deadline of 5 s, direct and relayed | `62b6c90` | 16 | 10,351 | Nothing |
+| Relays, gateways or nodes running as little as 1% of the time, direct and relayed | `62b6c90` | 28 | 32,201 | Starts were shed while every gateway was starved |
+| A node's fault overlapping a relay's or another node's gateway's | `62b6c90` | 88 | 37,374 | An unknown count |
+| `panels`, relays | `f716889` | 34 | 10,365 | Nothing |
+| `failover`, relays | `f716889` | 40 | 441,352 | Nothing |
+| `chaos --only terminate` | `f716889` | 10 | 363,191 | Nothing |
+| `chaos`, relays, workers of both releases | `f716889` | 24 | 552,717 | An unknown count |
+
+No run lost a receipt, counted twice, or gave a differing seal or a wrong result. Of the findings that starvation explains, the worst were
+six seals up to 1.18 s past their deadlines. Two unrelated clusters waited for cores in the same second.
+
+### Healthy nodes send workers to a node that has just stopped
+
+Take 150 direct workers and a job with `fanout=150`, `quorum=1`, `deadline=2` and `every=0.1`, whose tasks take 0.5 to 0.7 s. Stop each node in
+turn with SIGTERM, six times in all. At `f716889`, **39 of 621 rounds were `complete` with a live worker's seat silent**, each 1.3 to 2.8 s after a
+signal, and none while the machine was starved. At `cf1cad2` none of 633 was.
+
+Those workers were not on the stopping node. Once it has emptied, the others take it for the emptiest node and rebalance towards it. The
+worker's dial is refused, and it then pauses for up to 0.6 s, since the move counted as its first failure. Its grace under this deadline is
+0.2 s, where a worker that was sent away used to have 1.5 s. The table of graces allows that, but the coordinator alone caused the absence, so
+the checker still reports it.
+
+### A worker whose own connection breaks while a node is frozen
+
+Freeze one node, and wait until its workers have left. Start 20 rounds with `quorum=1` and `deadline=60`, each of which hangs on another
+slow worker, and reset every worker's connection, as a proxy might. **In four runs, 8, 7, 8 and 3 of the 20 were `complete` with that worker's seat
+silent**, 0.8 to 1.6 s after the reset. With no node frozen, none was.
+
+Such a worker has 0.75 s (`RECONNECT_S`), and half of them dial the frozen node, which holds them for 0.9 s (`FIRST_PATIENCE_S`). The assertion in
+`timers.py` for this way back is the only one that assumes a healthy node. No trial here resets a worker's connection.
+
+### A frozen gateway makes every node's count unknown
+
+From about 1.3 s to 2.0 s after one gateway process freezes, all three nodes say `unknown`, though they have a majority. The count treats the
+gateway as behind until its workers have turned up elsewhere. Twice in one run, and once in another, a healthy node also said so within a second
+of a frozen node waking. No count was wrong. The checker allows `unknown` only on the faulty node, or while a
+starved gateway or relay, or a relay that has just thawed, is behind. So it reports this, and `make promises` fails when it draws that fault.
+
+### Tests and rules that were changed
+
+- The test that lost seats stay silent failed, and the test was wrong. Its workers never acknowledged their tasks, so their seats were dealt
+  again and waited for live workers, which keeps them in the base. They now acknowledge, and the assertion is unchanged. A new test requires
+  that unacknowledged seats are all answered by other workers.
+- Three rules were widened to the contract. A seat may have one more worker for each fault in its round, unless the job has one attempt. Such a
+  job's round may close as exhausted with unknown seats. A vote may stay open past its quorum until it is decided.
+
+Three tests failed at their start, because another program had a node's port. A new cluster waits for all of its nodes, so one taken port
+also explains four scripted cases that found no leader before their first fault. Taking a port on purpose gave the same message, and 40 further starts
+each took under 5 s.
 
 ## Wrong guesses
 

@@ -18,6 +18,7 @@ import tallyhouse as th
 from tests.promises.child import end, obey, spawn, write_line
 
 HANDLER = "answer"
+SLOTS = 256
 TOP = 10**9  # good values are from 0 to this
 DRAG_EVERY = 11  # longer than a job remembers, so that the slow round surprises its leader
 DISSENT = 0.15  # of the prompt voters, which makes most votes close
@@ -37,7 +38,7 @@ def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0, drag
 class Fleet:
     """One process with `count` workers, named NAME-0 and up. Another `python` may have another release."""
 
-    def __init__(self, profile, folder, name, count, slots, relay, python):
+    def __init__(self, profile, folder, name, count, slots=SLOTS, relay="", python=sys.executable):
         self.name, self.count, self.log = name, count, Path(folder) / f"{name}.fleet"
         arguments = profile, self.log, name, count, slots, relay
         self.process = spawn("fleet", *arguments, errors=self.log.with_suffix(".stderr"), python=python)

@@ -16,7 +16,7 @@ from unittest import mock
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
 from tests.promises.child import end, read_lines, spawn, write_line
-from tests.promises.fleet import Fleet, question
+from tests.promises.fleet import SLOTS, Fleet, question
 from tests.promises.network import HOST, REPLICA_PORT, Network
 from tests.promises.record import Record, read_folder
 from tests.promises.relays import Relay
@@ -94,7 +94,7 @@ class Trial:
         proxies=False,
         probes=False,
         relays=0,
-        slots=256,
+        slots=SLOTS,
         pythons=(sys.executable,),
     ):
         """Processes of workers take the relays in turn, and likewise the `pythons`."""
