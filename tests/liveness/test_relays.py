@@ -68,3 +68,15 @@ def test_the_count_is_known_again_soon_after_a_starved_machine_dies():
     counted.starve(0.8, 0.2, turns=3)
     counted.machine.frozen |= {"relay", 1, 2, 3, 4}
     assert counted.run(2.6)[-1] == 0
+
+
+def test_a_hello_that_waited_out_a_freeze_does_not_count_a_worker_that_has_died_since():
+    counted = Counted()
+    machine = counted.machine
+    machine.frozen.add("relay")
+    machine.frozen.add(number := machine.join())
+    counted.run(4)
+    machine.frozen.remove("relay")
+    machine.until(lambda: len(machine.active.gateway.roster.hellos) == 5)
+    machine.kill(number)
+    assert set(counted.run(1)) <= {0, 4, None}

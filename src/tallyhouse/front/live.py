@@ -13,6 +13,7 @@ from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import CENSUS_S
 
 WAIT_S = 0.1  # for each of two tries; both come out of the promised two seconds
+OLDEST_S = 2.0  # an answer that is older, as after a stall of this process, is asked for again
 DISPUTES = 4  # times that the replicas may disagree before the count is unknown
 
 _UNKNOWN = Count(Live(count=None, age=0.0))
@@ -23,8 +24,9 @@ async def count_live(router: Router, query: CountLive) -> Live:
     for _ in range(DISPUTES):
         began = monotonic()
         counts = await _gather(router, query)
-        if count := best(counts):
-            return replace(count.live, age=count.live.age + monotonic() - began)
+        count, took_s = best(counts), monotonic() - began
+        if count and count.live.age + took_s <= OLDEST_S:
+            return replace(count.live, age=count.live.age + took_s)
         if all(count.live.count is None for count in counts):
             break
         await asyncio.sleep(CENSUS_S)

@@ -101,7 +101,9 @@ class Leases:
         since = min(since, float(self.missed_since[connection]))
         self.closings[lease] = Closing(cause, since, roster.acknowledged(connection))
         # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
-        counted_until = heard + RECONNECT_S if roster.moving[connection] else heard
+        # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
+        is_in_transit = roster.moving[connection] and roster.ready[connection]
+        counted_until = heard + RECONNECT_S if is_in_transit else -math.inf
         kind = Kind.of(roster.hellos[connection])
         self._just_closed.append((lease, int(roster.worker[connection]), kind, counted_until))
         self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf

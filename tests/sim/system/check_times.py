@@ -7,10 +7,13 @@ from tests.sim.system import intervals, story
 from tests.sim.system.check_status import ELECTION_S, LIVE_S, PROMPT_S, lead_of, share, waits_for_winner
 from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
 from tests.sim.system.fleet import Fleet
+from tests.sim.system.seen import FRONT
 
 SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
 DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
 RECOVERY_S = 5.0  # after an overload's end, in which a shard may still shed new work
+BEHIND_S = 0.5  # a gateway or relay that has stalled for less must still be able to say who is live,
+CATCH_UP_S = 0.75  # and any must be again this long after it returns
 
 
 def deadline_of(seen, job, number):
@@ -158,9 +161,9 @@ def live_count(seen):
     for _, at, node, count, age in seen.counts if seen.steady_clocks else ():
         since = at - LIVE_S
         if count is None:
-            # What a gateway reads after one wait may be as old as that, and it is reported through the next.
-            is_too_far_behind = any(2 * trouble.wait_s > LIVE_S for trouble in seen.troubles(since, at))
-            if seen.calm(since, at) and node not in seen.troubled(since, at) and not is_too_far_behind:
+            seen.tally["counts_unknown"] += 1
+            is_well = seen.calm(since, at) and node not in seen.troubled(since, at)
+            if is_well and not (_has_a_gateway_behind(seen, at) or _has_a_relay_behind(seen, at)):
                 yield f"a node had no count: {node} at {at:.3f}; {story.of_faults(seen, since, at)[0]}"
             continue
         most = [who for who, times in seen.heard.items() if bisect(times, since) < bisect(times, at)]
@@ -171,6 +174,39 @@ def live_count(seen):
                 f"a count was wrong: {node} said {count}, {age:.2f} s old at {at:.3f}; surely live: {least}, "
                 f"maybe live: {most}; {story.of_faults(seen, since, at)[0]}"
             )
+
+
+def _has_a_gateway_behind(seen, at):
+    """Whether a machine could be heard, while one of its gateways had no recent news of its workers.
+
+    A machine that is dead, frozen or cut off is no excuse: its workers must leave the count.
+    """
+    # What a gateway reads after one wait may be as old as that, and it is reported through the next.
+    if any(2 * trouble.wait_s > LIVE_S for trouble in seen.troubles(at - LIVE_S, at)):
+        return True
+    frozen_nodes = {halt.node for halt in seen.halts if halt.part == FRONT and halt.start <= at < halt.end}
+    freezes = [
+        (halt.start, halt.end)
+        for halt in seen.halts
+        if halt.part[0] == "gateway" and not halt.killed and halt.node not in frozen_nodes
+    ]
+    cuts = [(trouble.start, trouble.undone_at) for trouble in seen.trouble if trouble.cut]
+    return any(
+        start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in intervals.union(freezes)
+    ) or any(start + BEHIND_S <= end <= at <= end + CATCH_UP_S for start, end in intervals.union(cuts))
+
+
+def _has_a_relay_behind(seen, at):
+    """Whether one was catching up after a long stall, or was in another just after it had run late."""
+    for relay in {trouble.node for trouble in seen.relay_trouble}:
+        troubles = [trouble for trouble in seen.relay_trouble if trouble.node == relay]
+        ran_late = any(at - LIVE_S - CATCH_UP_S <= trouble.undone_at <= at for trouble in troubles)
+        stalls = intervals.union((t.start, t.undone_at) for t in troubles if t.harm == "loss")
+        if ran_late and any(
+            start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in stalls
+        ):
+            return True
+    return False
 
 
 def _surely_live(seen, node, since, at):

@@ -16,7 +16,7 @@ from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.wire.mesh import round_key
 from tests.sim.system.process import Process
 from tests.sim.system.seams import Host
-from tests.sim.system.seen import Decision, Halt
+from tests.sim.system.seen import FRONT, Decision, Halt
 
 BATCH_S = 0.1  # a follower applies what has been committed this often
 
@@ -122,7 +122,11 @@ class Node(Machine):
         return self.hosts[group].boot(service, send, after_step)
 
     def pause(self, parts, seconds):
+        """A freeze of every part is of the whole machine, and so of its front too."""
         now = self.world.clock.now
+        if parts == self.parts:
+            self.front.pause(seconds)
+            self.world.seen.halts.append(Halt(self.name, FRONT, False, now, now + seconds))
         for part in [part for part in parts if part in self.running]:
             self.running[part].pause(seconds)
             self.world.seen.halts.append(Halt(self.name, part, False, now, now + seconds))

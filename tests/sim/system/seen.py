@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, NamedTuple
 
+FRONT = "front", 0  # the part of a node that is halted only with its whole machine
+
 
 class Work(NamedTuple):
     job: int
