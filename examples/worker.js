@@ -12,7 +12,7 @@ const handlers = {
 
 const HELLO = 1, BEAT = 2, NUMBERS = 3, VALUES = 4, DRAIN = 5;
 const WELCOME = 16, REJECT = 17, TASKS = 18, OUTCOMES = 19, MOVE = 20;
-const FLOAT = 1, ERROR = 4, HELD = 6, RELEASED = 7;
+const FLOAT = 1, ERROR = 4, HELD = 6, RELEASED = 7, DECLINED = 1;
 const FIRST_CODE = 0xffffff00, CANCELLED = FIRST_CODE + 65;
 const BEAT_MS = 250, SILENT_MS = 1500, GRACE_MS = 7000;
 
@@ -145,7 +145,7 @@ async function onTask(ticket, [, handler, , input, startMs, remainingMs]) {
   const held = tasks.get(keyOf(ticket));
   if (held || draining) {
     done++;
-    if (!held?.ticket.equals(ticket)) send([NUMBERS, row(ticket, RELEASED)]);
+    if (!held?.ticket.equals(ticket)) send([NUMBERS, row(ticket, RELEASED, DECLINED)]);
     return;
   }
   const task = { ticket: Buffer.from(ticket), deadline: performance.now() + startMs + remainingMs };

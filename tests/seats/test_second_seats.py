@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.model.outcome import Code
 from tests.seats.bench import Bench, counts
 
 
@@ -100,3 +101,43 @@ def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not
         bench.elect()
         bench.run(4)
         assert bench.labels() == {"fresh": 1, "unoffered": 1}
+
+
+def moved_with_a_seat_of_one_attempt():
+    """The only worker holds one of two seats. Its next gateway offers it the other, not knowing that."""
+    bench = Bench(fanout=2, floor=1.0, attempts=1)
+    [mover] = bench.hire("a")
+    bench.submit()
+    bench.shards[1].leader._tending._returners.introduce = lambda *_: False  # as if it moved just too late
+    bench.nodes["b"].gateway.session(1).assignments.adopt = lambda *_: None
+    return bench, mover
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_seat_that_is_declined_unstarted_keeps_its_only_attempt(has_election, capsys):
+    bench, mover = moved_with_a_seat_of_one_attempt()
+    mover.hang_up()
+    mover.connect("b")
+    bench.run(0.2)
+    assert len(mover.tasks) == 1 and "handed_back [1]" in capsys.readouterr().out
+    mover.answer()
+    if has_election:
+        bench.elect()
+    bench.run(1)
+    [second] = bench.hire("c")
+    bench.run(0.5)
+    assert [task.seat for task in second.tasks] == [1]
+    second.freeze()
+    [third] = bench.hire("c", work_s=0)
+    bench.run(11)
+    assert (third.tasks, [counts(seal) for seal in bench.seals]) == ([], [{"fresh": 1, "silent": 1}])
+
+
+def test_a_seat_of_one_attempt_that_is_given_up_after_it_started_is_never_run_again():
+    bench = Bench(fanout=1, floor=1.0, attempts=1)
+    [first] = bench.hire("a")
+    bench.submit()
+    first.core.release(first.tasks[0], Code.CANCELLED, bench.now)
+    [second] = bench.hire("b", work_s=0)
+    bench.run(11)
+    assert (second.tasks, [seal.fresh for seal in bench.seals]) == ([], [0])

@@ -102,7 +102,7 @@ def test_a_second_seat_is_released_and_the_same_seat_is_kept():
     core = connected()
     started, _ = core.receive(tasks(1) + tasks(1) + tasks(1, seat=5), 0)
     data = core.flush(0)
-    assert (len(started), rows(data), frames(data)[0][1]) == (1, [(1, wire.RELEASED, 0)], 2)
+    assert (len(started), rows(data), frames(data)[0][1]) == (1, [(1, wire.RELEASED, wire.DECLINED)], 2)
 
 
 def test_cancelling_stops_only_a_running_task():

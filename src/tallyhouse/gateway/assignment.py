@@ -57,12 +57,14 @@ class _Offers:
     reached: Bitmap = 0
     dropped: Bitmap = 0
     handed_back: Bitmap = 0
+    declined: Bitmap = 0
     # Their workers are silent now. It is not kept, since a gateway that is cut off misjudges them.
     unheard: Bitmap = 0
 
     def progress(self, attempt: int) -> Progress:
         reached, self.unheard = self.reached | self.unheard, 0
-        return Progress(attempt, pack(self.sent), pack(reached), pack(self.dropped), pack(self.handed_back))
+        stages = self.sent, reached, self.dropped, self.handed_back, self.declined
+        return Progress(attempt, *map(pack, stages))
 
 
 Absences = dict[tuple[float, bool], Bitmap]  # by the first two fields of an Absence, on our clock
@@ -145,13 +147,15 @@ class Assignment:
             self._add_answerers(np.array([worker]))
         self.note_change()
 
-    def release(self, worker: int, seat: int, attempt: int, is_leaving: bool) -> None:
+    def release(self, worker: int, seat: int, attempt: int, is_leaving: bool, is_declined: bool) -> None:
         """A worker that is not leaving gives a seat up only because it has another."""
         self.end_hold(worker, seat)
+        offers = self._offers_of(attempt)
         if is_leaving:
-            self._offers_of(attempt).reached |= 1 << seat
+            offers.reached |= 1 << seat
         else:
-            self._offers_of(attempt).handed_back |= 1 << seat
+            offers.handed_back |= 1 << seat
+            offers.declined |= is_declined << seat
 
     def holders(self, seats: Bitmap, leases: Leases) -> tuple[Column, Column]:
         """The open connections that hold any of these seats, and the seat of each."""

@@ -25,7 +25,7 @@ from tallyhouse.timers import BEAT_S
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import RESULT, FillSeats, RoundSeats, job_of
-from tallyhouse.wire.worker import HELD
+from tallyhouse.wire.worker import DECLINED, HELD
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
 ACKNOWLEDGED_S = (
@@ -119,10 +119,10 @@ class SeatAssignments:
             return
         roster = self._roster
         is_leaving = roster.leaving[rows["connection"]] & ~roster.moving[rows["connection"]]
-        named = zip(rows[["key", "worker", "seat"]].tolist(), is_leaving.tolist(), strict=True)
-        for (key, worker, seat), leaves in dict(named).items():
+        named = zip(rows[["key", "worker", "seat", "word"]].tolist(), is_leaving.tolist(), strict=True)
+        for (key, worker, seat, word), leaves in dict(named).items():
             if (round_ := self._rounds.get(key)) and now < round_.expiring_at:
-                round_.release(worker, seat, attempt, leaves)
+                round_.release(worker, seat, attempt, leaves, is_declined=word == DECLINED)
 
     def refuse(self, rows: Column, outcomes: Column) -> None:
         """Results that did not take their seats. Another worker may be given each of them."""

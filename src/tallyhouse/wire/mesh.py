@@ -145,6 +145,7 @@ class Progress(Struct, array_like=True, gc=False):
     reached: bytes = b""
     dropped: bytes = b""
     handed_back: bytes = b""
+    declined: bytes = b""
 
 
 class Absence(Struct, array_like=True, gc=False):

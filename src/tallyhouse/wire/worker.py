@@ -37,6 +37,7 @@ ERROR = 4  # the blob is UTF-8 text
 ABSTAINED = 5  # the blob is UTF-8 text
 HELD = 6  # after a reconnect: I still have this seat. The word is the milliseconds to its deadline.
 RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
+DECLINED = 1  # the word of a RELEASED whose task was never started
 
 # A row is the task's ticket, unchanged, with a kind and a value after it.
 TICKET_BYTES = 22

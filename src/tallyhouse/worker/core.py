@@ -248,7 +248,7 @@ class WorkerCore:
         self._done += 1
         held = self.tasks.get(ticket[:8])
         if held is None or held.ticket[8:12] != ticket[8:12]:
-            self._controls.append(pack_row(ticket, wire.RELEASED, NO_WORD))
+            self._controls.append(wire.ROW.pack(ticket, wire.RELEASED, wire.DECLINED))
         self._hurry(now)
 
     def _settle(self, payload: bytes, now: float, ended: list[Task]) -> None:

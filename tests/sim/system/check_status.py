@@ -371,8 +371,14 @@ class SealedRound:
         waits = waits_for_winner(self.plan) or self.plan.spec.close == "decided"
         if not waits or self.seal.closed_by in ("deadline", "exhausted") or not self.seal.owed:
             return False
+        if self._owes_only_forfeited_seats():
+            return False
         self.seen.tally["votes_closed_with_seats_owed"] += 1
         return lead_of(self.seen.sent[work].value for work in self.people) <= self.seal.owed
+
+    def _owes_only_forfeited_seats(self):
+        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
+        return self.seal.owed == self.seal.unknown <= len(self._maybe_forfeited() - held)
 
     def _idle_beside_waiting_seats(self):
         """Workers that could long have taken a seat which never had a task. Failures may slow a job down."""

@@ -8,6 +8,7 @@ Each offer of a seat belongs to a numbered **attempt**, which its ticket names. 
     reached      the worker acknowledged it, or was found dead or silent after it was sent
     dropped      the worker's own connection closed before it acknowledged the task
     handed back  the worker could not take it, as it has had another seat in the round
+    declined     it was handed back, and the worker says that it never started the task
 
 News of an earlier attempt is ignored, and news of the current one is merged by union. So reports may come in
 any order, any number of times, from any gateway.
@@ -98,13 +99,17 @@ class Attempts:
 
     def hear(self, progress: Progress) -> bool:
         """Returns whether any of it is news."""
-        before = self.sent, self.reached, self.dropped, self.handed_back
+        before = self.sent, self.reached, self.dropped, self.handed_back, self.unsent
         current = self._numbers.exactly(progress.attempt, self._seats)
         self.dropped |= current & unpack(progress.dropped)
         self.handed_back |= current & unpack(progress.handed_back)
         self.reach(current & unpack(progress.reached) | self.dropped | self.handed_back)
         self.sent |= current & unpack(progress.sent)
-        return before != (self.sent, self.reached, self.dropped, self.handed_back)
+        if self._allowed == 1 and progress.attempt < LAST_ATTEMPT:  # no other gateway has had the seat
+            declined = current & unpack(progress.declined)
+            self.unsent |= declined
+            self.redealt |= declined
+        return before != (self.sent, self.reached, self.dropped, self.handed_back, self.unsent)
 
     def reach(self, seats: Bitmap) -> None:
         self.sent |= seats
@@ -125,7 +130,7 @@ class Attempts:
 
     @property
     def spent(self) -> Bitmap:
-        """Seats that may not be dealt again. A job with one attempt never risks a second worker."""
+        """Seats that may not be dealt again. A job with one attempt never risks a second run."""
         if self._allowed == 1:
             return self._seats & ~self.unsent
         last = self._retries.at_least(self._allowed - 1, self.reached & ~self.handed_back)
