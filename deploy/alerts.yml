@@ -1,8 +1,23 @@
-# Prometheus alert rules. They expect every node to be scraped under job="tallyhouse".
+# Prometheus alert rules. They expect every node to be scraped under job="tallyhouse",
+# and any relays under job="tallyhouse-relay".
 # docs/monitoring.md has the scrape settings.
 groups:
   - name: tallyhouse
     rules:
+      - alert: TallyhouseDown
+        expr: absent(up{job="tallyhouse"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can be scraped. The cluster is down, or the scrape's token or addresses are wrong."
+
+      - alert: TallyhouseNoNodeReady
+        expr: max by (job) (tallyhouse_ready) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is ready, as when no gateway runs. `tallyhouse status` says what each waits for."
+
       - alert: TallyhouseNoLeader
         expr: max by (job, group) (tallyhouse_group_has_leader) == 0
         for: 15s
@@ -66,12 +81,40 @@ groups:
         annotations:
           summary: "Under half of the workers of the last 15 minutes are live."
 
+      - alert: TallyhouseSeatsWaiting
+        expr: max by (job, handler, tags) (tallyhouse_pool_longest_wait_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Work for {{ $labels.handler }} has waited 10 minutes for slots. Add workers."
+
+      - alert: TallyhouseRelaysLagging
+        expr: max by (job) (avg_over_time((tallyhouse_lagging_relays > bool 0)[5m:])) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relays keep falling behind. `tallyhouse status` names them. Give them more CPU."
+
+      - alert: TallyhouseRelayUnlinked
+        expr: tallyhouse_relay_linked == 0 or up{job="tallyhouse-relay"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay on {{ $labels.instance }} is down or reaches no node, so its workers dial the nodes."
+
+      - alert: TallyhouseOutOfFiles
+        expr: tallyhouse_process_open_files > 0.9 * (tallyhouse_process_max_files - 400)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} on {{ $labels.instance }} is near the limit on open files, past which it turns workers away. Raise the limit."
+
       - alert: TallyhouseLiveCountUnknown
         expr: max by (job) (tallyhouse_live_known) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "No node knows the live count. The catalog may have lost its majority."
+          summary: "No node knows the live count. The catalog may have lost its majority, or no gateway runs."
 
       - alert: TallyhouseLeadersFlapping
         expr: sum by (job, group) (increase(tallyhouse_elections_won_total[10m])) > 10

@@ -32,3 +32,10 @@ def test_averaging_converges_through_a_death_wave():
     assert float(re.findall(r"error ([\d.]+)", before)[-1]) > 0.05
     assert float(re.findall(r"error ([\d.]+)", after)[-1]) <= 0.02
     assert after.endswith("converged with 30 workers live\n")
+
+
+def test_the_autoscaler_grows_from_no_workers_and_ends_with_none():
+    out = run("autoscale.py")
+    sizes = [int(size) for size in re.findall(r": (\d+) workers", out)]
+    assert max(sizes) > 2 * sizes[0] > 0 == sizes[-1]
+    assert out.endswith("graded 300 essays\n")

@@ -46,6 +46,8 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
 
     assert api("GET", "/v1/live", handler=crew.handler)["count"] == 4
     assert api("GET", "/v1/live", handler=crew.handler, tags=["a", "b"], detail="true")["count"] == 0
+    assert api("GET", "/v1/capacity", handler=crew.handler)["workers"] == 4
+    api("GET", "/v1/capacity", expect=400, tags=[str(n) for n in range(limits.TAGS + 1)])
     assert len(api("GET", "/v1/status")["nodes"]) == 3
     assert name in [each["name"] for each in api("GET", "/v1/jobs")]
     for path in "/v1/overview", "/metrics", "/healthz", "/readyz":
@@ -59,6 +61,14 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     assert [kind for kind, *_ in events(api("GET", EVENTS, job=name))] == ["seal", "seal", "end"]
     assert api("GET", JOB, job=name)["sealed"] == api("DELETE", JOB, job=name)["sealed"] == 2
     api("GET", ROUNDS, expect=404, job=name)
+
+    api("PUT", JOB, {"spec": IDLE}, job=name)
+    api("GET", JOB + "/latest-short", expect=404, job=name)
+    api("POST", ROUNDS, {"input": 0}, job=name, wait=10)
+    assert api("GET", JOB + "/latest-short", job=name)["round"] == 1
+    api("PATCH", JOB, {"state": "paused"}, job=name)
+    api("POST", ROUNDS, {"input": 0}, job=name)
+    assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
     described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
     assert api.answered == described
 

@@ -11,6 +11,7 @@ from tests.web.browser import CHROMIUM, open_tab
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="no Chromium is on PATH")
 
 MARKUP = "<img src=x onerror=alert(1)></td>&amp;"
+BOX = "document.querySelector('%s').getBoundingClientRect()"
 REDRAW_MS = """{
     const began = performance.now();
     document.getElementById("filter").dispatchEvent(new Event("input"));
@@ -109,3 +110,43 @@ def test_it_explains_the_worst_of_500_jobs_and_keeps_users_text_as_text(shared, 
     until(lambda: "no answer" in tab.text("#state"))
     shared.resume("a")
     until(lambda: tab.text("#state") == "live")
+
+
+def test_one_click_shows_a_rare_short_round_and_a_swipe_picks_nothing(shared, client, crew, tab):
+    def answer(task, _):
+        if task.input == 3:
+            raise ValueError("the third is unreadable")
+        return 1
+
+    crew.hire(answer, count=2, slots=16)
+    rare, sound = (crew.job(th.Sum(), fanout=2, attempts=1) for _ in range(2))
+    list(rare.map({str(number): number for number in range(200)}, retry=False))
+    sound.submit(0, key="of the other job").result(10)
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: f"{crew.handler} (any) 2 32 32 0" in " ".join(tab.text("#pools").split()))
+    tab.type("#filter", crew.handler)
+    until(lambda: "Key: 199" in tab.text("#round"))
+
+    tab.click("#jobs button.link")
+    until(lambda: tab.text("#round .message") == "ValueError: the third is unreadable")
+    assert tab.run(f"{BOX % '#round .message'}.bottom < {BOX % '#round'}.bottom")
+
+    other = "document.querySelector('#jobs tbody tr:last-child button')"
+    tab.run(
+        f"{other}.dispatchEvent(new PointerEvent('pointerdown', {{pointerType: 'touch', bubbles: true}}))"
+    )
+    assert tab.text("#picked") == rare.name
+    assert tab.run(f"{other}.click(); document.getElementById('round').innerText") == "Loading…"
+    until(lambda: "of the other job" in tab.text("#round"))
+
+
+def test_without_a_majority_the_jobs_are_unknown_and_the_notice_stays_in_sight(cluster, tab):
+    api = Api(cluster, "reader")
+    cluster.pause("b")
+    cluster.pause("c")
+    until(lambda: api("GET", "/v1/overview")["jobs"] is None)
+    sign_in(tab, api)
+    until(lambda: "jobs are unknown" in tab.text("#jobs"))
+    assert "0 jobs" not in tab.text("#tiles") and "No round" not in tab.text("#round")
+    tab.run("document.body.style.height = '3000px'; scrollTo(0, 1000)")
+    assert tab.run(f"scrollY > 0 && {BOX % '#state'}.top >= 0") and "no leader" in tab.text("#state")

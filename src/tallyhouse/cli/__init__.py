@@ -10,6 +10,7 @@ from tallyhouse.cli.common import Commands
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
     "backup": "backup:backup",
+    "capacity": "admin:capacity",
     "demo": "drill:demo",
     "drill": "drill:drill",
     "explain": "seals:explain",

@@ -1,4 +1,4 @@
-"""An operator's commands: status, tokens, nodes and forced recovery."""
+"""An operator's commands: status, capacity, tokens, nodes and forced recovery."""
 
 import secrets
 import shlex
@@ -22,6 +22,7 @@ from tallyhouse.config.init import PROFILES, init_node
 from tallyhouse.config.profile import ProfileSource, load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import View
+from tallyhouse.text import counted, printable
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import Call
 
@@ -48,7 +49,7 @@ def _table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
 @node_option
 @json_option
 def status(profile: str | None, through: str | None, as_json: bool) -> None:
-    """Show each node's state, what it waits for, and the live count."""
+    """Show each node's state, what it waits for, the live count, and each pool's free slots."""
     seen: api.Status = _call(profile, api.ReadStatus(), api.Status, through)
     if as_json:
         return echo_json(seen)
@@ -60,15 +61,51 @@ def status(profile: str | None, through: str | None, as_json: bool) -> None:
     live = seen.live
     count = "unknown" if live.count is None else f"{live.count:,}, as of {live.age:.1f} s ago"
     click.echo(f"Live workers: {count}")
+    if live.relays:
+        click.echo(f"Relayed workers: {live.relayed:,}, through {counted(live.relays, 'relay')}")
+    if live.lagging_relays:
+        click.echo(printable(f"Lagging relays: {', '.join(live.lagging_relays)}"))
     if leaderless := [str(group or "catalog") for group, leader in enumerate(seen.leaders) if leader is None]:
         click.echo(f"No leader: {', '.join(leaderless)}")
     for node in seen.nodes:
         for kind, lines in ("waits", node.waiting), ("ALARM", node.alarms):
             for line in lines:
                 click.echo(f"{node.name} {kind}: {line}")
+    if seen.pools:
+        _pool_table(seen.pools)
     if live.benched:
         _table(["benched worker", "cause"], live.benched)
     return None
+
+
+@click.command()
+@click.option("--handler", help="Count only the workers that have it, and the jobs that need it.")
+@click.option("--tag", "tags", multiple=True, help="Likewise. Give it once for each tag.")
+@profile_option
+@json_option
+def capacity(handler: str | None, tags: tuple[str, ...], profile: str | None, as_json: bool) -> None:
+    """Show the workers, their free slots, and the seats that wait for them."""
+    with connected(profile) as client:
+        pool = client.capacity(handler=handler, tags=tags)
+    if as_json:
+        echo_json(pool)
+    else:
+        _pool_table([pool])
+
+
+def _pool_table(pools: list[api.Capacity]) -> None:
+    heads = ["handler", "tags", "workers", "slots", "free", "waiting seats", "longest wait"]
+    _table(heads, map(_pool_row, pools))
+
+
+def _pool_row(pool: api.Capacity) -> list[object]:
+    counts = pool.workers, pool.slots, pool.free, pool.waiting
+    return [
+        pool.handler or "(any)",
+        ", ".join(pool.tags) or "(any)",
+        *("unknown" if count is None else f"{count:,}" for count in counts),
+        "unknown" if pool.longest_wait is None else f"{pool.longest_wait:.1f} s",
+    ]
 
 
 def _node_row(node: api.NodeStatus, leaders: list[str | None]) -> list[object]:

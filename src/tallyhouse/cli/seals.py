@@ -1,6 +1,7 @@
 """Commands that read seals: `job watch`, `job export`, `explain` and `verify`."""
 
 from collections import Counter
+from contextlib import suppress
 from itertools import islice, repeat
 from pathlib import Path
 
@@ -11,10 +12,11 @@ from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
 from tallyhouse.client.job import DETAILS_AT_ONCE
-from tallyhouse.client.mapping import PAGE
 from tallyhouse.client.sync import Job, Seal
-from tallyhouse.errors import Expired, Invalid
+from tallyhouse.errors import Expired, Invalid, NotFound
 from tallyhouse.model import export as exports
+from tallyhouse.model.explain import Explanation
+from tallyhouse.model.progress import Progress
 from tallyhouse.text import counted, printable
 
 VALUE_CHARS = 100
@@ -86,31 +88,41 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
 @profile_option
 @json_option
 def explain(name: str, round: int | None, key: str | None, profile: str | None, as_json: bool) -> None:
-    """Account for every seat of a sealed round: by default the latest short one, or else the latest."""
+    """Account for every seat of a round: by default the latest short one, or else the latest.
+
+    For a round that has not sealed, it tells how far that has got, and which round holds it up.
+    """
     if round is not None and key is not None:
         raise click.UsageError("give either ROUND or --key")
     with connected(profile) as client:
         job = attach(client, name)
-        if round is None and key is None:
-            round = _most_telling(job)
-        explanation = job.seal(round, timeout=0, key=key).explain()
+        accounts = _most_telling(job) if round is None and key is None else [_account(job, round, key)]
     if as_json:
-        echo_json(explanation)
+        echo_json(accounts[0])
     else:
-        click.echo(str(explanation))
+        click.echo("\n\n".join(map(str, accounts)))
 
 
-def _most_telling(job: Job) -> int:
+def _account(job: Job, round: int | None, key: str | None = None) -> Explanation | Progress:
+    """A round may seal between any two calls, so its seal is looked for again at the end."""
+    with suppress(NotFound):
+        return job.seal(round, timeout=0, key=key).explain()
+    with suppress(NotFound):
+        return job.progress(round, key=key)
+    return job.seal(round, timeout=0, key=key).explain()
+
+
+def _most_telling(job: Job) -> list[Explanation | Progress]:
+    """After a sealed round comes the one that is holding up others, if any is."""
     info = job.info()
-    for end in range(info.sealed, 0, -PAGE) if info.short else ():
-        seals = islice(job.seals(max(0, end - PAGE), follow=False), min(end, PAGE))
-        try:
-            short = [seal.round for seal in seals if seal.status == "short"]
-        except Expired as error:
-            raise Expired(f"{error}. Name the round to explain") from None
-        if short:
-            return short[-1]
-    return max(1, info.sealed)
+    try:
+        accounts = [job.latest_short().explain() if info.short else _account(job, max(1, info.sealed))]
+    except Expired as error:
+        raise Expired(f"{error}. Name the round to explain") from None
+    if info.sealed and info.submitted > info.sealed and info.spec.every is None:
+        with suppress(NotFound):
+            accounts.append(job.progress())
+    return accounts
 
 
 @click.command()

@@ -24,6 +24,7 @@ from tallyhouse.client.window import Keyed, Window, pairs
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
+from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import hash_of_input, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
@@ -31,7 +32,9 @@ from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.calls import (
     ChangeJob,
     DescribeJob,
+    DescribeRound,
     FindKey,
+    FindShort,
     ReadClock,
     ReadDetail,
     ReadPage,
@@ -149,9 +152,7 @@ class Job:
         It waits as long as any call does; with timeout=0 it raises NotFound.
         """
         if key is not None and round is None:
-            check_name("a key", key)
-            found = await self._forward(FindKey(job=self.id, key=key, **self._named._asdict()), int)
-            return _checked(await self.seal(found, timeout), self._namings)
+            return _checked(await self.seal(await self._find(key), timeout), self._namings)
         if key is not None or round is None:
             raise Invalid("give either a round's number or key=")
         if round < 1:
@@ -165,6 +166,23 @@ class Job:
         if not records:
             raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
         return await self._whole(records[0])
+
+    async def latest_short(self) -> "Seal":
+        """The seal of the latest short round. NotFound if there has been none."""
+        return await self.seal(await self._forward(FindShort(job=self.id), int))
+
+    async def progress(self, round: int | None = None, *, key: str | None = None) -> Progress:
+        """How far an open or queued round has got, by default the oldest. NotFound for any other."""
+        if key is not None and round is not None:
+            raise Invalid("give either a round's number or key=")
+        number = round if key is None else await self._find(key)
+        progress: Progress = await self._forward(DescribeRound(job=self.id, round=number), Progress)
+        return progress
+
+    async def _find(self, key: str) -> int:
+        check_name("a key", key)
+        number: int = await self._forward(FindKey(job=self.id, key=key, **self._named._asdict()), int)
+        return number
 
     async def seals(
         self, after: int = 0, *, follow: bool = True, timeout: float | None = None

@@ -13,11 +13,13 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo, check_name, encode_input
 from tallyhouse.wire.api import (
     AllJobs,
+    Capacity,
     ClusterInfo,
     CountLive,
     DescribeCluster,
     Live,
     OpenJob,
+    ReadCapacity,
     ReadStatus,
     Status,
 )
@@ -102,6 +104,11 @@ class Client:
         live: Live = await self.call(_count(handler, version, tags), Live)
         return live
 
+    async def capacity(self, *, handler: str | None = None, tags: Sequence[str] = ()) -> Capacity:
+        """The workers and free slots that have this handler and tags, and the seats that wait for them."""
+        capacity: Capacity = await self.call(ReadCapacity(handler=handler, tags=_tags(tags)), Capacity)
+        return capacity
+
     async def wait_for_workers(
         self,
         count: int,
@@ -137,6 +144,10 @@ class Client:
 
 
 def _count(handler: str | None, version: str | None, tags: Sequence[str]) -> CountLive:
+    return CountLive(handler=handler, version=version, tags=_tags(tags))
+
+
+def _tags(tags: Sequence[str]) -> tuple[str, ...]:
     if isinstance(tags, str):
         raise Invalid(f"tags must be a list, such as [{tags!r}]")
-    return CountLive(handler=handler, version=version, tags=tuple(tags))
+    return tuple(tags)

@@ -17,8 +17,9 @@ from tallyhouse.client.window import Keyed, Window, pairs
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.wire.api import Live, Status
+from tallyhouse.wire.api import Capacity, Live, Status
 from tallyhouse.wire.calls import Call, Retry
 
 
@@ -75,6 +76,9 @@ class Client:
         self, *, handler: str | None = None, version: str | None = None, tags: Sequence[str] = ()
     ) -> Live:
         return self._loop.run(self._client.live(handler=handler, version=version, tags=tags))
+
+    def capacity(self, *, handler: str | None = None, tags: Sequence[str] = ()) -> Capacity:
+        return self._loop.run(self._client.capacity(handler=handler, tags=tags))
 
     def wait_for_workers(
         self,
@@ -159,6 +163,12 @@ class Job:
         self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
     ) -> "Seal":
         return Seal(self._loop.run(self._job.seal(round, timeout, key=key)), self._loop)
+
+    def latest_short(self) -> "Seal":
+        return Seal(self._loop.run(self._job.latest_short()), self._loop)
+
+    def progress(self, round: int | None = None, *, key: str | None = None) -> Progress:
+        return self._loop.run(self._job.progress(round, key=key))
 
     def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed."""

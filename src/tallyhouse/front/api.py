@@ -14,6 +14,7 @@ from tallyhouse.config import tokens
 from tallyhouse.config.addresses import check_layout
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Conflict, Invalid, Unavailable
+from tallyhouse.front.capacity import read_capacity
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
 from tallyhouse.front.room import Room
@@ -46,6 +47,7 @@ def role_for(call: api.ApiCall) -> str:
             api.OpenJob(spec=None)
             | api.AllJobs()
             | api.CountLive()
+            | api.ReadCapacity()
             | api.DescribeCluster()
             | api.ReadStatus()
         ):
@@ -99,6 +101,8 @@ class Front:
                 return await self.jobs.all()
             case api.CountLive():
                 return await count_live(self.router, call)
+            case api.ReadCapacity():
+                return await read_capacity(self.router, call)
             case api.DescribeCluster():
                 links = filter(None, map(self.mesh.leader, range(len(view.groups))))
                 leaders = {link.greeting.group: link.greeting.to for link in links}

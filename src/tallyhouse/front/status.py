@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
 from tallyhouse.model.view import CATALOG, View
@@ -27,8 +28,9 @@ def leaders(view: View, replicas: Survey) -> list[str | None]:
 
 
 async def read_status(router: Router) -> Status:
-    replicas = await survey(router)
-    live = await count_live(router, CountLive(detail=True))
+    replicas, waiting = await asyncio.gather(survey(router), read_waiting(router))
+    live = await count_live(router, CountLive(detail=True, group_by=needed_tags(waiting)))
+    pools, live.groups = list_pools(live, waiting), []
     view, config = router.mesh.view, router.mesh.config
     led = leaders(view, replicas)
     nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
@@ -38,7 +40,7 @@ async def read_status(router: Router) -> Status:
             node.alarms.append(f"it refuses node {config.name}: {refusal}")
         if node.name == config.name and node.state == "unreachable":
             node.state = "recovering"
-    return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live)
+    return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live, pools=pools)
 
 
 def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: Live) -> NodeStatus:
@@ -49,7 +51,7 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
         for group, status in held.items()
         if name in view.groups[group] and (why := _obstacle(status, group in view.founding))
     ]
-    if live.count is not None and name not in live.nodes:
+    if _lacks_gateways(name, replicas, live):
         waiting.append("its gateways are not heard")
     reached = bool(heard) if held else name in live.nodes
     return NodeStatus(
@@ -70,6 +72,14 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
         ],
         replicas=list(heard.values()),
     )
+
+
+def _lacks_gateways(name: str, replicas: Survey, live: Live) -> bool:
+    """With every gateway dead there is no live count, so the catalog's replicas say whom they hear."""
+    if live.count is not None:
+        return name not in live.nodes
+    catalogs = [status for (group, _), status in replicas.items() if group == CATALOG]
+    return bool(catalogs) and not any(name in status.gateway_nodes for status in catalogs)
 
 
 def _obstacle(status: ReplicaStatus | None, founding: bool) -> str:

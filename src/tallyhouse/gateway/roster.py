@@ -179,13 +179,26 @@ class Roster:
         benched = [(self.hellos[number].name, cause) for number, cause in causes.items() if live[number]]
         present = set(np.unique(self._pool[top][self.worker[top] != 0]).tolist())
         self._pools = {kind: number for kind, number in self._pools.items() if number in present}
-        numbers, populations = np.unique(self._pool[top][live], return_counts=True)
-        sizes = dict(zip(numbers.tolist(), populations.tolist(), strict=True))
-        pools = [(list(hs), list(tags), sizes[n]) for (hs, tags), n in self._pools.items() if n in sizes]
+        sizes = self._pool_sizes()
+        kinds = [(kind, sizes[number]) for kind, number in self._pools.items() if number in sizes]
+        pools = [(list(kind.handlers), list(kind.tags), size[0]) for kind, size in kinds]
         prompt = live & self.detector.prompt(self.top)
         ids = self.worker[top][prompt], self.worker[top][live & ~prompt], np.array(moving, "u8")
         workers, age = np.concatenate(ids).tobytes(), max(0.0, now - self.detector.current_at)
-        return LiveWorkers(workers, age, zones, pools, benched[:BENCHED], counters, now, prompt=len(ids[0]))
+        census = LiveWorkers(workers, age, zones, pools, benched[:BENCHED], counters, now, prompt=len(ids[0]))
+        census.slots = [size[1:] for _, size in kinds]
+        return census
+
+    def _pool_sizes(self) -> dict[int, tuple[int, int, int]]:
+        """Each pool's live workers, their slots, and the free slots of those that are taking work."""
+        top = slice(self.top)
+        live, slots = self.live[top], self.capacity[top].view("i2")
+        free = np.clip(slots - self.busy_slots(top), 0, slots) * self.unbenched(self.able(), None)
+        pools = self._pool[top][live]
+        numbers, workers = np.unique(pools, return_counts=True)
+        places = np.searchsorted(numbers, pools)
+        sums = (np.bincount(places, column[live]).astype(int).tolist() for column in (slots, free))
+        return dict(zip(numbers.tolist(), zip(workers.tolist(), *sums, strict=True), strict=True))
 
     def _zone_number(self, name: str) -> int:
         """When the table is full, a zone that has no workers left gives up its number, or else this is 0."""

@@ -16,6 +16,7 @@ import numpy as np
 from msgspec import Struct
 
 from tallyhouse.liveness.detector import CAP_S, PROMPT_S
+from tallyhouse.liveness.slots import add_slots_and_relays
 from tallyhouse.timers import GATEWAY_SILENT_S, RECONNECT_S
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.columns import Column, among
@@ -145,6 +146,7 @@ class LiveCount:
             live.count = max(sum(counts.values()) - merged.surplus, *(counts[g] for g in fresh), 0)
         if query.detail:
             _add_detail(live, fresh)
+        add_slots_and_relays(live, censuses.values(), query)
         siblings = Counter(node for node, _ in fresh)
         whole = {node for (node, _), census in fresh.items() if siblings[node] >= census.siblings}
         return Count(live, set(censuses), heard, nodes <= whole)

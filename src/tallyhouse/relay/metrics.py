@@ -1,9 +1,10 @@
-"""A relay's Prometheus metrics. They are read on the exporter's thread, and change nothing."""
+"""A relay's Prometheus metrics and health checks. They are read on other threads, and change nothing."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
 import numpy as np
-from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -13,6 +14,7 @@ from tallyhouse.model.view import endpoint
 from tallyhouse.relay.core import Relay
 
 PREFIX = "tallyhouse_relay_"
+HEALTH_PATHS = "/healthz", "/readyz"
 WORKER_EVENTS = "joined", "drained", "lost", "moved", "rejected"
 LINK_EVENTS = "lost", "moved"
 
@@ -50,6 +52,18 @@ def serve_metrics(relay: Relay, where: str) -> None:
     ProcessCollector(registry=registry)
     host, port = endpoint(where, 0)
     try:
-        start_http_server(port, host, registry)
+        server, _ = start_http_server(port, host, registry)
     except OSError as error:
         raise Invalid(f"cannot serve metrics on {where}: {error.strerror}") from None
+    server.set_app(_with_health(relay, make_wsgi_app(registry)))
+
+
+def _with_health(relay: Relay, metrics: WSGIApplication) -> WSGIApplication:
+    def answer(request: WSGIEnvironment, start: StartResponse) -> Iterable[bytes]:
+        if request["PATH_INFO"] not in HEALTH_PATHS:
+            return metrics(request, start)
+        is_linked = relay.links.active is not None
+        start("200 OK" if is_linked else "503 Service Unavailable", [("Content-Type", "text/plain")])
+        return [b"ok\n" if is_linked else b"linked to no node\n"]
+
+    return answer

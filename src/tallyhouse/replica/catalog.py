@@ -12,6 +12,7 @@ from tallyhouse.liveness.count import DESERTED_S, LiveCount
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, TokenInfo
+from tallyhouse.wire.calls import ReplicaStatus
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import LiveWorkers, NewView, WorkerCounts
 
@@ -69,6 +70,13 @@ class CatalogApp(App):
             return self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
         self._adopt()
         return await self.through_log(lambda done: self.service.submit(call, done))
+
+    def describe(self, status: ReplicaStatus) -> None:
+        now = monotonic()
+        links = (link for link in self._opened if now - link.heard < DESERTED_S)
+        status.gateway_nodes = sorted(
+            {link.greeting.node for link in links if link.greeting.role == "gateway"}
+        )
 
     def flush(self) -> None:
         self._adopt()

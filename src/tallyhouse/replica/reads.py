@@ -30,10 +30,13 @@ class Reads:
         """`barrier` returns once this replica has shown that it leads, or raises NotLeader."""
         self._shard, self._archive, self._recent, self._barrier = shard, archive, recent, barrier
         self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
+        self._shorts: dict[int, tuple[int, int]] = {}  # by job: how many were short, and the latest of them
 
     def sealed(self, seals: list[SealRecord]) -> None:
         for seal in seals:
             self.wake(seal.job_id, [seal])
+            if seal.status == "short" and (job := self._shard.machine.jobs.get(seal.job_id)):
+                self._note_short(job.id, job.short, seal.round)
         if not self._shard.leader:
             for job_id in list(self._waiting):
                 self.wake(job_id)
@@ -68,6 +71,24 @@ class Reads:
             job, call.after + 1, min(job.sealed, call.after + min(call.limit, PAGE_SEALS))
         )
         return Raw(encode(([Raw(body) for body in bodies], _ended(job, call.after + len(bodies)))))
+
+    async def latest_short(self, job_id: int) -> int:
+        """History is searched only for one that was sealed before this process began, and only once."""
+        job = await self.job(job_id)
+        shorts, last = job.short, job.sealed
+        if not shorts:
+            raise NotFound(f"job {job.name!r} has had no short round")
+        known_shorts, number = self._shorts.get(job_id, (0, 0))
+        if known_shorts == shorts:
+            return number
+        for end in range(last, 0, -PAGE_SEALS):
+            statuses = await self._kept_statuses(job_id, max(1, end - PAGE_SEALS + 1), end)
+            if number := max((n for n, status in statuses.items() if status == "short"), default=0):
+                self._note_short(job_id, shorts, number)
+                return number
+            if not statuses:
+                break
+        raise Expired(f"the latest short round of job {job.name!r} has expired")
 
     async def detail(self, call: ReadDetail) -> Detail:
         job = await self._job_that_sealed(call)
@@ -107,6 +128,20 @@ class Reads:
             picked = rows["key"] == key
             outcomes[picked] = records.recall(number, stored[0], stored[1], rows[picked])
         return outcomes.tobytes()
+
+    def _note_short(self, job_id: int, shorts: int, number: int) -> None:
+        if len(self._shorts) > 2 * limits.JOBS:  # most have been deleted
+            self._shorts.clear()
+        self._shorts[job_id] = shorts, number
+
+    async def _kept_statuses(self, job_id: int, first: int, last: int) -> dict[int, str]:
+        statuses: dict[int, str] = {}
+        end = records.seal_key(job_id, last + 1)
+        while found := await self._archive.scan(records.seal_key(job_id, first), end, PAGE_SEALS, PAGE_BYTES):
+            seals = [records.seal_decoder.decode(body) for _, body in found]
+            statuses |= {seal.round: seal.status for seal in seals}
+            first = seals[-1].round + 1
+        return statuses
 
     async def _job_that_sealed(self, call: ReadDetail | ReadPage) -> Job:
         job = await self.job(call.job)

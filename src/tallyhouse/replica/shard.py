@@ -16,6 +16,7 @@ from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.demand import Demand
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.intake import Intake
 from tallyhouse.replica.peers import ask_in_turn
@@ -36,13 +37,16 @@ from tallyhouse.wire.calls import (
     ChangeJob,
     CreateJob,
     DescribeJob,
+    DescribeRound,
     FindKey,
+    FindShort,
     FindVersions,
     ListJobs,
     ReadClock,
     ReadDetail,
     ReadPage,
     ReadSeals,
+    ReadWaiting,
     Recall,
     ReplicaStatus,
     ShardCall,
@@ -87,6 +91,7 @@ class ShardApp(App):
         self._intake = Intake(shard, self.archive, self._leader, self._commit)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
+        self._demand: Demand | None = None
 
     @property
     def leading(self) -> int | None:
@@ -127,6 +132,7 @@ class ShardApp(App):
 
     def flush(self) -> None:
         shard = self.service
+        self._follow_term()
         if shard.leader:
             for name, update in shard.leader.updates(shard.clock.read(monotonic())):
                 self._routes.send(name, update)
@@ -138,6 +144,8 @@ class ShardApp(App):
         shard.seals = []
 
     async def answer(self, link: Link, call: Any) -> Any:
+        if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
+            self._demand.note_call(call.job, self._clock())
         match call:
             case ReadSeals():
                 return await self._reads.seals(call)
@@ -160,8 +168,16 @@ class ShardApp(App):
             case DescribeJob():
                 await self._barrier()
                 return self._info(self.service.machine.jobs.find(call.job))
+            case DescribeRound():
+                await self._barrier()
+                job = self.service.machine.jobs.find(call.job)
+                return self._leaders_demand().progress(job, call.round, self._clock())
+            case FindShort():
+                return await self._reads.latest_short(call.job)
+            case ReadWaiting():
+                return self._leaders_demand().waiting(self._clock())
             case ReadClock():
-                return self.service.clock.read(monotonic())
+                return self._clock()
             case ListJobs():
                 await self._barrier()
                 return [
@@ -232,6 +248,22 @@ class ShardApp(App):
         if self.service.leader is None:
             raise NotLeader(f"node {self.replica.config.name} does not lead shard {self.replica.group}")
         return self.service.leader
+
+    def _clock(self) -> float:
+        return self.service.clock.read(monotonic())
+
+    def _follow_term(self) -> None:
+        leader = self.service.leader
+        if leader is None:
+            self._demand = None
+        elif self._demand is None or self._demand.leader is not leader:
+            self._demand = Demand(leader, self.service.machine, self._surroundings, self._clock())
+
+    def _leaders_demand(self) -> Demand:
+        self._leader()
+        self._follow_term()
+        assert self._demand
+        return self._demand
 
     def _info(self, job: Job) -> JobInfo:
         leader, jobs = self.service.leader, self.service.machine.jobs

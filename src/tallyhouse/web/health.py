@@ -4,7 +4,13 @@ from typing import Any
 
 from tallyhouse.errors import Unavailable
 from tallyhouse.web.exchange import Exchange
-from tallyhouse.wire.api import CountLive, Status
+from tallyhouse.web.shapes import Name, Strict, Tags
+from tallyhouse.wire.api import CountLive, ReadCapacity, Status
+
+
+class CapacityQuery(Strict):
+    handler: Name | None = None
+    tags: Tags = ()
 
 
 async def count_live(x: Exchange) -> Any:
@@ -14,6 +20,11 @@ async def count_live(x: Exchange) -> Any:
     return await x.ask(
         CountLive(handler=query.handler, version=query.version, tags=tags, detail=query.detail)
     )
+
+
+async def get_capacity(x: Exchange) -> Any:
+    """The workers and free slots that have a handler and tags, and the seats that wait for them."""
+    return await x.ask(ReadCapacity(handler=x.query.handler, tags=x.query.tags))
 
 
 async def get_status(x: Exchange) -> Status:
@@ -44,5 +55,5 @@ def unready(status: Status) -> str:
     if own is None or own.leaving:
         return "leaving"
     if own.state != "serving":
-        return "recovering"
+        return "recovering" + (f": {own.waiting[0]}" if own.waiting else "")
     return "" if any(status.leaders) else "cut off from every leader"

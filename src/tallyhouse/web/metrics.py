@@ -1,4 +1,4 @@
-"""Prometheus metrics. No label's value comes from a user, so jobs, workers and zones add no series."""
+"""Prometheus metrics. Jobs, workers and zones add no series, and a status lists only so many pools."""
 
 import contextlib
 from collections.abc import Iterator
@@ -26,6 +26,14 @@ HELP = {
     "live_age_seconds": "Age of the live count.",
     "suspect_workers": "Connected workers that have gone silent, in the cluster.",
     "benched_workers": "Workers that get only probes because they fail, up to 100.",
+    "relayed_workers": "Live workers that are behind relays.",
+    "relays": "Relays that carry workers.",
+    "lagging_relays": "Those that are behind with their reports, up to 100.",
+    "pool_workers": "Live workers that have the handler and tags.",
+    "pool_slots": "Their slots.",
+    "pool_free_slots": "Those that could take a task now.",
+    "pool_waiting_seats": "Seats with no worker yet, of jobs that need the handler and tags.",
+    "pool_longest_wait_seconds": "How long the oldest of those seats has waited.",
     "node_workers": "Live workers connected to this node.",
     "gateway_events": "Sum over the cluster's running gateways. It falls when one stops.",
     "replica_leader": "1 if this node's replica leads its group.",
@@ -51,6 +59,7 @@ HELP = {
     "process_cpu_seconds_total": "CPU time of each of this node's processes.",
     "process_resident_bytes": "Its resident memory.",
     "process_open_files": "Its open descriptors.",
+    "process_max_files": "The most that it may have.",
     "process_start_time_seconds": "The Unix time at which it started.",
 }
 
@@ -74,6 +83,7 @@ async def get_metrics(x: Exchange) -> bytes:
     site, samples = x.site, Samples()
     status = await site.status.get()
     _add_cluster(samples, status)
+    _add_pools(samples, status)
     _add_replicas(samples, status)
     for (operation, code), count in sorted(site.answered.items()):
         samples.add("http_requests_total", count, operation=operation, code=code)
@@ -101,9 +111,27 @@ def _add_cluster(samples: Samples, status: Status) -> None:
         samples.add("live_age_seconds", live.age)
         samples.add("suspect_workers", sum(suspect for _, suspect in live.zones.values()))
         samples.add("benched_workers", len(live.benched))
+        samples.add("relayed_workers", live.relayed)
+        samples.add("relays", live.relays)
+        samples.add("lagging_relays", len(live.lagging_relays))
         samples.add("node_workers", live.nodes.get(status.node, 0))
         for event in GATEWAY_EVENTS:
             samples.add("gateway_events", live.counters.get(event, 0), event=event)
+
+
+def _add_pools(samples: Samples, status: Status) -> None:
+    """A figure that is unknown is left out, since a zero would shrink a fleet."""
+    for pool in status.pools:
+        tags = ",".join(tag.replace("\\", "\\\\").replace(",", "\\,") for tag in pool.tags)
+        for name, value in (
+            ("pool_workers", pool.workers),
+            ("pool_slots", pool.slots),
+            ("pool_free_slots", pool.free),
+            ("pool_waiting_seats", pool.waiting),
+            ("pool_longest_wait_seconds", pool.longest_wait),
+        ):
+            if value is not None:
+                samples.add(name, value, handler=pool.handler, tags=tags)
 
 
 def _add_replicas(samples: Samples, status: Status) -> None:
@@ -138,4 +166,5 @@ def _add_processes(samples: Samples) -> None:
             samples.add("process_cpu_seconds_total", times.user + times.system, process=name)
             samples.add("process_resident_bytes", process.memory_info().rss, process=name)
             samples.add("process_open_files", process.num_fds(), process=name)
+            samples.add("process_max_files", process.rlimit(psutil.RLIMIT_NOFILE)[0], process=name)
             samples.add("process_start_time_seconds", round(process.create_time()), process=name)

@@ -10,10 +10,11 @@ from tallyhouse.errors import Invalid, NotFound
 from tallyhouse.model.explain import Explanation
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobInfo
+from tallyhouse.model.progress import Progress
 from tallyhouse.web import health, jobs, metrics, seals
 from tallyhouse.web import shapes as s
 from tallyhouse.web.replies import EVENTS, JSON, Refused
-from tallyhouse.wire.api import Live, Status
+from tallyhouse.wire.api import Capacity, Live, Status
 
 TEXT = "text/plain; charset=utf-8"
 JOB = "/v1/jobs/{job}"
@@ -62,6 +63,8 @@ API = (
     Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),
     Route("GET", JOB + "/events", "reader", seals.stream_seals, str, s.StreamQuery, media=EVENTS),
     Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.KeyQuery),
+    Route("GET", JOB + "/latest-short", "reader", seals.explain_latest_short, Explanation, s.JobQuery),
+    Route("GET", ROUND + "/progress", "reader", seals.get_progress, Progress, s.JobQuery),
     Route("GET", ROUND, "reader", seals.get_seal, s.Seal, s.WaitQuery),
     Route("GET", ROUND + "/explanation", "reader", seals.explain_seal, Explanation, s.JobQuery),
     Route(
@@ -74,6 +77,7 @@ API = (
     ),
     Route("GET", ROUND + "/export", "reader", seals.export_seal, s.Export, s.ExportQuery),
     Route("GET", "/v1/live", "reader", health.count_live, Live, s.LiveQuery),
+    Route("GET", "/v1/capacity", "reader", health.get_capacity, Capacity, health.CapacityQuery),
     Route("GET", "/v1/status", "reader", health.get_status, Status),
     Route("GET", "/v1/overview", "reader", health.get_overview, s.Overview),
     Route("GET", "/metrics", "reader", metrics.get_metrics, media=metrics.MEDIA),

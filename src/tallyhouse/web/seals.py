@@ -14,6 +14,7 @@ from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, T
 from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
 from tallyhouse.model.job import UNDECIDED, JobInfo
+from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import has_judges, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
@@ -23,7 +24,9 @@ from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import PAGE
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import (
+    DescribeRound,
     FindKey,
+    FindShort,
     Insisting,
     ReadDetail,
     ReadPage,
@@ -86,10 +89,21 @@ async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
 
 async def explain_seal(x: Exchange) -> bytes:
     """What became of every seat of a round, and when its results arrived."""
+    return await _explanation(x, await find(x), x.path.round)
+
+
+async def explain_latest_short(x: Exchange) -> bytes:
+    """The explanation of the job's latest short round. It is not found if there has been none."""
     job = await find(x)
-    return await _seal(
-        x, job, x.path.round, 0.0, lambda seal: encode(explain(seal, job.spec)), with_value=False
-    )
+    number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=FindShort(job=job.id))))
+    return await _explanation(x, job, number)
+
+
+@on_job
+async def get_progress(x: Exchange, job: JobInfo) -> bytes:
+    """How far an open or queued round has got, and which round holds it up. Any other is not found."""
+    call = DescribeRound(job=job.id, round=x.path.round)
+    return encode(decoder(Progress).decode(await x.ask(Forward(shard=job.shard, call=call))))
 
 
 @on_job
@@ -156,6 +170,10 @@ def _json_if_judged(seal: SealRecord, job: JobInfo, call: Insisting) -> bytes:
     if not has_judges(seal, call.version, call.needs):
         raise Conflict(other_judges(seal))
     return _json(seal, job)
+
+
+async def _explanation(x: Exchange, job: JobInfo, round: int) -> bytes:
+    return await _seal(x, job, round, 0.0, lambda seal: encode(explain(seal, job.spec)), with_value=False)
 
 
 async def _export_large(x: Exchange, job: JobInfo, seal: SealRecord) -> bytes:

@@ -4,10 +4,11 @@ On Unavailable, try another node. A front beats every BUSY_BEAT_S while it is an
 so a client may leave one that has been silent for SILENT_S with a call in flight.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from tallyhouse import limits
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.wire.backup import BackupCall
@@ -15,7 +16,9 @@ from tallyhouse.wire.calls import (
     Call,
     ChangeJob,
     DescribeJob,
+    DescribeRound,
     FindKey,
+    FindShort,
     FindVersions,
     ReadClock,
     ReadDetail,
@@ -35,9 +38,11 @@ Forwarded = (
     Submit
     | SubmitMany
     | FindKey
+    | FindShort
     | FindVersions
     | ChangeJob
     | DescribeJob
+    | DescribeRound
     | ReadSeals
     | ReadDetail
     | ReadPage
@@ -84,7 +89,16 @@ class CountLive(Call, kw_only=True):
     handler: str | None = None
     version: str | None = None
     tags: tuple[str, ...] = ()
-    detail: bool = False  # also fill in zones, nodes, benched and counters
+    detail: bool = False  # also fill in zones, nodes, benched, counters and relays
+    group_by: tuple[str, ...] | None = None  # also fill in groups, by handlers and these tags
+
+
+class WorkerGroup(Struct):
+    handlers: frozenset[str]
+    tags: frozenset[str]
+    workers: int = 0
+    slots: int = 0
+    free: int = 0
 
 
 class Live(Struct, kw_only=True, omit_defaults=True):
@@ -94,6 +108,32 @@ class Live(Struct, kw_only=True, omit_defaults=True):
     nodes: dict[str, int] = {}  # live workers connected to each node
     benched: list[tuple[str, str]] = []  # name and cause
     counters: dict[str, float] = {}  # totals of the running gateways, such as drained and lost workers
+    relayed: int = 0  # live workers that are behind relays
+    relays: int = 0  # that carry workers
+    lagging_relays: list[str] = []  # their machines' names
+    groups: list[WorkerGroup] = []
+
+
+class ReadCapacity(Call, kw_only=True):
+    """Capacity."""
+
+    handler: str | None = None
+    tags: Annotated[tuple[str, ...], Meta(max_length=limits.TAGS)] = ()
+
+
+class Capacity(Struct, kw_only=True):
+    """The live workers that have a handler and tags, and the seats of the jobs that need those.
+
+    The first three figures are None while the live count is unknown, and the rest while a leader is missing.
+    """
+
+    handler: str | None  # None stands for any
+    tags: tuple[str, ...]
+    workers: int | None = None
+    slots: int | None = None
+    free: int | None = None  # slots, of workers that are neither draining nor benched
+    waiting: int | None = None  # seats that have no worker yet, counting those of queued inputs
+    longest_wait: float | None = None  # seconds for which the oldest of those has waited
 
 
 class DescribeCluster(Call, kw_only=True):
@@ -130,6 +170,7 @@ class Status(Struct, kw_only=True):
     nodes: list[NodeStatus]
     leaders: list[str | None]  # by group; group 0 is the catalog
     live: Live
+    pools: list[Capacity] = []  # each handler, alone and with the tags that jobs need
 
 
 class ReadUsage(Call, kw_only=True):
@@ -200,6 +241,7 @@ ApiCall = (
     | DeleteJob
     | AllJobs
     | CountLive
+    | ReadCapacity
     | DescribeCluster
     | ReadStatus
     | ReadUsage

@@ -132,6 +132,16 @@ class DescribeJob(JobCall, kw_only=True):
     """JobInfo, no older than the call."""
 
 
+class DescribeRound(JobCall, kw_only=True):
+    """model.progress.Progress of an open or queued round, by default the oldest. Otherwise NotFound."""
+
+    round: int | None = None
+
+
+class FindShort(JobCall, kw_only=True):
+    """int: the job's latest short round. NotFound if it has had none, and Expired if that is gone."""
+
+
 class ReadSeals(JobCall, kw_only=True):
     """Seals: the rounds after `after`, as soon as there is one; none if `wait` seconds pass first.
 
@@ -171,6 +181,19 @@ class ListJobs(Call, kw_only=True):
     """list[JobInfo] of one shard, from its leader."""
 
 
+class ReadWaiting(Call, kw_only=True):
+    """list[Waiting] of one shard, from its leader."""
+
+
+class Waiting(Struct, array_like=True):
+    """The seats that have no worker yet, of the jobs that need one handler and set of tags."""
+
+    handler: str
+    tags: tuple[str, ...]
+    seats: int = 0
+    longest: float = 0.0  # seconds for which the oldest has waited
+
+
 class Recall(Call, kw_only=True):
     """bytes: a 32-bit outcome for each wire.mesh.RESULT row, whose origin must have been retired."""
 
@@ -189,6 +212,7 @@ class ReplicaStatus(Struct, kw_only=True):
     jobs: int = 0  # that are not closed
     load: float = 0.0  # seats a second that its jobs ask for
     counters: dict[str, float] = {}  # totals since the process started
+    gateway_nodes: list[str] = []  # of the catalog: the nodes from which it hears a gateway
 
 
 class ForceRecover(Call, kw_only=True):
@@ -207,10 +231,13 @@ ShardCall = (
     | FindVersions
     | ChangeJob
     | DescribeJob
+    | DescribeRound
+    | FindShort
     | ReadSeals
     | ReadDetail
     | ReadPage
     | ListJobs
+    | ReadWaiting
     | Recall
     | AbandonGaps
     | ReadClock

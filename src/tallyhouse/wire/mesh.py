@@ -36,6 +36,7 @@ HURRY_S = 0.05  # for a leader's hurry to reach the workers
 LOAD_HALF_LIFE_S = 1.0
 CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists
+LAGGING_RELAYS = 100  # likewise
 ROOM_DEPTHS = 1, 2, 4, 8, 16, 32, 64, 128, 256  # see Supply
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
 
@@ -243,6 +244,10 @@ class LiveWorkers(Notice):
     prompt: int = 0  # the first so many of its workers were heard within PROMPT_S
     is_starved: bool = False  # of CPU, so it should be sent no more workers
     unjudged: bytes = b""  # 64-bit ids of workers that may be live, on relays that are too far behind to say
+    slots: list[tuple[int, int]] = []  # for each of `pools`: its workers' slots, and how many are free
+    relayed: int = 0  # of its live workers
+    relays: int = 0  # whose workers are here
+    lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
 
 
 class WorkerCounts(Notice):

@@ -1,15 +1,16 @@
 // Signs in, polls the node once a second while the tab is visible, and follows what the viewer picks.
 
 import { $ } from "./draw.js";
-import { rank, showJobs, showNodes, showRound, showTiles, showTimes, showWorkers } from "./panels.js";
+import { rank, showJobs, showNodes, showPools, showRound, showTiles, showTimes, showWorkers } from "./panels.js";
 import { Trend } from "./trend.js";
 
 const PERIOD_MS = 1000;
 const PATIENCE_MS = 4000;
 
 const trend = new Trend();
-const pick = { job: null, round: null, shown: "" }; // null follows the worst job, and its latest round
-let jobs = [];
+// Null follows the worst job, and its latest round. A round of "short" follows its latest short one.
+const pick = { job: null, round: null, shown: "", drawn: "" };
+let jobs = null; // as last listed
 
 async function get(path) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
@@ -33,6 +34,11 @@ function say(text, kind) {
   $("board").classList.toggle("stale", kind === "short");
 }
 
+function health(overview) {
+  if (!overview.jobs) return [`a shard has no leader: jobs are ${jobs ? "as last seen" : "unknown"}`, "recovering"];
+  return overview.status.nodes.some((node) => node.state === "serving") ? ["live", "serving"] : ["no node is serving", "unreachable"];
+}
+
 async function refresh() {
   const overview = await get("v1/overview").catch((error) => say(`no answer from this node: ${error.message}`, "short"));
   if (!overview || !sessionStorage.token) return;
@@ -42,28 +48,43 @@ async function refresh() {
   $("login").hidden = true;
   $("board").hidden = $("leave").hidden = false;
   $("where").textContent = `cluster ${status.cluster}, seen from node ${status.node}`;
-  say(...(overview.jobs ? ["live", "serving"] : ["a shard has no leader: jobs are as last seen", "recovering"]));
-  showTiles(status, jobs, trend);
+  say(...health(overview));
+  $("jobs").classList.toggle("stale", !overview.jobs);
+  showTiles(status, overview.jobs, trend);
   showTimes(trend);
   showWorkers(status.live, trend);
+  showPools(status.pools);
   showNodes(status);
   follow();
 }
 
 async function follow() {
-  const ranked = rank(jobs, $("filter").value);
-  const job = jobs.find((each) => each.name === pick.job) ?? ranked[0];
-  const number = pick.round ?? job?.sealed;
+  const ranked = jobs && rank(jobs, $("filter").value);
+  const job = jobs?.find((each) => each.name === pick.job) ?? ranked?.[0];
   showJobs(ranked, job?.name);
   $("latest").ariaPressed = pick.round === null;
+  $("last-short").ariaPressed = pick.round === "short";
+  $("last-short").disabled = !job?.short;
   $("picked").textContent = job?.name ?? "Round";
-  if (document.activeElement !== $("number")) $("number").value = number || "";
-  const path = number ? `v1/jobs/${encodeURIComponent(job?.name)}/rounds/${number}/explanation?id=${job?.id}` : "";
-  if (path && path === pick.shown) return;
-  pick.shown = path;
-  const round = path && job ? await get(path).catch((error) => error.message) : "No round has sealed yet.";
-  if (path !== pick.shown) return;
+
+  const number = pick.round ?? job?.sealed;
+  const resource = number === "short" ? "latest-short" : `rounds/${number}/explanation`;
+  const path = job && number ? `v1/jobs/${encodeURIComponent(job.name)}/${resource}?id=${job.id}` : "";
+  const wanted = `${path} ${number === "short" ? job?.short : ""}`;
+  if (path && wanted === pick.shown) return;
+  pick.shown = wanted;
+  const choice = `${job?.id} ${pick.round}`;
+  if (pick.drawn !== choice) draw("Loading…", number, choice); // never one round under another's name
+  const none = jobs ? "No round has sealed yet." : "Unknown.";
+  const round = path ? await get(path).catch((error) => error.message) : none;
+  if (wanted !== pick.shown) return;
   if (typeof round === "string") pick.shown = "";
+  draw(round, round.round ?? number, choice);
+}
+
+function draw(round, number, choice) {
+  pick.drawn = choice;
+  if (document.activeElement !== $("number")) $("number").value = +number || "";
   showRound(round);
 }
 
@@ -78,8 +99,14 @@ $("later").onclick = () => step(1);
 $("number").onchange = () => step(0);
 $("latest").onclick = () => choose(pick.job, null);
 $("filter").oninput = follow;
-// Rows are redrawn each second, which may fall between a press and its click.
-$("jobs").onpointerdown = $("jobs").onclick = ({ target }) => target.dataset.job && choose(target.dataset.job, null);
+$("last-short").onclick = () => choose($("picked").textContent, "short");
+$("jobs").onclick = ({ target: { dataset } }) => {
+  if (!dataset.job) return;
+  choose(dataset.job, dataset.round ?? null);
+  if (dataset.round) $("round").scrollIntoView({ block: "nearest" });
+};
+// Rows are redrawn each second, which may fall between a mouse's press and its click. A finger may be swiping.
+$("jobs").onpointerdown = (event) => event.pointerType === "mouse" && $("jobs").onclick(event);
 $("leave").onclick = () => signOut();
 $("login").onsubmit = (event) => {
   event.preventDefault();

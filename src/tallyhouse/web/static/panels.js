@@ -16,17 +16,21 @@ const more = (items, what) => (items.length > ROWS ? [note(`and ${count(items.le
 const zoneName = (zone) => el("span", "name", zone || "(none)");
 const shareOf = (job, status) => job[status] / (job.sealed || 1);
 
+const known = (value, format = count) => (value === null ? "unknown" : format(value));
+
+/** `jobs` is null while they cannot be listed. */
 export function showTiles(status, jobs, trend) {
   const [{ live, suspect }, lately] = [trend.points.at(-1), trend.lately()];
   const serving = status.nodes.filter((node) => node.state === "serving").length;
   const share = (part) => (lately.seals ? percent(part / lately.seals) : "–");
-  const running = jobs.filter((job) => job.state === "running").length;
+  const running = jobs?.filter((job) => job.state === "running").length;
+  const ofRounds = (name, ...rest) => (jobs ? [name, ...rest] : [name, "unknown", "a shard has no leader"]);
   const tiles = [
-    ["Live workers", live === null ? "unknown" : count(live), live === null ? "no majority is heard" : `counted ${seconds(status.live.age)} ago`],
-    ["Suspect workers", suspect === null ? "unknown" : count(suspect), "connected, but silent", suspect ? "suspect" : ""],
-    ["Seals a second", lately.rate === null ? "–" : `${+lately.rate.toPrecision(3)}`, `${count(running)} of ${count(jobs.length)} jobs running`],
-    ["Answer time, p99", lately.p99 === undefined ? "–" : seconds(lately.p99), "in the last 10 s"],
-    ["Short rounds", share(lately.short), lately.seals ? `and ${share(lately.partial)} partial` : "in the last 10 s", lately.short ? "short" : ""],
+    ["Live workers", known(live), live === null ? "no majority or no gateway is heard" : `counted ${seconds(status.live.age)} ago`],
+    ["Suspect workers", known(suspect), "connected, but silent", suspect ? "suspect" : ""],
+    ofRounds("Seals a second", lately.rate === null ? "–" : `${+lately.rate.toPrecision(3)}`, `${count(running)} of ${count(jobs?.length)} jobs running`),
+    ofRounds("Answer time, p99", lately.p99 === undefined ? "–" : seconds(lately.p99), "in the last 10 s"),
+    ofRounds("Short rounds", share(lately.short), lately.seals ? `and ${share(lately.partial)} partial` : "in the last 10 s", lately.short ? "short" : ""),
     ["Nodes serving", `${serving} of ${status.nodes.length}`, `${status.leaders.filter(Boolean).length} of ${status.leaders.length} groups have a leader`, serving < status.nodes.length ? "short" : ""],
   ];
   const tile = ([name, value, under, kind]) => el("div", "card", el("span", "dim", name), el("b", kind, value), el("span", "dim", under));
@@ -50,6 +54,19 @@ export function showWorkers(live, { points }) {
     zoneName(zone), count(heard), count(silent), bar([["live", heard], ["suspect", silent]], most),
   ]);
   $("zones").replaceChildren(table(["Zone", ">Live", ">Suspect", ""], rows), ...more(zones, " zones"));
+  const relayed = live.relays ? `${count(live.relayed ?? 0)} through ${count(live.relays)} relays` : "none relayed";
+  const lagging = live.lagging_relays ? [el("span", "short", `. Lagging: ${live.lagging_relays.join(", ")}`)] : [];
+  $("relays").replaceChildren(live.count === null ? "unknown" : relayed, ...lagging);
+}
+
+export function showPools(pools) {
+  const rows = pools.map((pool) => [
+    el("span", "name", pool.handler), el("span", "name", pool.tags.join(", ") || "(any)"),
+    known(pool.workers), known(pool.slots), known(pool.free), bar([["running", pool.slots - pool.free]], pool.slots),
+    el("span", pool.waiting ? "waiting" : "", known(pool.waiting)), pool.waiting === 0 ? "–" : known(pool.longest_wait, seconds),
+  ]);
+  const headings = ["Handler", "Tags", ">Workers", ">Slots", ">Free", "Busy", ">Waiting seats", ">Longest wait"];
+  $("pools").replaceChildren(pools.length ? table(headings, rows) : note("None is known."));
 }
 
 /** Worst first: by the share of short rounds, then of partial ones. */
@@ -59,8 +76,10 @@ export function rank(jobs, filter) {
     .sort((a, b) => shareOf(b, "short") - shareOf(a, "short") || shareOf(b, "partial") - shareOf(a, "partial"));
 }
 
+/** `ranked` is null if the jobs have never been listed. */
 export function showJobs(ranked, picked) {
-  const focused = document.activeElement.dataset.job;
+  if (!ranked) return $("jobs").replaceChildren(note("The jobs are unknown until every shard has a leader."));
+  const focused = document.activeElement.dataset;
   const rows = ranked.slice(0, ROWS).map((job) => {
     const name = el("button", "name", job.name);
     name.dataset.job = name.title = job.name;
@@ -69,7 +88,7 @@ export function showJobs(ranked, picked) {
     state.title = job.blocked;
     const elapsed = job.recent.at(-1)?.[1];
     return [
-      name, state, count(job.sealed), percent(shareOf(job, "short")),
+      name, state, count(job.sealed), job.short ? lastShort(job) : percent(0),
       bar([["short", job.short], ["partial", job.partial]], job.sealed),
       el("span", "dots", ...job.recent.map(([status]) => Object.assign(el("i", status), { title: status }))),
       el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", ` of ${seconds(job.deadline)}`)),
@@ -77,8 +96,20 @@ export function showJobs(ranked, picked) {
   });
   const headings = ["Job", "State", ">Rounds", ">Short", "Short and partial", "Last rounds", ">Answer time"];
   $("jobs").replaceChildren(ranked.length ? table(headings, rows) : note("No jobs."), ...more(ranked, "; filter to find one"));
-  if (focused) rows.find(([name]) => name.dataset.job === focused)?.[0].focus({ preventScroll: true });
+  const isFocused = ({ dataset }) => dataset.job === focused.job && dataset.round === focused.round;
+  [...$("jobs").querySelectorAll("button")].find(isFocused)?.focus({ preventScroll: true });
 }
+
+function lastShort(job) {
+  const share = shareOf(job, "short");
+  const button = el("button", "link short", share < 0.001 ? "<0.1%" : percent(share));
+  Object.assign(button.dataset, { job: job.name, round: "short" });
+  button.title = `Show the last of its ${count(job.short)} short rounds`;
+  return button;
+}
+
+/** A traceback ends with its message. */
+const messageOf = (error) => error.trimEnd().split("\n").at(-1);
 
 /** `round` is an explanation, or the reason why there is none. */
 export function showRound(round) {
@@ -97,6 +128,7 @@ export function showRound(round) {
   $("round").replaceChildren(
     el("p", "", pill(round.status), ` Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
       el("span", "dim", facts.filter(Boolean).join(" "))),
+    ...[...new Set(round.errors.map(messageOf))].map((message) => el("p", "message failed", message)),
     bar(seats, round.fanout),
     legend(seats.map(([state, amount]) => [state, `${count(amount)} ${state}`])),
     ...round.causes.map((cause) => el("p", "", cause)),

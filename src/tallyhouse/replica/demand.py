@@ -1,0 +1,161 @@
+"""What waits for workers in a shard. It is counted from the leader's state, only when someone asks."""
+
+import bisect
+import math
+from collections import deque
+from collections.abc import Iterator
+from random import Random
+
+from tallyhouse.errors import NotFound
+from tallyhouse.model.progress import Progress
+from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.offers import Offers
+from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.calls import Waiting
+from tallyhouse.wire.mesh import job_of, round_key
+
+MARK_S = 0.1  # inputs that come closer together than this are dated together
+FRESH_S = 0.1  # for which one count answers everyone
+ASKING_S = 5.0  # a driver that waits for workers asks again sooner than this
+
+
+class Arrivals:
+    """When one job's inputs came, and since when a driver has been asking it for rounds."""
+
+    def __init__(self) -> None:
+        self.asking_since = self.asked_at = -math.inf
+        self._marks: deque[tuple[int, float]] = deque()  # a round, and when it and those after it came
+
+    def note_call(self, job: Job, clock: float) -> None:
+        """Before any of the call's inputs is taken."""
+        marks, next_round = self._marks, job.opened + len(job.queue) + 1
+        is_same_wait = clock - self.asked_at <= ASKING_S and marks and marks[-1][0] == next_round
+        self.asking_since, self.asked_at = self.asking_since if is_same_wait else clock, clock
+        while marks and marks[-1][0] >= next_round:  # no input has come since
+            marks.pop()
+        if not marks or clock - marks[-1][1] >= MARK_S:
+            marks.append((next_round, clock))
+        while len(marks) > 1 and marks[1][0] <= job.sealed + 1:
+            marks.popleft()
+
+    def time_of(self, number: int) -> float | None:
+        """None for a round that an earlier leader took."""
+        after = bisect.bisect_right(self._marks, (number, math.inf))
+        return self._marks[after - 1][1] if after else None
+
+
+class Demand:
+    """One term's. Times are on the shard's clock, and a wait counts from the start of the term at most."""
+
+    def __init__(self, leader: Leader, machine: Machine, surroundings: Surroundings, clock: float) -> None:
+        self.leader = leader
+        self._machine, self._began = machine, clock
+        self._offers = Offers(machine, leader.sessions, leader.fleet, surroundings, Random())  # for labels
+        self._arrivals: dict[int, Arrivals] = {}
+        self._counted: tuple[float, list[Waiting]] = -math.inf, []
+
+    def note_call(self, job_id: int, clock: float) -> None:
+        """A driver is submitting to the job, or asking whether it could."""
+        if job := self._machine.jobs.get(job_id):
+            if job_id not in self._arrivals:
+                self._arrivals = {id: each for id, each in self._arrivals.items() if id in self._machine.jobs}
+                self._arrivals[job_id] = Arrivals()
+            self._arrivals[job_id].note_call(job, clock)
+
+    def waiting(self, clock: float) -> list[Waiting]:
+        """One for each handler and tags that some job needs, whether or not anything waits."""
+        if clock - self._counted[0] >= FRESH_S:
+            pools: dict[tuple[str, tuple[str, ...]], Waiting] = {}
+            for handler, tags, seats, since in self._waits(clock):
+                pool = pools.setdefault((handler, tags), Waiting(handler, tags))
+                if seats:
+                    pool.seats += seats
+                    pool.longest = max(pool.longest, clock - since)
+            self._counted = clock, list(pools.values())
+        return self._counted[1]
+
+    def progress(self, job: Job, number: int | None, clock: float) -> Progress:
+        """Of a round that has not sealed, or else of the oldest such round."""
+        oldest, newest = job.sealed + 1, job.opened + len(job.queue)
+        number = oldest if number is None else number
+        if not oldest <= number <= newest:
+            raise NotFound(f"round {number} of {job.name!r} is neither open nor queued")
+        progress = self._progress(job, number, clock)
+        if number > oldest:
+            progress.behind = self._progress(job, oldest, clock)
+        else:
+            progress.holds_up = job.opened - number if number <= job.opened else 0
+        return progress
+
+    def _waits(self, clock: float) -> Iterator[tuple[str, tuple[str, ...], int, float]]:
+        """A handler and tags, some seats that wait for such workers, and since when."""
+        for job in self._machine.jobs.values():
+            if not job.ended:
+                need = job.spec.need
+                yield need.handler, need.tags, *self._unopened_seats(job, clock)
+        for key, open_round in self.leader.rounds.by_key.items():
+            if seats := _seats_without_workers(open_round):
+                job, round_ = self._machine.jobs[job_of(key)], open_round.round
+                since = self._came_at(job, round_.number) if job.spec.every is None else round_.started
+                yield open_round.need.handler, open_round.need.tags, seats, since
+
+    def _unopened_seats(self, job: Job, clock: float) -> tuple[int, float]:
+        """A driver holds its inputs back while too few workers are live. It counts for one round."""
+        spec, arrivals = job.spec, self._arrivals.get(job.id)
+        if job.state != "running" or spec.every is not None:
+            return 0, clock
+        if job.queue:
+            return len(job.queue) * spec.fanout, self._came_at(job, job.opened + 1)
+        is_asked = arrivals and clock - arrivals.asked_at <= ASKING_S and job.opened == job.sealed
+        if arrivals and is_asked and self.leader.fleet.eligible(spec) < spec.floor_count:
+            return spec.fanout, arrivals.asking_since
+        return 0, clock
+
+    def _came_at(self, job: Job, number: int) -> float:
+        time = self._arrivals[job.id].time_of(number) if job.id in self._arrivals else None
+        return self._began if time is None else time
+
+    def _progress(self, job: Job, number: int, clock: float) -> Progress:
+        open_round = self.leader.rounds.by_key.get(round_key(job.id, number))
+        if open_round is None:
+            place = number - job.opened - 1
+            return Progress(
+                job=job.name,
+                round=number,
+                key=job.queue[place].key,
+                state="queued",
+                elapsed=clock - self._came_at(job, number),
+                deadline=job.spec.deadline,
+                seats={"waiting": job.spec.fanout},
+                ahead=place,
+                cause=self._why_queued(job),
+            )
+        round_, labels = open_round.round, self._offers.labels(open_round)
+        return Progress(
+            job=job.name,
+            round=number,
+            key=round_.asked.key,
+            state="open",
+            elapsed=clock - round_.started,
+            deadline=round_.spec.deadline,
+            seats={label: seats.bit_count() for label, seats in labels._asdict().items()},
+        )
+
+    def _why_queued(self, job: Job) -> str:
+        if job.state == "paused":
+            return "the job is paused"
+        if job.spec.every is not None:
+            return f"the job starts a round every {job.spec.every:g} s"
+        if job.room <= 0:
+            return "the job has as many rounds open as it may"
+        return self.leader.why_blocked(job) or f"it waits for free slots with {job.spec.worker_needs}"
+
+
+def _seats_without_workers(open_round: OpenRound) -> int:
+    """Those that wait for busy workers, and those for which too few workers are live."""
+    table = open_round.seats
+    unoffered = table.seats & ~(table.attempts.offered | table.queued) if open_round.lacks else 0
+    return ((table.blocked | unoffered) & ~table.fresh).bit_count()

@@ -1,0 +1,168 @@
+"""The signals that size a fleet, on a real cluster and by every way of asking."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import pytest
+
+import tallyhouse as th
+from tallyhouse.front.capacity import POOLS, list_pools, needed_tags
+from tallyhouse.wire.api import Live, WorkerGroup
+from tallyhouse.wire.calls import Waiting
+from tests.client.conftest import client, crew, shared  # noqa: F401
+from tests.web.api import JOB, ROUND, Api, until
+from tests.web.test_monitoring import scrape
+
+# ruff: noqa: F811
+
+
+def figures(capacity):
+    return capacity.workers, capacity.slots, capacity.free, capacity.waiting
+
+
+def command(cluster, *words):
+    line = [sys.executable, "-m", "tallyhouse", *words, "--profile", cluster.profile()]
+    done = subprocess.run(line, capture_output=True, text=True, env=os.environ | {"COLUMNS": "200"})
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def held_until(gate):
+    async def answer(task, _):
+        while task.input == "slow" and not gate.is_set():
+            await asyncio.sleep(0.02)
+        return 1
+
+    return answer
+
+
+def test_a_full_pool_shows_its_waiting_seats_beside_an_idle_one(shared, client, crew):
+    gate, handler = threading.Event(), crew.handler
+    crew.hire(held_until(gate), count=3, slots=2, tags=["a", "gpu"])
+    crew.hire(held_until(gate), count=2, slots=5, tags=["b"])
+    until(lambda: figures(client.capacity(handler=handler)) == (5, 16, 16, 0))
+    jobs = [crew.job(th.Sum(), fanout=3, quorum=1, deadline=60, needs=["a"]) for _ in range(2)]
+    assert len({job.info().shard for job in jobs}) == 2
+    began = time.monotonic()
+    rounds = [job.submit("slow") for job in jobs for _ in range(5)]
+
+    until(lambda: figures(client.capacity(handler=handler, tags=["a"])) == (3, 6, 0, 24))
+    assert figures(client.capacity(handler=handler, tags=["b"])) == (2, 10, 10, 0)
+    assert figures(client.capacity(handler=handler)) == (5, 16, 10, 24)
+    assert figures(client.capacity(handler="another")) == (0, 0, 0, 0)
+    assert until(lambda: (s := client.capacity(tags=["a"]).longest_wait) > 1 and s) < time.monotonic() - began
+
+    async def ask():
+        async with th.aio.connect(shared.profile("reader")) as other:
+            return await other.capacity(handler=handler, tags=["a"])
+
+    assert figures(asyncio.run(ask())) == (3, 6, 0, 24)
+    api, expected = Api(shared, "reader"), {"workers": 3, "slots": 6, "free": 0, "waiting": 24}.items()
+    assert api("GET", "/v1/capacity", handler=handler, tags=["a"]).items() >= expected
+    printed = command(shared, "capacity", "--handler", handler, "--tag", "a", "--json")
+    assert json.loads(printed).items() >= expected
+    assert f"{handler} a 3 6 0 24" in " ".join(command(shared, "status").split())
+    assert scrape(api)["tallyhouse_pool_waiting_seats", ("handler", handler), ("tags", "a")] == 24
+
+    gate.set()
+    assert [each.result(20).value for each in rounds] == [3] * 10
+    until(lambda: figures(client.capacity(handler=handler)) == (5, 16, 16, 0))
+    assert client.capacity(handler=handler).longest_wait == 0
+
+
+def test_a_map_with_no_workers_asks_for_some_and_a_paused_job_does_not(client, crew):
+    paused = crew.job(th.Sum(), fanout=7, paused=True)
+    paused.submit(0)
+    assert "the job is paused" in str(paused.progress())
+    job, seals = crew.job(th.Sum(), fanout=3, quorum=1), []
+    driver = threading.Thread(target=lambda: seals.extend(job.map({"k": 0})), daemon=True)
+    driver.start()
+    until(lambda: client.capacity(handler=crew.handler).longest_wait > 2)
+    assert figures(client.capacity(handler=crew.handler)) == (0, 0, 0, 3)
+    crew.hire(lambda task, _: 1, count=3)
+    driver.join(20)
+    assert len(seals) == 1
+    until(lambda: client.capacity(handler=crew.handler).waiting == 0)
+
+
+def test_explain_names_the_round_that_holds_up_the_rest(shared, client, crew):
+    gate = threading.Event()
+    crew.hire(held_until(gate), count=3, slots=2)
+    job = crew.job(th.Sum(), fanout=3, quorum=1, deadline=60)
+    job.submit("quick").result(20)
+    for key, input in ("stuck", "slow"), ("done", "quick"):
+        job.submit(input, key=key)
+    until(lambda: job.progress(3).seats.get("fresh") == 3)
+    for number in range(20):
+        job.submit("slow", key=f"later-{number}")
+
+    oldest = until(lambda: (found := job.progress()).seats["running"] == 3 and found)
+    assert (oldest.round, oldest.key, oldest.behind) == (2, "stuck", None) and oldest.holds_up >= 1
+    told = command(shared, "explain", job.name, "--key", "done")
+    assert "Its seats: 3 fresh." in told and "held up by round 2" in told and "Its seats: 3 running." in told
+    assert "(key 'stuck') is open" in command(shared, "explain", job.name)
+    queued = Api(shared, "reader")("GET", ROUND + "/progress", job=job.name, round=23)
+    assert (queued["state"], queued["seats"], queued["behind"]["round"]) == ("queued", {"waiting": 3}, 2)
+    assert "waits for free slots" in queued["cause"]
+    for sealed_or_unasked in 1, 24:
+        with pytest.raises(th.NotFound):
+            job.progress(sealed_or_unasked)
+    gate.set()
+    job.seal(23, timeout=20)
+
+
+def test_the_latest_short_round_is_found_after_a_restart_too(shared, client, crew):
+    def answer(task, _):
+        if task.input == 5:
+            raise th.Abstain
+        return 1
+
+    crew.hire(answer, count=1, slots=64)
+    job = crew.job(th.Sum(), fanout=1)
+    with pytest.raises(th.NotFound):
+        job.latest_short()
+    list(job.map({str(number): number for number in range(1200)}, retry=False))
+    assert job.latest_short().key == "5"
+    for name in shared.names:
+        shared.restart(name)
+    shared.wait()
+    assert Api(shared, "reader")("GET", JOB + "/latest-short", job=job.name)["key"] == "5"
+
+
+def test_with_every_gateway_frozen_no_node_is_ready_and_slots_are_unknown(cluster):
+    api = Api(cluster)
+    gateways = [
+        pid for name in cluster.names for what, pid in cluster.pids(name).items() if "gateway" in what
+    ]
+    with th.connect(cluster.profile()) as client:
+        until(lambda: {(node.state, node.workers) for node in client.status().nodes} == {("serving", 0)})
+        for pid in gateways:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            until(lambda: figures(client.capacity()) == (None, None, None, 0))
+            until(lambda: {node.state for node in client.status().nodes} == {"recovering"})
+            until(lambda: scrape(api)["tallyhouse_ready",] == 0)
+            assert "gateways are not heard" in api("GET", "/readyz", expect=503)["message"]
+            assert client.live().count is None
+        finally:
+            for pid in gateways:
+                os.kill(pid, signal.SIGCONT)
+        until(lambda: {node.state for node in client.status().nodes} == {"serving"})
+        cluster.pause("b")
+        cluster.pause("c")
+    with th.connect(cluster.profile(), node="a") as alone:
+        until(lambda: figures(alone.capacity()) == (None, None, None, None))
+
+
+def test_a_status_lists_only_the_pools_in_most_need():
+    waiting = [Waiting(f"h{number}", (f"t{number}",), number, 1.0) for number in range(1000)]
+    groups = [WorkerGroup(frozenset([f"idle{number}"]), frozenset(), 1, 1, 1) for number in range(1000)]
+    pools = list_pools(Live(count=1000, age=0, groups=groups), waiting)
+    assert len(pools) == POOLS and min(pool.waiting for pool in pools) == 1000 - POOLS // 2
+    assert set(needed_tags(waiting)) == {tag for pool in pools for tag in pool.tags}
