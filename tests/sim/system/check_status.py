@@ -199,12 +199,14 @@ class SealedRound:
     def _keeps_the_base(self):
         seal, tally = self.seal, self.seen.tally
         held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
-        waiting = min(len(self._vacant()), len(self._surely_spare))
+        least_owed = max(len(held - self.failing), len(held) - seal.failed)
+        # A failed seat that the seal does not call failed may be waiting again, for one of the same workers.
+        maybe_retried = least_owed - len(held - self.failing) if self.plan.spec.attempts > 1 else 0
+        waiting = min(len(self._vacant()), max(0, len(self._surely_spare) - maybe_retried))
         tally["held_seats"] += len(held)
         tally["held_seats_in_a_grace"] += len(held) * self._in_an_outage_grace()
         tally["waiting_seats"] += waiting
         tally["seals_with_unknown_seats"] += seal.unknown > 0
-        least_owed = max(len(held - self.failing), len(held) - seal.failed)
         least_quorum = share(self.plan.spec.quorum, seal.fresh + least_owed + waiting)
         return {
             "being complete": seal.status != "complete" or seal.fresh >= least_quorum,
@@ -340,7 +342,14 @@ class SealedRound:
         upsets += [at for at in seen.elections if since <= at <= self.at]
         upsets += [v for visits in seen.visits.values() for v in visits if since <= v.end <= self.at]
         seconds = {one.work.seat for one in self.assignments if one.second}
-        return {seat for seat in self.open_seats - self._surely_offered() if upsets or seat in seconds}
+        unacknowledged = {one.work.seat for one in self.assignments if self._may_be_unacknowledged(one)}
+        unsure = self.open_seats - (self._surely_offered() - unacknowledged)
+        return {seat for seat in unsure if upsets or seat in seconds}
+
+    def _may_be_unacknowledged(self, task):
+        """A fault of the coordinator's struck as it went out, and its worker has not been heard since."""
+        was_struck = _coordinators_faults(self.seen, task, task.issued_at + SETTLE_S)
+        return was_struck and not self.evidence.heard_between(task.work.worker, task.issued_at, self.at)
 
     def _no_seat_can_add(self):
         """Each seat has answered or failed, or has no attempt left and no worker that surely has it."""

@@ -184,16 +184,15 @@ def _has_a_gateway_behind(seen, at):
     # What a gateway reads after one wait may be as old as that, and it is reported through the next.
     if any(2 * trouble.wait_s > LIVE_S for trouble in seen.troubles(at - LIVE_S, at)):
         return True
-    frozen_nodes = {halt.node for halt in seen.halts if halt.part == FRONT and halt.start <= at < halt.end}
-    freezes = [
-        (halt.start, halt.end)
-        for halt in seen.halts
-        if halt.part[0] == "gateway" and not halt.killed and halt.node not in frozen_nodes
-    ]
     cuts = [(trouble.start, trouble.undone_at) for trouble in seen.trouble if trouble.cut]
-    return any(
-        start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in intervals.union(freezes)
-    ) or any(start + BEHIND_S <= end <= at <= end + CATCH_UP_S for start, end in intervals.union(cuts))
+    if _is_behind([(start, end) for start, end in intervals.union(cuts) if end <= at], at):
+        return True
+    for node in seen.nodes:
+        halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
+        is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
+        if not is_silent and _is_behind([(h.start, h.end) for h in halts if h.part[0] == "gateway"], at):
+            return True
+    return False
 
 
 def _has_a_relay_behind(seen, at):
@@ -201,12 +200,16 @@ def _has_a_relay_behind(seen, at):
     for relay in {trouble.node for trouble in seen.relay_trouble}:
         troubles = [trouble for trouble in seen.relay_trouble if trouble.node == relay]
         ran_late = any(at - LIVE_S - CATCH_UP_S <= trouble.undone_at <= at for trouble in troubles)
-        stalls = intervals.union((t.start, t.undone_at) for t in troubles if t.harm == "loss")
-        if ran_late and any(
-            start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in stalls
-        ):
+        if ran_late and _is_behind([(t.start, t.undone_at) for t in troubles if t.harm == "loss"], at):
             return True
     return False
+
+
+def _is_behind(stalls, at):
+    """Whether one of these has lasted long, and has not long ended."""
+    return any(
+        start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in intervals.union(stalls)
+    )
 
 
 def _surely_live(seen, node, since, at):
