@@ -286,7 +286,9 @@ class SealedRound:
             and one.expired_at > self.at
             and self.evidence.surely_heard(one.work.worker, self.at)
         }
-        return [worker for worker in self._matching() if worker not in seated and self._may_be_live(worker)]
+        has_version = self.plan.spec.version or self.seal.version or self.assignments
+        matching = self._matching() if has_version else self.fleet.matching(self.plan, ANY_VERSION)
+        return [worker for worker in matching if worker not in seated and self._may_be_live(worker)]
 
     def _maybe_running(self):
         return self.open_seats & {
