@@ -69,8 +69,27 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     api("PATCH", JOB, {"state": "paused"}, job=name)
     api("POST", ROUNDS, {"input": 0}, job=name)
     assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
+    assert api("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=name)["rounds"] == [3]
     described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
     assert api.answered == described
+
+
+def test_a_batch_is_answered_round_by_round_and_is_safe_to_repeat(api, crew):
+    crew.hire(lambda task, _: len(task.input), count=1, slots=64)
+    job, path = crew.job(th.Sum(), fanout=1), JOB + "/batch"
+    rounds = [{"key": f"k{n}", "input": "x" * n} for n in range(256)]
+    for _ in range(2):
+        assert api("POST", path, {"rounds": rounds}, job=job.name)["rounds"] == list(range(1, 257))
+    assert [job.seal(n + 1).value for n in range(256)] == list(range(256))
+
+    mixed = [{"key": "k1", "input": "other"}, {"key": "new", "input": {"$bytes": "AAAA"}}]
+    refused, taken = api("POST", path, {"rounds": mixed}, job=job.name)["rounds"]
+    assert (refused["error"], taken, job.seal(257).value) == ("Conflict", 257, 3)
+
+    api("POST", path, {"rounds": [{"input": 0}] * 257}, 400, job=job.name)
+    api("POST", path, {"rounds": [{"input": 0}, {"key": "no input"}]}, 400, job=job.name)
+    api("POST", path, {"rounds": [{"input": "x" * 600_000}] * 2}, 413, job=job.name)
+    assert job.info().submitted == 257
 
 
 def test_a_short_key_is_asked_again_on_request_and_a_missing_fleet_can_refuse_it(api):

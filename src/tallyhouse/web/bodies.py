@@ -12,12 +12,14 @@ import sys
 from typing import Any
 
 import msgspec
+from msgspec import UNSET
 
 from tallyhouse import limits, values
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
 from tallyhouse.model.question import hash_of_input
+from tallyhouse.web.batch_shapes import NewBatch
 from tallyhouse.web.shapes import NewRound
 
 # Checked before parsing, to bound its time and memory.
@@ -26,22 +28,23 @@ BODY_ITEMS = 600_000
 
 
 def parse(data: bytearray, shape: type) -> Any:
-    """The body as that shape, with its `input` encoded. A new round's is paired with its hash."""
+    """The body as that shape, with each `input` encoded. A new round's is paired with its hash."""
     limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
     limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
     try:
         parsed = values.parse_json(decode_text(data))
         msgspec.json.encode(parsed)  # JSON's escapes can spell text that is not Unicode
         body: Any = msgspec.convert(parsed, shape)
-        given = body.input is not msgspec.UNSET
-        value = values.from_json(body.input) if given else None
+        parts: list[Any] = body.rounds if isinstance(body, NewBatch) else [body]
+        inputs = [part.input if part.input is UNSET else values.from_json(part.input) for part in parts]
     except UnicodeEncodeError as error:
         raise Invalid(f"bad body: {values.text_fault(error)}") from None
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise Invalid(f"bad body: {error}") from None
-    body.input = encode_input(value) if given else None
-    if isinstance(body, NewRound):
-        body.input = body.input, hash_of_input(body.input)
+    for part, value in zip(parts, inputs, strict=True):
+        part.input = None if value is UNSET else encode_input(value)
+        if isinstance(part, NewRound):
+            part.input = part.input, hash_of_input(part.input)
     return body
 
 

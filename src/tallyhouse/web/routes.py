@@ -11,8 +11,9 @@ from tallyhouse.model.explain import Explanation
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.progress import Progress
-from tallyhouse.web import health, jobs, metrics, seals
+from tallyhouse.web import batches, health, jobs, metrics, seals
 from tallyhouse.web import shapes as s
+from tallyhouse.web.batch_shapes import Batch, NewBatch
 from tallyhouse.web.replies import EVENTS, JSON, Refused
 from tallyhouse.wire.api import Capacity, Live, Status
 
@@ -60,6 +61,7 @@ API = (
     Route("PATCH", JOB, "submitter", jobs.change_job, JobInfo, s.JobQuery, s.JobChange),
     Route("DELETE", JOB, "submitter", jobs.delete_job, JobInfo, s.JobQuery),
     Route("POST", JOB + "/rounds", "submitter", seals.submit, s.Submitted, s.WaitQuery, s.NewRound),
+    Route("POST", JOB + "/batch", "submitter", batches.submit_batch, Batch, s.JobQuery, NewBatch),
     Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),
     Route("GET", JOB + "/events", "reader", seals.stream_seals, str, s.StreamQuery, media=EVENTS),
     Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.KeyQuery),

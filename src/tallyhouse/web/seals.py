@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from msgspec import Raw
 from msgspec.json import encode
-from msgspec.structs import asdict
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
@@ -18,6 +17,7 @@ from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import has_judges, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
+from tallyhouse.web.batches import as_submit
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
@@ -32,8 +32,6 @@ from tallyhouse.wire.calls import (
     ReadPage,
     ReadSeals,
     Seals,
-    Submit,
-    new_request,
 )
 from tallyhouse.wire.link import decoder
 from tallyhouse.wire.pages import read_all
@@ -47,10 +45,7 @@ T = TypeVar("T")
 @on_job
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
-    options = asdict(x.body)
-    data, input_hash = options.pop("input")
-    options["version"] = options["version"] or UNDECIDED
-    call = Submit(job=job.id, input=data, input_hash=input_hash, request=new_request(), **options)
+    call = as_submit(job, x.body)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
 
     def render(page: Seals) -> bytes:
