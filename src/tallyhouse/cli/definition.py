@@ -1,8 +1,9 @@
 """A job's definition as command-line options."""
 
 import ast
+import functools
 from collections.abc import Callable
-from typing import Any, TypeVar, get_args
+from typing import Any, TypeVar, cast, get_args
 
 import click
 import msgspec
@@ -42,16 +43,46 @@ def settings_options(command: F) -> F:
     click.option("--needs", metavar="TAG", multiple=True, help="A tag that workers need. Repeatable.")(
         command
     )
+    click.option(
+        "--panel",
+        metavar="TAG=SEATS",
+        multiple=True,
+        callback=_parse_panel,
+        help="In place of --fanout: seats for the workers with a tag. Repeat it for each tag.",
+    )(command)
     for field in reversed(msgspec.structs.fields(JobSpec)):
         if field.name in _HELP:
-            default = "" if field.required or field.default is None else f" Default: {field.default}."
+            default = (
+                ""
+                if field.required or field.name == "fanout" or field.default is None
+                else f" Default: {field.default}."
+            )
             kind, *others = get_args(field.type) or [field.type]
             click.option(
                 "--" + field.name.replace("_", "-"),
                 type=click.Choice([kind, *others]) if isinstance(kind, str) else kind,
                 help=_HELP[field.name] + default,
             )(command)
-    return command
+
+    @functools.wraps(command)
+    def with_fanout(**options: Any) -> Any:
+        if options["panel"] and options["fanout"] is None:
+            options["fanout"] = sum(options["panel"].values())
+        return command(**options)
+
+    return cast(F, with_fanout)
+
+
+def _parse_panel(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, int] | None:
+    panel: dict[str, int] = {}
+    for pair in pairs:
+        tag, _equals, seats = pair.rpartition("=")
+        if not tag or not seats.isdecimal():
+            raise click.BadParameter(f"{pair!r} is not a tag and its seats, such as model-a=2")
+        if tag in panel:
+            raise click.BadParameter(f"tag {tag!r} is given twice")
+        panel[tag] = int(seats)
+    return panel or None
 
 
 def given(options: dict[str, Any]) -> dict[str, Any]:

@@ -16,6 +16,7 @@ class Settings(TypedDict, total=False):
     """What can be changed on a running job. JobSpec has the defaults."""
 
     fanout: int
+    panel: Mapping[str, int] | None
     deadline: float
     version: str | None
     needs: Sequence[str]
@@ -42,6 +43,7 @@ class Definition(Settings, total=False):
 
 def make_spec(definition: Mapping[str, Any]) -> JobSpec:
     missing = [field.name for field in msgspec.structs.fields(JobSpec) if field.required]
+    missing += [] if definition.get("panel") is not None else ["fanout"]
     if missing := [name for name in missing if name not in definition]:
         raise Invalid(f"the job's definition lacks {', '.join(missing)}; to attach, give only its name")
     try:

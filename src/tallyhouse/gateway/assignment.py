@@ -31,6 +31,7 @@ EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
 NO_SEAT = -1  # in the hold of a worker that answered through another gateway
 SEAT_BITS = 16
+ALL_SEATS = -1  # as a bitmap
 
 
 class Holds(NamedTuple):
@@ -77,6 +78,9 @@ class Assignment:
     changed: "dict[int, Assignment]"  # its shard's rounds that are due a report
     terms: Terms | None = None
     need: Need | None = None  # from its terms, which are dropped at its seal
+    # Likewise: its seats under the need that each has, and by tag if it has a panel.
+    parts: tuple[tuple[Need, Bitmap], ...] = ()
+    panel: dict[str, Need] | None = None
     zero: float = 0.0  # when the shard's clock began, on ours
     forget_at: float = 0.0  # unless it is known to be open
     due: float = math.inf  # on our clock
@@ -87,6 +91,7 @@ class Assignment:
     rank: Rank | None = None  # while the dispatcher has it
     is_queued: bool = False  # some seats found no free worker
     waiting: Bitmap = 0
+    added: Bitmap = 0  # to those, by the last FillSeats
     withdrawn: Bitmap = 0
     zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
     blamed: dict[int, int] = field(default_factory=dict)  # for `Benching.strike_failures`
@@ -104,10 +109,18 @@ class Assignment:
         self.due = due
         self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
 
+    def take_terms(self, terms: Terms) -> None:
+        self.need = terms.need
+        if terms.panel is None:
+            self.parts = ((terms.need, ALL_SEATS),)
+        else:
+            self.panel = {tag: terms.need.of(tag) for tag, _ in terms.panel}
+            self.parts = tuple((self.panel[tag], unpack(seats)) for tag, seats in terms.panel)
+
     def fill(self, order: FillSeats) -> None:
         self.fills += 1
         added, withdrawn = unpack(order.add), unpack(order.withdraw) & self.waiting
-        self.waiting = self.waiting & ~withdrawn | added
+        self.waiting, self.added = self.waiting & ~withdrawn | added, added
         self.withdrawn = (self.withdrawn | withdrawn) & ~added
         for attempt, seats in order.attempts:
             self._later_attempts[attempt] = self._later_attempts.get(attempt, 0) | unpack(seats)
@@ -189,7 +202,17 @@ class Assignment:
                 Absence(since - zero, is_excused, pack(seats))
                 for (since, is_excused), seats in (*absences.items(), *self._absences.items())
             ],
+            seated_by_tag=self._seated_by_tag(self.panel, roster, leases, able) if self.panel else None,
         )
+
+    def _seated_by_tag(
+        self, panel: dict[str, Need], roster: Roster, leases: Leases, able: Column
+    ) -> dict[str, int]:
+        """A worker with several of the tags counts under each, whichever seat it has had."""
+        return {
+            tag: _holds.count_able(self.holds.leases, self.loose, leases.live, able & roster.matches(need))
+            for tag, need in panel.items()
+        }
 
     def _read_leases(self, rows: list[int], roster: Roster, leases: Leases, now: float) -> Absences:
         """For the few holds that `_holds.sort_out` leaves. Returns the seats of workers that are missed."""

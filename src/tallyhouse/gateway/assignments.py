@@ -64,7 +64,8 @@ class SeatAssignments:
         round_.terms, round_.zero = order.terms or round_.terms, zero
         round_.fill(order)
         if terms := order.terms:
-            round_.need, round_.may_close_at = terms.need, zero + terms.hold
+            round_.take_terms(terms)
+            round_.may_close_at = zero + terms.hold
             self._roster.benching.note_job(job_of(order.key), terms.need, zero + terms.expires)
             round_.note_deadline(zero + terms.start, zero + terms.due)
         return round_

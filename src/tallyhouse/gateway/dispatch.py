@@ -8,7 +8,7 @@ at only when another worker comes free, and waiting costs nothing.
 
 import bisect
 import math
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 
 import numpy as np
 from msgspec.msgpack import encode
@@ -22,6 +22,7 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import HURRY_S, Terms, job_of
 from tallyhouse.wire.worker import Offer
@@ -60,6 +61,8 @@ class Dispatch:
 
     def add(self, round_: Assignment) -> None:
         """Call it whenever the leader has changed a round's waiting seats."""
+        if round_.panel and round_.rank is not None and round_.added:
+            self._add_to_panel(round_)
         if round_.rank is not None or not round_.waiting:
             round_.note_change()
             return
@@ -106,6 +109,13 @@ class Dispatch:
     def _is_spent(self) -> bool:
         return self._frames >= FRAMES or self._bytes >= SENT_BYTES
 
+    def _add_to_panel(self, round_: Assignment) -> None:
+        """Each tag's seats are dealt apart. Workers that could not take the others may take these."""
+        terms = _terms(round_)
+        self._shares.rank(job_of(round_.key), terms.priority, terms.weight, round_.added.bit_count())
+        if round_.is_queued:
+            self._tried[:] = False
+
     def _serve_queue(self, now: float) -> None:
         roster = self._roster
         freed = self._available & ~self._tried[: roster.top]
@@ -117,12 +127,14 @@ class Dispatch:
             served += 1
             if not _keeps_waiting(round_, now):
                 continue
-            need = _terms(round_).need
-            if need not in unmet and roster.unbenched(freed & roster.matches(need), need).any():
-                self._offer([round_], now)
-                freed &= self._available
-            else:
-                unmet.add(need)
+            for need, seats in round_.parts:
+                if not round_.waiting & seats or need in unmet:
+                    continue
+                if roster.unbenched(freed & roster.matches(need), need).any():
+                    self._offer([round_], need, seats, now)
+                    freed &= self._available
+                else:
+                    unmet.add(need)
             if _keeps_waiting(round_, now):
                 still_waiting.append(round_)
             if not freed.any():
@@ -135,30 +147,33 @@ class Dispatch:
             if self._is_spent or (len(stack) < STACK and _due(stack) > now):
                 self._arrived += stack
                 continue
-            self._offer(stack, now)
+            for need, seats in stack[0].parts:
+                self._offer(stack, need, seats, now)
             for round_ in stack:
                 round_.note_change()
                 if _keeps_waiting(round_, now):
                     round_.is_queued = True
                     bisect.insort(self._queue, round_, key=_rank)
 
-    def _offer(self, stack: list[Assignment], now: float) -> None:
-        roster, need = self._roster, _terms(stack[0]).need.untimed
+    def _offer(self, stack: list[Assignment], need: Need, seats: Bitmap, now: float) -> None:
+        """Those of these seats that wait in each round, which all have this need."""
+        roster, need = self._roster, need.untimed
         turns = roster.next_in_ring(need, self._available)
         given, furthest = [], -1
         for index, round_ in enumerate(stack):
-            places = self._pick(round_, turns)
+            waiting = round_.waiting & seats
+            places = self._pick(round_, waiting.bit_count(), turns)
             if len(places):
                 furthest = max(furthest, int(places[-1]))
-                given.append(self._seat(round_, turns[places], index, now))
+                given.append(self._seat(round_, waiting, turns[places], index, now))
         if given:
             roster.pass_turn(need, turns[furthest])
             self._write(stack, np.frombuffer(bytearray().join(given), GIVEN), now)
 
-    def _pick(self, round_: Assignment, turns: Column) -> Column:
+    def _pick(self, round_: Assignment, seats: int, turns: Column) -> Column:
         """The places in `turns` of the first workers that are free, and have had no seat in this round."""
         affordable = max(1, (SENT_BYTES - self._bytes) // max(1, len(_terms(round_).input)) + 1)
-        wanted = min(round_.waiting.bit_count(), affordable)
+        wanted = min(seats, affordable)
         available = self._roster.unbenched(self._available, _terms(round_).need)
         for some in turns[: wanted + 16], turns:
             fit = available[some]
@@ -169,10 +184,12 @@ class Dispatch:
                 break
         return places
 
-    def _seat(self, round_: Assignment, connections: Column, index: int, now: float) -> memoryview:
-        """Give each of these workers one of the round's waiting seats. Returns their GIVEN rows."""
+    def _seat(
+        self, round_: Assignment, waiting: Bitmap, connections: Column, index: int, now: float
+    ) -> memoryview:
+        """Give each of these workers one of these seats. Returns their GIVEN rows."""
         roster, terms = self._roster, _terms(round_)
-        seats = bitmaps.numbers(round_.waiting)[: len(connections)]
+        seats = bitmaps.numbers(waiting)[: len(connections)]
         roster.give(connections, terms.need, round_.zero + terms.due, now)
         holds = Holds(
             workers=roster.worker[connections].view("i8"),
@@ -243,13 +260,14 @@ def _due_ms(round_: Assignment, now: float) -> int:
 def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:
     """Rounds of one need whose tasks may share a frame, the most deserving first."""
     stacks: list[list[Assignment]] = []
-    filling: dict[Need, list[Assignment]] = {}
+    filling: dict[Hashable, list[Assignment]] = {}
     for round_ in sorted(rounds, key=_rank):
         terms = _terms(round_)
-        stack = filling.get(terms.need.untimed, [])
+        kind = round_.parts if terms.panel else terms.need.untimed
+        stack = filling.get(kind, [])
         input_bytes = len(terms.input) + sum(len(_terms(other).input) for other in stack)
         if not stack or len(stack) == STACK or input_bytes > STACK_BYTES:
-            stack = filling[terms.need.untimed] = []
+            stack = filling[kind] = []
             stacks.append(stack)
         stack.append(round_)
     return stacks

@@ -9,13 +9,15 @@ from tallyhouse import limits
 from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.gateway.roster import Roster, meets
 from tallyhouse.model.job import ANY_VERSION, Need
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import ROOM_DEPTHS, Supply
 
 DEEPEST = ROOM_DEPTHS[-1]
 # A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
 _SEATS_BY_FREE_SLOTS = np.minimum.outer(np.arange(DEEPEST + 1), ROOM_DEPTHS)
 
-Supplies = dict[Need, dict[Need, Supply]]  # for each need: its own, and that of each version that it allows
+# For each need: its own supply, and that of each version and each panel's tag that it allows.
+Supplies = dict[Need, dict[Need, Supply]]
 
 
 def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: float) -> Supplies:
@@ -32,7 +34,7 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
         return replace(count_within(need), by_deadline=by_deadline)
 
     def count_within(need: Need) -> Supply:
-        matches = roster.matches(need)
+        matches = _matches(roster, need)
         matching_able, matching_live = roster.unbenched(matches & able, need), matches & live
         workers_by_room = np.bincount(room[matching_able], minlength=DEEPEST + 1)
         absent = {
@@ -49,16 +51,28 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
             excused=int(np.count_nonzero(matches & roster.unsure[top])) + absent[Cause.EXCUSED],
         )
 
-    supplies: Supplies = {}
-    for need in needs:
+    def count_by_version(need: Need) -> dict[Need, Supply]:
         whole = count(need)
-        supplies[need] = {need: whole}
+        supply = {need: whole}
         versions = _versions(roster, leases, need.handler) if need.version == ANY_VERSION else []
         for version in versions:
             is_whole = len(versions) == 1 and not roster.benching.needs_review
-            supplies[need][need.at(version)] = whole if is_whole else count(need.at(version))
+            supply[need.at(version)] = whole if is_whole else count(need.at(version))
+        return supply
+
+    supplies = {need: count_by_version(need) for need in needs}
+    for need, supply in supplies.items():
+        for tag in need.panel:
+            supply |= count_by_version(need.of(tag))
     roster.forget_needs_but({need for by_version in supplies.values() for need in by_version})
     return supplies
+
+
+def _matches(roster: Roster, need: Need) -> Column:
+    if not need.panel:
+        return roster.matches(need)
+    with_any_tag: Column = np.logical_or.reduce([roster.matches(need.of(tag)) for tag in need.panel])
+    return with_any_tag
 
 
 def _versions(roster: Roster, leases: Leases, handler: str) -> list[str | None]:

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import SIZE_REFUSALS
+from tallyhouse.model.panel_causes import short_tag_causes
 from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status
 from tallyhouse.text import columns, counted, printable, utc
 
@@ -100,7 +101,8 @@ def explain(seal: SealRecord, spec: JobSpec) -> Explanation:
 def causes(seal: SealRecord, spec: JobSpec) -> list[str]:
     """The likeliest cause first: the input if it is suspect, and then the largest group of seats."""
     groups = sorted([*_owed(seal), *_out_of_the_base(seal, spec)], key=lambda group: -group[0])
-    return [*_suspect_input(seal), *(f"{counted(seats, 'seat')} {text}" for seats, text in groups if seats)]
+    by_label = [f"{counted(seats, 'seat')} {text}" for seats, text in groups if seats]
+    return [*short_tag_causes(seal), *_suspect_input(seal), *by_label]
 
 
 def _running(seal: SealRecord) -> int:

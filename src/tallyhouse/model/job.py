@@ -6,7 +6,7 @@ from functools import lru_cache
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Aggregate
@@ -24,17 +24,22 @@ class Need(Struct, frozen=True, array_like=True):
     version: str | None
     tags: tuple[str, ...]
     deadline: float = math.inf  # it must not be benched for missing one this long, or longer
+    panel: tuple[str, ...] = ()  # it must have one of these tags too. Each seat is for one: see `of`.
 
     @property
     def untimed(self) -> "Need":
         """Needs that differ only in their deadlines are met by the same workers, and share their slots."""
-        return Need(self.handler, self.version, self.tags)
+        return Need(self.handler, self.version, self.tags, math.inf, self.panel)
 
     def at(self, version: str | None) -> "Need":
-        return Need(self.handler, version, self.tags, self.deadline)
+        return Need(self.handler, version, self.tags, self.deadline, self.panel)
 
     def within(self, deadline: float) -> "Need":
-        return Need(self.handler, self.version, self.tags, deadline)
+        return Need(self.handler, self.version, self.tags, deadline, self.panel)
+
+    def of(self, tag: str) -> "Need":
+        """For the seats of one of its panel's tags."""
+        return Need(self.handler, self.version, tuple(sorted({*self.tags, tag})), self.deadline)
 
 
 class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -42,7 +47,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     handler: str
     aggregate: Aggregate
-    fanout: int
+    fanout: int = 0  # with a panel, it is filled in as the sum of that
     deadline: float
     version: str | None = None  # with None, each round uses workers of one version; ANY_VERSION mixes them
     needs: tuple[str, ...] = ()
@@ -60,8 +65,11 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     priority: int = 0  # a higher one gets free slots first
     weight: float = 1.0  # jobs of one priority share busy workers in this proportion
     attempts: int = 3  # the most workers that one seat is offered to
+    panel: dict[str, int] | None = None  # seats for the workers with each tag, in the order of the tags
 
     def __post_init__(self) -> None:
+        if self.panel is not None:
+            self._take_panel(self.panel)
         check_name("handler", self.handler)
         limits.check_size("needs", len(self.needs), limits.TAGS, "tags")
         for tag in self.needs:
@@ -75,20 +83,46 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         if self.every is not None and self.deadline > self.every * limits.OPEN_ROUNDS:
             raise Invalid(f"deadline may be at most {limits.OPEN_ROUNDS} times every")
 
+    def _take_panel(self, panel: dict[str, int]) -> None:
+        if not panel:
+            raise Invalid("a panel needs at least one tag")
+        limits.check_size("the panel with the needs", len(panel) + len(self.needs), limits.TAGS, "tags")
+        for tag, seats in panel.items():
+            check_name("a panel's tag", tag)
+            if seats < 1:
+                raise Invalid(f"the panel must have at least 1 seat for {tag!r}, not {seats!r}")
+        total = sum(panel.values())
+        if self.fanout not in (0, total):
+            raise Invalid(f"the panel has {total:,} seats and fanout is {self.fanout:,}; give only the panel")
+        force_setattr(self, "fanout", total)
+        force_setattr(self, "panel", dict(sorted(panel.items())))
+
+    @property
+    def by_tag(self) -> "dict[str, JobSpec]":
+        """Each of its panel's tags, as a job with only that tag's seats and workers."""
+        return {
+            tag: replace(self, fanout=seats, needs=(*self.needs, tag), panel=None)
+            for tag, seats in (self.panel or {}).items()
+        }
+
     @property
     def need(self) -> Need:
         """What the workers of any of its rounds have. A round's own need may name a version."""
-        return Need(self.handler, self.version or ANY_VERSION, tuple(sorted(set(self.needs))), self.deadline)
+        tags, panel = tuple(sorted(set(self.needs))), tuple(self.panel or ())
+        return Need(self.handler, self.version or ANY_VERSION, tags, self.deadline, panel)
 
     @property
     def worker_needs(self) -> str:
         """What a worker must have, in words."""
         version = "" if self.version in (None, ANY_VERSION) else f" at version {self.version!r}"
         tags = f" and tags {', '.join(map(repr, self.needs))}" if self.needs else ""
-        return f"handler {self.handler!r}{version}{tags}"
+        floors = ", ".join(f"{part.floor_count:,} tagged {tag!r}" for tag, part in self.by_tag.items())
+        return f"handler {self.handler!r}{version}{tags}" + (f" ({floors})" if floors else "")
 
     @property
     def floor_count(self) -> int:
+        if self.panel:
+            return sum(share_of(self.floor, seats) for seats in self.panel.values())
         return share_of(self.floor, self.fanout)
 
     def quorum_count(self, base: int) -> int:

@@ -20,6 +20,19 @@ SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial nu
 _APART = b"\xc1"  # the one byte that no MessagePack starts with
 
 
+class TagSeats(Struct, frozen=True, kw_only=True):
+    """What became of the seats of one of a panel's tags. The fields mean what a seal's do."""
+
+    seats: int
+    floor: int
+    fresh: int
+    owed: int
+    silent: int
+    failed: int
+    unoffered: int
+    eligible: int  # when it sealed
+
+
 class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     cluster: str  # the id of the cluster that sealed it, which a restored cluster does not share
     job: str
@@ -30,7 +43,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     status: Status
     closed_by: ClosedBy  # "exhausted": every seat had answered or failed for good
     fanout: int
-    floor: int
+    floor: int  # if a panel's tag fell short, the fresh results and those that its tags lacked
     quorum: int
     fresh: int  # fresh + owed + silent + failed + unoffered == fanout
     owed: int
@@ -59,6 +72,12 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     sealed_at: float | None = None  # Unix time on the leader's machine, for people only
     # A seal of format 2 ends here.
     needs: tuple[str, ...] | None = None  # the tags that its workers had to have, sorted
+    panel: dict[str, TagSeats] | None = None
+
+    @property
+    def short_tags(self) -> list[str]:
+        """Those of its panel that are under their floors."""
+        return [tag for tag, seats in (self.panel or {}).items() if seats.fresh < seats.floor]
 
     @property
     def is_of_format_1(self) -> bool:
@@ -93,8 +112,10 @@ def digest_of(seal: SealRecord) -> bytes:
     fields = msgspec.structs.astuple(seal)
     before, after = fields[:_DIGEST_AT], fields[_DIGEST_AT + 1 :]
     stored = before + after
-    if seal.needs is None:
-        stored = before if after == _FORMAT_1_DEFAULTS else stored[:_NEEDS_AT]
+    if after == _FORMAT_1_DEFAULTS:
+        stored = before
+    elif seal.panel is None:
+        stored = stored[: _NEEDS_AT if seal.needs is None else _NEEDS_AT + 1]
     return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
 
 

@@ -90,6 +90,7 @@ class Terms(Struct, array_like=True, gc=False):
     lull: float = math.inf  # from then results may be held again, unless the round is hurried
     priority: int = 0
     weight: float = 1.0
+    panel: list[tuple[str, bytes]] | None = None  # each tag's seats, in the order in which to fill them
 
 
 class FillSeats(Struct, array_like=True, gc=False):
@@ -169,6 +170,7 @@ class RoundSeats(Struct, array_like=True, gc=False):
     zones: dict[str, bytes] = {}  # the seats of each zone's workers
     progress: list[Progress] = []
     absences: list[Absence] = []
+    seated_by_tag: dict[str, int] | None = None  # `seated`, once it knows that the round has a panel
 
 
 class Supply(Struct, array_like=True, frozen=True, gc=False):

@@ -9,6 +9,8 @@ a round as soon as one of these holds:
   keeps slots from idling between tasks, and is where jobs of different shards get their shares.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
 
+A job with a panel starts when one of them holds for each of its tags.
+
 A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
 for it, but only for SAVE_S. Jobs that pass count among the others, so they cannot keep it waiting for ever.
 """
@@ -16,7 +18,7 @@ for it, but only for SAVE_S. Jobs that pass count among the others, so they cann
 import heapq
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -50,14 +52,12 @@ class Demand:
 
 
 @dataclass(slots=True)
-class _Line:
-    jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
-    shares: FairShares = field(default_factory=FairShares)
+class _Flow:
+    """How the slots of one need are being taken."""
+
     given: float = math.inf  # the last reading of Supply.given, which falls when workers leave
     taken: float = 0.0  # the sum of its rises
     turn_at: float = math.inf  # of `taken`, at which the head has waited its turn
-    saves_until: float = math.inf  # free slots, for the head
-    pass_at: float = 0.0  # when next to look for jobs that can pass it
     sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
     turnover: float = 0.0  # slots a second
 
@@ -67,9 +67,20 @@ class _Line:
         if clock - then >= TURNOVER_S:
             self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
 
+
+@dataclass(slots=True)
+class _Line:
+    jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
+    shares: FairShares = field(default_factory=FairShares)
+    flows: dict[str, _Flow] = field(default_factory=lambda: defaultdict(_Flow))  # by the tags of `_parts`
+    saves_until: float = math.inf  # free slots, for the head
+    pass_at: float = 0.0  # when next to look for jobs that can pass it
+
     def pop_head(self) -> None:
         heapq.heappop(self.jobs)
-        self.turn_at = self.saves_until = math.inf
+        self.saves_until = math.inf
+        for flow in self.flows.values():
+            flow.turn_at = math.inf
 
 
 class Admission:
@@ -118,7 +129,8 @@ class Admission:
         opens: list[Open] = []
         for need in list(self._lines):
             line = self._lines.pop(need)
-            line.measure(self._fleet.total(need), clock)
+            for tag, part in _parts(need):
+                line.flows[tag].measure(self._fleet.total(part), clock)
             opens += self._serve_in_order(line, clock)
             if len(line.jobs) > 1 and clock >= line.pass_at:
                 opens += self._serve_past_head(line, clock)
@@ -202,34 +214,46 @@ class Admission:
 
     def _open(self, job: Job, choices: list[Need], line: _Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
-        if self._opened >= ENTRY_OPENS or self._must_wait(job.spec, clock):
+        specs = job.spec.by_tag if job.spec.panel else {"": job.spec}
+        if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
             return None
         if self._overload.holds_back(job.spec):
             return None
         for need in choices:
-            supply, demand = self._fleet.total(need), self._demand.setdefault(need.untimed, Demand())
-            seats = min(job.spec.fanout, supply.able)
-            if _may_open(job, seats, supply, demand, line):
-                demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
+            wants, may_open = [], True
+            for tag, part in _parts(need):
+                supply, demand = self._fleet.total(part), self._demand.setdefault(part.untimed, Demand())
+                wants.append((demand, min(specs[tag].fanout, supply.able)))
+                may_open &= _may_open(job, specs[tag], supply, demand, line.flows[tag] if line else None)
+            if may_open:
+                for demand, seats in wants:
+                    demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
                 self._opened += 1
-                self._overload.started(job.spec, supply.live)
-                return Open(job.id, clock, supply.live, need.version)
+                live = self._fleet.total(need).live
+                self._overload.started(job.spec, live)
+                return Open(job.id, clock, live, need.version)
         return None
 
 
-def _may_open(job: Job, seats: int, supply: Supply, demand: Demand, line: _Line | None) -> bool:
-    spec = job.spec
+def _parts(need: Need) -> list[tuple[str, Need]]:
+    """The needs of a round's seats, each under its tag in the panel, or under "" if there is none."""
+    return [(tag, need.of(tag)) for tag in need.panel] or [("", need)]
+
+
+def _may_open(job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: _Flow | None) -> bool:
+    """`spec` is the job's, or that of one tag in its panel."""
+    seats = min(spec.fanout, supply.able)
     needed = min(seats, spec.quorum_count(seats))
     lacking = demand.untried + needed - float(np.interp(demand.rounds + 1, ROOM_DEPTHS, supply.room))
     if lacking <= 0 or not seats:
         return True
-    if line is None:
+    if flow is None:
         return False
-    queue_limit = max(seats, min(supply.able, line.turnover * QUEUE_S))
+    queue_limit = max(seats, min(supply.able, flow.turnover * QUEUE_S))
     if _has_spare_time(job) and demand.blocked + lacking <= queue_limit:
         return True
-    line.turn_at = min(line.turn_at, line.taken + demand.blocked + demand.untried + needed)
-    return line.taken >= line.turn_at
+    flow.turn_at = min(flow.turn_at, flow.taken + demand.blocked + demand.untried + needed)
+    return flow.taken >= flow.turn_at
 
 
 def _share_workers(need: Need, other: Need) -> bool:

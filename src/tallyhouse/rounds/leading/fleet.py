@@ -2,7 +2,8 @@
 
 import random
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from operator import attrgetter
 
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY
@@ -12,6 +13,8 @@ from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import Supply, round_key
+
+_LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
 
 class Fleet:
@@ -47,7 +50,7 @@ class Fleet:
 
     def live_by_version(self, spec: JobSpec) -> dict[str | None, int]:
         """Of the versions that such a job could use."""
-        return {need.version: self.total(need).live for need in self._needs_of(spec)}
+        return {need.version: self._usable(spec, need, _LIVE) for need in self._needs_of(spec)}
 
     def served(self, job: Job) -> list[str | None]:
         """The versions that have its floor of live workers, or else those that have any."""
@@ -108,7 +111,7 @@ class Fleet:
 
     def sound(self, job: Job, spec: JobSpec) -> list[Need]:
         """The versions with enough workers, of those that reach the floor and are not failing the job."""
-        able = {need: self.total(need).able for need in self._needs_of(spec)}
+        able = {need: self._usable(spec, need, _ABLE) for need in self._needs_of(spec)}
         viable = [need for need in able if able[need] >= spec.floor_count] or list(able)
         working = self.setbacks.least_failing(job.id, viable, self._machine.clock)
         enough = min(spec.fanout, max((able[need] for need in working), default=0))
@@ -133,6 +136,16 @@ class Fleet:
                 fitting.append(opening)
                 places[job.id] += 1
         return fitting
+
+    def _usable(self, spec: JobSpec, need: Need, count: Callable[[Supply], int]) -> int:
+        """Workers. For a panel, it is under the job's floor if any tag's workers are under theirs."""
+        workers = count(self.total(need))
+        if not spec.panel:
+            return workers
+        tags = [(count(self.total(need.of(tag))), part) for tag, part in spec.by_tag.items()]
+        if any(theirs < part.floor_count for theirs, part in tags):
+            return min(workers, sum(min(theirs, part.floor_count) for theirs, part in tags))
+        return min(workers, sum(min(theirs, part.fanout) for theirs, part in tags))
 
     def _needs_of(self, spec: JobSpec) -> list[Need]:
         if spec.version is not None:

@@ -19,7 +19,7 @@ from tallyhouse.rounds.leading.gateways import Session, deal, deal_by_node, pref
 from tallyhouse.rounds.leading.homes import home
 from tallyhouse.rounds.leading.hurry import hold_s, lull_at
 from tallyhouse.rounds.leading.labels import Labels, forfeited, label
-from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
 from tallyhouse.rounds.leading.seat_table import Share
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -55,14 +55,14 @@ class Offers:
         surroundings: Surroundings,
         rng: random.Random,
     ) -> None:
-        self._machine, self._sessions, self._fleet = machine, sessions, fleet
+        self._machine, self.sessions, self._fleet = machine, sessions, fleet
         self._surroundings, self._rng = surroundings, rng
         self._withdrawn: dict[Need, int] = {}  # seats lately, by need
         self._withdrawn_since = -math.inf
 
-    def labels(self, open_round: OpenRound, doubtful: int = 0) -> Labels:
+    def labels(self, open_round: Seating, doubtful: int = 0) -> Labels:
         """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
-        evidence = open_round.seats.evidence(self._sessions.outlook)
+        evidence = open_round.seats.evidence(self.sessions.outlook)
         if evidence.queued or evidence.seats & ~(evidence.taken | evidence.running | evidence.fresh):
             candidates, absentees = self._unseated(open_round)
             doubtful += sum(share.strangers for share in open_round.seats.shares.values())
@@ -73,15 +73,21 @@ class Offers:
     def forfeited(self, open_round: OpenRound, labels: Labels) -> Bitmap:
         if not labels.unknown & open_round.seats.attempts.spent:
             return 0
-        return forfeited(open_round.seats.evidence(self._sessions.outlook), labels)
+        return forfeited(open_round.seats.evidence(self.sessions.outlook), labels)
 
-    def expects_workers(self, open_round: OpenRound) -> bool:
-        """Whether some that could take one of its seats may be reconnecting."""
-        return self._unseated(open_round).absentees > 0
+    def sure_labels(self, open_round: Seating, counted_twice: int) -> Labels:
+        """A seat is dealt in hope of a worker, but sealed as waiting only for a sure one."""
+        lagging = (each for each in self.sessions if each.number in self.sessions.outlook.lagging)
+        doubtful = counted_twice + sum(self._candidates(open_round, each) for each in lagging)
+        return self.labels(open_round, doubtful)
 
-    def lagging_candidates(self, open_round: OpenRound) -> int:
-        lagging = self._sessions.outlook.lagging
-        return sum(self._candidates(open_round, each) for each in self._sessions if each.number in lagging)
+    def lacks_floor_until_workers_return(self, open_round: Seating, labels: Labels, unmet: Bitmap) -> bool:
+        """Whether it is short, and `unmet`, its second tries with no worker, may yet find some."""
+        is_short = labels.fresh.bit_count() < open_round.round.spec.floor_count
+        return bool(is_short and unmet and self._unseated(open_round).absentees)
+
+    def spare_workers(self, open_round: Seating) -> int:
+        return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
 
     def decide_version(self, open_round: OpenRound) -> None:
         """For a round that opened when no worker was live. Dealing its seats logs the choice."""
@@ -90,7 +96,7 @@ class Offers:
         if self._fleet.total(need).able:
             open_round.need = need
 
-    def second_tries(self, open_round: OpenRound, labels: Labels, clock: float) -> Bitmap:
+    def second_tries(self, open_round: Seating, labels: Labels, clock: float) -> Bitmap:
         """The failed and silent seats that should go to other workers, if there are any."""
         round_, seats = open_round.round, open_round.seats
         spec, failed = round_.spec, labels.failed.bit_count()
@@ -108,17 +114,20 @@ class Offers:
         wanted = max(past_slack, for_floor) if lost else for_floor
         return tries | bitmaps.lowest(labels.silent & may_retry, wanted - tries.bit_count())
 
-    def with_workers(self, open_round: OpenRound, labels: Labels, seats: Bitmap) -> Bitmap:
+    def with_workers(self, open_round: Seating, labels: Labels, seats: Bitmap) -> Bitmap:
         """As many of these seats as there are workers for, once the waiting seats have theirs."""
         return bitmaps.lowest(seats, self._unseated(open_round).candidates - labels.waiting.bit_count())
 
     def deal(self, open_round: OpenRound, seats: Bitmap) -> Orders:
+        return self.deal_on_terms(open_round, seats, self.terms(open_round))
+
+    def deal_on_terms(self, open_round: Seating, seats: Bitmap, all_terms: Terms) -> Orders:
         """Deals as many as gateways can take now."""
         need, table, size = open_round.need, open_round.seats, len(open_round.round.asked.input)
         wanted = seats.bit_count()
         sessions = [
             session
-            for session in self._sessions
+            for session in self.sessions
             if table.shares.get(session.number, _NO_SHARE).has_terms or session.can_take_input(size)
         ]
         place, node = self._surroundings.place, self._surroundings.node
@@ -130,7 +139,7 @@ class Offers:
                 self._spare(open_round, each) - count for each, count in zip(sessions, counts, strict=True)
             ]
             counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
-        orders, all_terms = [], self._terms(open_round)
+        orders = []
         for session, count in zip(sessions, counts, strict=True):
             if part := bitmaps.lowest(seats, count):
                 seats &= ~part
@@ -145,15 +154,15 @@ class Offers:
                 orders.append((session, order))
         return orders
 
-    def withdraw(self, open_round: OpenRound, clock: float) -> None:
+    def withdraw(self, open_round: Seating, clock: float) -> None:
         """Ask for the return of waiting seats that another gateway could fill sooner."""
         need, table = open_round.need, open_round.seats
         if clock - self._withdrawn_since > WITHDRAW_S:
             self._withdrawn, self._withdrawn_since = {}, clock
-        spare = sum(self._spare(open_round, session) for session in self._sessions)
-        idle = sum(self._idle(open_round, session) for session in self._sessions)
+        spare = sum(self._spare(open_round, session) for session in self.sessions)
+        idle = sum(self._idle(open_round, session) for session in self.sessions)
         idle -= self._withdrawn.get(need, 0)
-        for session in self._sessions:
+        for session in self.sessions:
             share = table.shares.get(session.number, _NO_SHARE)
             if not share.waiting or share.withdrawing:
                 continue
@@ -167,40 +176,40 @@ class Offers:
                     FillSeats(open_round.round.key, withdraw=bitmaps.pack(seats))
                 )
 
-    def _unseated(self, open_round: OpenRound) -> Workers:
+    def _unseated(self, open_round: Seating) -> Workers:
         spec, need = open_round.round.spec, open_round.need
-        candidates = sum(self._candidates(open_round, session) for session in self._sessions)
-        if self._sessions.outlook.expects_workers(spec.deadline):
+        candidates = sum(self._candidates(open_round, session) for session in self.sessions)
+        if self.sessions.outlook.expects_workers(spec.deadline):
             return Workers(candidates, spec.fanout)
         need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
-        unsure = self._fleet.total(need).unsure + self._sessions.excused(need, grace_s(spec.deadline))
-        seated = open_round.seats.awaited(self._sessions.outlook).bit_count() if unsure else 0
+        unsure = self._fleet.total(need).unsure + self.sessions.excused(need, grace_s(spec.deadline))
+        seated = open_round.seats.awaited(self.sessions.outlook).bit_count() if unsure else 0
         return Workers(candidates, max(0, unsure - seated))
 
-    def _candidates(self, open_round: OpenRound, session: Session) -> int:
+    def _candidates(self, open_round: Seating, session: Session) -> int:
         share = open_round.seats.shares.get(session.number, _NO_SHARE)
         return max(0, session.offers(open_round.need).able - share.seated)
 
-    def _spare(self, open_round: OpenRound, session: Session) -> int:
+    def _spare(self, open_round: Seating, session: Session) -> int:
         """Its candidates beyond those that the seats waiting there need."""
         share = open_round.seats.shares.get(session.number, _NO_SHARE)
         return max(0, self._candidates(open_round, session) - share.queued.bit_count())
 
-    def _idle(self, open_round: OpenRound, session: Session) -> int:
+    def _idle(self, open_round: Seating, session: Session) -> int:
         """Where a round's seats have just had to wait, the idle workers may already have one."""
         share = open_round.seats.shares.get(session.number, _NO_SHARE)
         if share.waiting:
             return 0
         idle = session.idle_workers(open_round.need)
-        if share.withdrawn and self._sessions.judged_at < share.withdrawn_at + PASS_OVER_S:
+        if share.withdrawn and self.sessions.judged_at < share.withdrawn_at + PASS_OVER_S:
             idle = max(0, idle - share.seated)
         return idle if share is _NO_SHARE else min(self._spare(open_round, session), idle)
 
-    def _awaits_window(self, open_round: OpenRound, able: list[Session]) -> bool:
+    def _awaits_window(self, open_round: Seating, able: list[Session]) -> bool:
         """Whether a gateway with idle workers will be able to take the input in a moment."""
-        return any(session not in able and self._idle(open_round, session) for session in self._sessions)
+        return any(session not in able and self._idle(open_round, session) for session in self.sessions)
 
-    def _terms(self, open_round: OpenRound) -> Terms:
+    def terms(self, open_round: OpenRound) -> Terms:
         round_ = open_round.round
         spec, job = round_.spec, self._machine.jobs[job_of(round_.key)]
         return Terms(
@@ -218,7 +227,7 @@ class Offers:
         )
 
 
-def losses_to_spare(open_round: OpenRound, labels: Labels) -> int:
+def losses_to_spare(open_round: Seating, labels: Labels) -> int:
     """How many more seats may be lost, besides the unknown ones, before `second_tries` could want any."""
     round_ = open_round.round
     lost = labels.failed | labels.silent | labels.unknown

@@ -13,6 +13,7 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.looks import Looks
+from tallyhouse.rounds.leading.panels import Panel, Part
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
@@ -28,15 +29,20 @@ class OpenRound:
     round: Round
     seats: SeatTable
     need: Need  # its version is UNDECIDED until some worker is live
+    panel: Panel | None = None
     slow_at: float = math.inf  # when to hurry its workers
     quorum_at: float | None = None  # when it first had its quorum
     look_at: float = math.inf
     worked_at: float = 0.0  # when its seal was last worked on
-    lacks: Need | None = None  # the workers of which it could last have used more
+    lacks: tuple[Need, ...] = ()  # the workers of which it could last have used more
     returners_seen: int = 0  # see returners.py
     # Each look sets these two, taking unknown seats as lost. Until one is passed, a look could do nothing.
     fresh_to_close: int = 0  # the fewest results with which it could close
     losses_to_spare: int = 0  # seats that may fail or go silent before any could be tried again
+
+    @property
+    def parts(self) -> list[Part]:
+        return self.panel.parts(self.need) if self.panel else []
 
     @property
     def is_near(self) -> bool:
@@ -47,6 +53,9 @@ class OpenRound:
         count = seats.bit_count()
         self.fresh_to_close -= count
         self.losses_to_spare -= count
+
+
+Seating = OpenRound | Part  # seats that all have one need
 
 
 class OpenRounds:
@@ -71,6 +80,8 @@ class OpenRounds:
         spec = round_.spec
         seats = SeatTable(spec.fanout, spec.attempts, spec.deadline)
         open_round = self.by_key[round_.key] = OpenRound(round_, seats, spec.need.at(round_.version))
+        if spec.panel:
+            open_round.panel = Panel(round_, seats)
         return open_round
 
     def inherit(self, round_: Round, results: _sheet.RoundResults, clock: float) -> OpenRound:
@@ -120,6 +131,8 @@ class OpenRounds:
         for report in reports:
             if open_round := self.by_key.get(report.key):
                 news = open_round.seats.hear(session, report, clock)
+                if open_round.panel and report.seated_by_tag:
+                    open_round.panel.seated[session] = report.seated_by_tag
                 if news.is_for_log:
                     self._unlogged[report.key] = None
                 open_round.note_losses(news.lost)

@@ -5,8 +5,9 @@ import math
 from msgspec.structs import force_setattr, replace
 
 from tallyhouse.model.outcome import BLAMELESS, Code
-from tallyhouse.model.seal import ClosedBy, SealRecord, Status, digest_of
+from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status, TagSeats, digest_of
 from tallyhouse.rounds.leading.combining import Combined
+from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.labels import Labels
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.replicated.entry import Entry
@@ -19,7 +20,7 @@ from tallyhouse.wire.mesh import Sealed, job_of
 def seats_that_may_vote(open_round: OpenRound, labels: Labels) -> int | None:
     """The seats against which its votes must be decided, or None if no count of them could close it now."""
     spec, fresh = open_round.round.spec, labels.fresh.bit_count()
-    if spec.close == "decided" and fresh >= spec.floor_count:
+    if spec.close == "decided" and fresh >= floor_of(open_round, labels):
         return spec.fanout - fresh
     if spec.waits_for_winner and labels.owed and fresh >= quorum_of(open_round, labels):
         return labels.owed.bit_count()
@@ -52,6 +53,13 @@ def why_close(
     return None if waits and awaited else "quorum"
 
 
+def floor_of(open_round: OpenRound, labels: Labels) -> int:
+    """While a panel's tag is under its floor, the round is under its own by as much."""
+    if open_round.panel and (shortfall := open_round.panel.shortfall(labels.fresh)):
+        return labels.fresh.bit_count() + shortfall
+    return open_round.round.spec.floor_count
+
+
 def quorum_of(open_round: OpenRound, labels: Labels) -> int:
     """A round needs every result that it had to refuse for its size, so after one it is never complete.
 
@@ -59,6 +67,8 @@ def quorum_of(open_round: OpenRound, labels: Labels) -> int:
     """
     fresh = labels.fresh.bit_count()
     usual = open_round.round.spec.quorum_count(fresh + labels.owed.bit_count())
+    if open_round.panel:
+        usual = max(usual, floor_of(open_round, labels))
     refused = open_round.seats.refused_for_size & labels.failed
     return max(usual, fresh + refused.bit_count()) if refused else usual
 
@@ -85,8 +95,8 @@ def draft_seal(
     round_, seats = open_round.round, open_round.seats
     spec = round_.spec
     fresh, owed = labels.fresh.bit_count(), labels.owed.bit_count()
-    quorum = quorum_of(open_round, labels)
-    status: Status = "complete" if fresh >= quorum else "partial" if fresh >= spec.floor_count else "short"
+    floor, quorum = floor_of(open_round, labels), quorum_of(open_round, labels)
+    status: Status = "complete" if fresh >= quorum else "partial" if fresh >= floor else "short"
     failures = ((code, failed & labels.failed) for code, failed in sorted(seats.failures.items()))
     return SealRecord(
         cluster=cluster,
@@ -98,7 +108,7 @@ def draft_seal(
         status=status,
         closed_by=cause,
         fanout=spec.fanout,
-        floor=spec.floor_count,
+        floor=floor,
         quorum=quorum,
         fresh=fresh,
         owed=owed,
@@ -126,6 +136,16 @@ def draft_seal(
     )
 
 
+def count_by_tag(open_round: OpenRound, labels: Labels, fleet: Fleet) -> dict[str, TagSeats]:
+    counts = {}
+    for part in open_round.parts:
+        spec, theirs = part.round.spec, part.of(labels)
+        states = {state: getattr(theirs, state).bit_count() for state in SEAT_STATES}
+        eligible = fleet.total(part.need).live
+        counts[part.tag] = TagSeats(seats=spec.fanout, floor=spec.floor_count, eligible=eligible, **states)
+    return counts
+
+
 def add_seal(combined: Combined, round_: Round, entry: Entry, wall_time: float) -> SealRecord:
     seal = replace(combined.seal, elapsed=entry.clock - round_.started, sealed_at=wall_time)
     force_setattr(seal, "digest", digest_of(seal))
@@ -135,16 +155,17 @@ def add_seal(combined: Combined, round_: Round, entry: Entry, wall_time: float) 
 
 
 def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_ended: bool) -> Sealed:
-    """Nobody is blamed for a round that nobody could answer."""
+    """Nobody is blamed for a round that nobody could answer, or in a panel nobody with the same tag."""
     round_, sealed = open_round.round, Sealed(open_round.round.key)
     if job_ended or not round_.carries:
         sealed.cancel = bitmaps.pack(labels.running | labels.unknown | labels.silent)
     else:
         sealed.running = bitmaps.pack(labels.running)
+    answerable = open_round.panel.answered(labels.fresh) if open_round.panel else open_round.seats.seats
     if seal.fresh and seal.status != "complete" and seal.closed_by == "deadline":
-        sealed.overdue = bitmaps.pack(labels.running)
+        sealed.overdue = bitmaps.pack(labels.running & answerable)
     failures = {code: seats for code, seats in open_round.seats.failures.items() if code not in BLAMELESS}
-    if seal.fresh and failures:
+    if seal.fresh and failures and not bitmaps.union(failures.values()) & ~answerable:
         sealed.failure = Code(max(failures, key=lambda code: failures[code].bit_count())).reason
     return sealed
 

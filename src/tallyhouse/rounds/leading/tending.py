@@ -1,8 +1,11 @@
 """Looks at each open round that needs it: labels its seats, then seals it or deals the seats that wait."""
 
+import itertools
 import math
 from collections.abc import Generator
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
@@ -16,7 +19,8 @@ from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.hurry import hurry
 from tallyhouse.rounds.leading.labels import Labels
 from tallyhouse.rounds.leading.offers import Offers, Orders, losses_to_spare
-from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
+from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
+from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.returners import Returners
 from tallyhouse.rounds.leading.sessions import TAKEOVER_STEP_S, Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -57,7 +61,8 @@ class Tending:
     ) -> None:
         self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
         self._rounds, self._sessions, self._fleet, self._offers = rounds, sessions, fleet, offers
-        self._waiting: dict[int, tuple[Need, int, int]] = {}  # by round: its untried and its blocked seats
+        self._panel_offers = PanelOffers(offers)
+        self._waiting: dict[int, list[tuple[Need, int, int]]] = {}  # by round: its untried and blocked seats
         self._lacking: dict[Need, dict[int, None]] = {}  # the rounds that could use more workers
         self._able: dict[Need, int] = {}  # how many there were for those
         self._returners = Returners()
@@ -70,11 +75,15 @@ class Tending:
         """The rounds that may take no more results."""
         return set(self._sealing)
 
+    def offers_for(self, open_round: OpenRound) -> Offers | PanelOffers:
+        return self._panel_offers if open_round.panel else self._offers
+
     def start(self, open_round: OpenRound, clock: float) -> Orders:
         """A new round's seats are dealt at once. Its opening stands for that deal in the log."""
         open_round.returners_seen = self._returners.serial
-        labels = self._offers.labels(open_round)
-        orders = self._offers.deal(open_round, labels.waiting) if labels.waiting else []
+        offers = self.offers_for(open_round)
+        labels = offers.labels(open_round)
+        orders = offers.deal(open_round, labels.waiting) if labels.waiting else []
         if open_round.seats.queued != open_round.seats.seats:
             self._rounds.note_unlogged(open_round.round.key)
         self._follow(open_round, labels, 0, clock)
@@ -103,7 +112,7 @@ class Tending:
 
     def demand(self) -> dict[Need, Demand]:
         demands: dict[Need, Demand] = {}
-        for need, untried, blocked in self._waiting.values():
+        for need, untried, blocked in itertools.chain.from_iterable(self._waiting.values()):
             demand = demands.setdefault(need, Demand())
             demand.rounds += bool(untried)
             demand.untried += untried
@@ -121,21 +130,21 @@ class Tending:
 
     def _look(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
         """Returns whether it sealed the round."""
-        round_, offers, clock = open_round.round, self._offers, entry.clock
+        round_, offers, clock = open_round.round, self.offers_for(open_round), entry.clock
         if round_.key in self._sealing:
             return self._go_on_sealing(open_round, entry, tended)
         is_in_time = clock < round_.due
         if open_round.need.version == UNDECIDED:
-            offers.decide_version(open_round)
+            self._offers.decide_version(open_round)
         labels = offers.labels(open_round)
         self._fleet.setbacks.note(round_, labels, clock)
         wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
         needs_workers = labels.waiting or open_round.seats.lacking_workers(labels) or wanted_again
-        if needs_workers and self._returners.introduce(open_round, self._machine.sheets[round_.key]):
+        if needs_workers and self._introduce(open_round):
             labels = offers.labels(open_round)
         tries = offers.with_workers(open_round, labels, wanted_again) if wanted_again else 0
-        is_short = labels.fresh.bit_count() < round_.spec.floor_count
-        if is_short and wanted_again & ~tries and offers.expects_workers(open_round):
+        unmet = wanted_again & ~tries
+        if unmet and offers.lacks_floor_until_workers_return(open_round, labels, unmet):
             self._rounds.look_again(open_round, clock + RELOOK_S)  # no seat has yet failed for good
         elif self._begin_sealing(open_round, labels, tries, entry, tended):
             self._forget(open_round)
@@ -148,10 +157,13 @@ class Tending:
                 offers.withdraw(open_round, clock)
         if clock >= open_round.slow_at:
             hurry(open_round, self._sessions)
-        self._follow(
-            open_round, labels._replace(waiting=labels.waiting | tries), wanted_again & ~tries, clock
-        )
+        self._follow(open_round, labels._replace(waiting=labels.waiting | tries), unmet, clock)
         return False
+
+    def _introduce(self, open_round: OpenRound) -> bool:
+        """Tell gateways what they lack to count the round's candidates. Returns whether any was told."""
+        was_asked = bool(open_round.panel) and self._panel_offers.ask_for_counts(open_round)
+        return self._returners.introduce(open_round, self._machine.sheets[open_round.round.key]) or was_asked
 
     def _begin_sealing(
         self, open_round: OpenRound, labels: Labels, tries: Bitmap, entry: Entry, tended: Tended
@@ -179,10 +191,11 @@ class Tending:
             return False
         if not self._has_room(open_round, entry, tended):
             return False
-        if labels.waiting:  # a seat is dealt in hope of a worker, but sealed as waiting only for a sure one
-            doubtful = self._returners.counted_twice(clock) + self._offers.lagging_candidates(open_round)
-            labels = self._offers.labels(open_round, doubtful)
+        if labels.waiting:
+            labels = self.offers_for(open_round).sure_labels(open_round, self._returners.counted_twice(clock))
         draft = sealing.draft_seal(self._cluster, self._machine, open_round, labels, entry, cause)
+        if open_round.panel:
+            draft = replace(draft, panel=sealing.count_by_tag(open_round, labels, self._fleet))
         self._sealing[round_.key] = labels, combine(draft, self._machine, entry)
         self._ballots.pop(round_.key, None)
         return True
@@ -227,31 +240,44 @@ class Tending:
 
     def _follow(self, open_round: OpenRound, labels: Labels, unmet: Bitmap, clock: float) -> None:
         """Note what an open round is waiting for, so that it is looked at again when that may have come."""
-        key, need = open_round.round.key, open_round.need
         self._forget(open_round)
         look_at = min(sealing.closes_by(open_round, clock), open_round.slow_at)
         open_round.fresh_to_close = sealing.fresh_to_close(open_round, labels)
-        open_round.losses_to_spare = losses_to_spare(open_round, labels)
-        if labels.waiting:
-            blocked = (labels.waiting & open_round.seats.blocked).bit_count()
-            self._waiting[key] = need, labels.waiting.bit_count() - blocked, blocked
         seats = open_round.seats
+        lacking = seats.lacking_workers(labels) | unmet
+        if parts := open_round.parts:
+            open_round.losses_to_spare = min(losses_to_spare(part, part.of(labels)) for part in parts)
+            for part in parts:
+                self._note_wants(open_round, part, labels.waiting, lacking)
+        else:
+            open_round.losses_to_spare = losses_to_spare(open_round, labels)
+            self._note_wants(open_round, open_round, labels.waiting, lacking)
         is_on_its_way = clock < open_round.round.started and not labels.waiting & ~seats.queued
         doubt_matters = labels.unknown and (open_round.is_near or labels.unknown & ~seats.attempts.taken)
         if (labels.waiting and not is_on_its_way) or doubt_matters or seats.blocked:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
         elif labels.waiting:
             look_at = min(look_at, open_round.round.started + RELOOK_S)
-        if seats.lacking_workers(labels) or unmet:
-            open_round.lacks = open_round.round.spec.need if need.version == UNDECIDED else need
-            self._lacking.setdefault(open_round.lacks, {})[key] = None
-            able = self._fleet.total(open_round.lacks).able
-            self._able[open_round.lacks] = min(able, self._able.get(open_round.lacks, able))
         if look_at < math.inf:
             self._rounds.look_again(open_round, look_at)
+
+    def _note_wants(self, open_round: OpenRound, part: Seating, waiting: Bitmap, lacking: Bitmap) -> None:
+        """Of the round's seats that wait for slots, and that lack workers, those in this part."""
+        key, need = open_round.round.key, part.need
+        if waiting := waiting & part.seats.seats:
+            blocked = (waiting & part.seats.blocked).bit_count()
+            self._waiting.setdefault(key, []).append((need, waiting.bit_count() - blocked, blocked))
+        if lacking & part.seats.seats:
+            need = part.round.spec.need if need.version == UNDECIDED else need
+            if need not in open_round.lacks:
+                open_round.lacks += (need,)
+            self._lacking.setdefault(need, {})[key] = None
+            able = self._fleet.total(need).able
+            self._able[need] = min(able, self._able.get(need, able))
 
     def _forget(self, open_round: OpenRound) -> None:
         key = open_round.round.key
         self._waiting.pop(key, None)
-        if open_round.lacks and open_round.lacks in self._lacking:
-            self._lacking[open_round.lacks].pop(key, None)
+        for need in open_round.lacks:
+            if need in self._lacking:
+                self._lacking[need].pop(key, None)

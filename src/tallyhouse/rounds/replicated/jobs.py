@@ -218,10 +218,14 @@ def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
         return spec
     if fixed := {"aggregate", "handler"} & call.spec.keys():
         raise Invalid(f"a job's {min(fixed)} cannot be changed; create another job")
+    follows_panel = {"fanout": 0} if call.spec.get("panel") else {}
     try:
-        return msgspec.convert(msgspec.to_builtins(spec) | call.spec, JobSpec)
+        changed = msgspec.convert(msgspec.to_builtins(spec) | follows_panel | call.spec, JobSpec)
     except msgspec.ValidationError as error:
         raise Invalid(str(error)) from None
+    if changed.need.panel != spec.need.panel:  # its keys' grades would pass for those of the new judges
+        raise Invalid("a panel's seats can be changed, but not which tags it has; create another job")
+    return changed
 
 
 def input_hash_of(call: Submit) -> bytes:

@@ -1,0 +1,81 @@
+"""Labels and deals the seats of a round with a panel, by doing so for each of its parts (see panels.py).
+
+A worker with several of the panel's tags is a candidate for each, until it takes a seat. So a seat never
+leaves the base while a live worker could take it. The tag with the fewest workers to spare is served first.
+"""
+
+from tallyhouse.rounds.leading.labels import Labels
+from tallyhouse.rounds.leading.offers import Offers, Orders
+from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import FillSeats, Terms
+
+
+class PanelOffers:
+    """It has those methods of `Offers` that depend on who could take a seat."""
+
+    def __init__(self, offers: Offers) -> None:
+        self._offers = offers
+
+    def labels(self, open_round: OpenRound) -> Labels:
+        return _joined([self._offers.labels(part) for part in open_round.parts])
+
+    def sure_labels(self, open_round: OpenRound, counted_twice: int) -> Labels:
+        return _joined([self._offers.sure_labels(part, counted_twice) for part in open_round.parts])
+
+    def lacks_floor_until_workers_return(self, open_round: OpenRound, labels: Labels, unmet: Bitmap) -> bool:
+        return any(
+            self._offers.lacks_floor_until_workers_return(part, part.of(labels), unmet & part.seats.seats)
+            for part in open_round.parts
+        )
+
+    def second_tries(self, open_round: OpenRound, labels: Labels, clock: float) -> Bitmap:
+        parts = open_round.parts if labels.failed or labels.silent else []
+        return bitmaps.union(self._offers.second_tries(part, part.of(labels), clock) for part in parts)
+
+    def with_workers(self, open_round: OpenRound, labels: Labels, seats: Bitmap) -> Bitmap:
+        return bitmaps.union(
+            self._offers.with_workers(part, part.of(labels), seats & part.seats.seats)
+            for part in open_round.parts
+        )
+
+    def deal(self, open_round: OpenRound, seats: Bitmap) -> Orders:
+        terms = self._terms(open_round)
+        orders: Orders = []
+        for part in open_round.parts:
+            if theirs := seats & part.seats.seats:
+                orders += self._offers.deal_on_terms(part, theirs, terms)
+        return orders
+
+    def withdraw(self, open_round: OpenRound, clock: float) -> None:
+        for part in open_round.parts:
+            if part.seats.blocked:
+                self._offers.withdraw(part, clock)
+
+    def ask_for_counts(self, open_round: OpenRound) -> bool:
+        """A gateway to which workers brought their seats cannot count them by tag until it has the terms.
+
+        Returns whether any is sent them.
+        """
+        assert open_round.panel
+        table, was_asked = open_round.seats, False
+        for session in self._offers.sessions:
+            share = table.shares.get(session.number)
+            if share and share.seated and not (share.has_terms or session.number in open_round.panel.seated):
+                share.has_terms = was_asked = True
+                table.introduce(session.number, share.seated)
+                session.count_input(len(open_round.round.asked.input))
+                order = FillSeats(open_round.round.key, terms=self._terms(open_round))
+                session.next_update.fills.append(order)
+        return was_asked
+
+    def _terms(self, open_round: OpenRound) -> Terms:
+        terms = self._offers.terms(open_round)
+        scarcest_first = sorted(open_round.parts, key=self._offers.spare_workers)
+        terms.panel = [(part.tag, bitmaps.pack(part.seats.seats)) for part in scarcest_first]
+        return terms
+
+
+def _joined(labels: list[Labels]) -> Labels:
+    return Labels(*map(bitmaps.union, zip(*labels, strict=True)))

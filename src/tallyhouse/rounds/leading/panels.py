@@ -1,0 +1,100 @@
+"""A round with a panel, seen one tag at a time.
+
+Each tag has a run of the round's seats, and its own need. A **part** shows those seats as if they were a
+whole round, so the rules in labels.py and offers.py hold for each tag without knowing about panels.
+"""
+
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from tallyhouse.model.job import Need
+from tallyhouse.rounds.leading.labels import Evidence, Labels
+from tallyhouse.rounds.leading.outlook import Outlook
+from tallyhouse.rounds.leading.seat_table import SeatTable, Share
+from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+
+
+class PartTable:
+    """One tag's seats in a round's table, as that stood when this was made."""
+
+    def __init__(self, table: SeatTable, seats: Bitmap, seated: dict[int, int]) -> None:
+        """`seated` counts the tag's workers that have had any seat, for the sessions that have said."""
+        self.seats, self.attempts, self.failed_for_good = seats, table.attempts, table.failed_for_good
+        self.blocked = table.blocked & seats
+        self.shares = {each: self._narrow(share, seated.get(each)) for each, share in table.shares.items()}
+        self._table = table
+
+    def evidence(self, outlook: Outlook) -> Evidence:
+        whole = self._table.evidence(outlook)
+        fresh, failed, queued = (seats & self.seats for seats in (whole.fresh, whole.failed, whole.queued))
+        return whole._replace(seats=self.seats, fresh=fresh, failed=failed, queued=queued)
+
+    def awaited(self, outlook: Outlook) -> Bitmap:
+        return self._table.awaited(outlook) & self.seats
+
+    def deal(self, session: int, seats: Bitmap) -> Share:
+        return self._table.deal(session, seats)
+
+    def withdraw(self, session: int, seats: Bitmap, clock: float) -> None:
+        self._table.withdraw(session, seats, clock)
+
+    def _narrow(self, share: Share, seated: int | None) -> Share:
+        """Until a gateway has counted by tag, any of its seated workers may have this one."""
+        is_counting = seated is None and share.has_terms
+        return replace(
+            share,
+            unconfirmed=share.unconfirmed & self.seats,
+            withdrawing=share.withdrawing & self.seats,
+            waiting=share.waiting & self.seats,
+            withdrawn=share.withdrawn & self.seats,
+            seated=seated or 0,
+            strangers=max(share.strangers, share.seated) if is_counting else share.strangers,
+        )
+
+
+@dataclass(slots=True)
+class Part:
+    """It stands in for an OpenRound."""
+
+    tag: str
+    round: Round  # whose spec has this tag's seats as its fan-out
+    seats: PartTable
+    need: Need
+
+    def of(self, labels: Labels) -> Labels:
+        return Labels(*(seats & self.seats.seats for seats in labels))
+
+
+class Panel:
+    def __init__(self, round_: Round, table: SeatTable) -> None:
+        self.seated: dict[int, dict[str, int]] = {}  # by session number: see RoundSeats.seated_by_tag
+        self.seats: dict[str, Bitmap] = {}
+        self._table = table
+        self._rounds: dict[str, Round] = {}
+        first = 0
+        for tag, spec in round_.spec.by_tag.items():
+            self.seats[tag] = bitmaps.every(spec.fanout) << first
+            self._rounds[tag] = msgspec.structs.replace(round_, spec=spec)
+            first += spec.fanout
+
+    def parts(self, need: Need) -> list[Part]:
+        """`need` is the round's. Take them again after dealing."""
+        parts = []
+        for tag, seats in self.seats.items():
+            seated = {session: counts[tag] for session, counts in self.seated.items()}
+            parts.append(Part(tag, self._rounds[tag], PartTable(self._table, seats, seated), need.of(tag)))
+        return parts
+
+    def shortfall(self, fresh: Bitmap) -> int:
+        """How many more results it takes for every tag to have its floor."""
+        return sum(
+            max(0, self._rounds[tag].spec.floor_count - (fresh & seats).bit_count())
+            for tag, seats in self.seats.items()
+        )
+
+    def answered(self, fresh: Bitmap) -> Bitmap:
+        """All the seats of those tags that have a result."""
+        return bitmaps.union(seats for seats in self.seats.values() if seats & fresh)
