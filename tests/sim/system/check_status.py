@@ -359,9 +359,14 @@ class SealedRound:
         if seal.fresh + seal.failed == seal.fanout:
             return True
         spent = {seat for seat in self.open_seats if tries[seat] >= self.plan.spec.attempts}
-        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
-        hopeless = (spent | self._maybe_forfeited()) - held
+        hopeless = (spent | self._maybe_forfeited()) - self._surely_able_to_add()
         return seal.owed == seal.unknown and self.open_seats <= hopeless | self.failing
+
+    def _surely_able_to_add(self):
+        """A worker whose clock is fast may give a task up as too old before its round's deadline."""
+        return {
+            one.work.seat for one in self._holding if self._is_surely_owed(one) and one.expired_at > self.at
+        }
 
     def _waited_for_nothing(self):
         """It stayed open, though its last seats were forfeited and none could add to it."""
@@ -388,8 +393,9 @@ class SealedRound:
         return lead_of(self.seen.sent[work].value for work in self.people) <= self.seal.owed
 
     def _owes_only_forfeited_seats(self):
-        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
-        return self.seal.owed == self.seal.unknown <= len(self._maybe_forfeited() - held)
+        expired = {one.work.seat for one in self._holding if one.expired_at <= self.at}
+        hopeless = (self._maybe_forfeited() | expired) - self._surely_able_to_add()
+        return self.plan.spec.attempts == 1 and self.seal.owed == self.seal.unknown <= len(hopeless)
 
     def _idle_beside_waiting_seats(self):
         """Workers that could long have taken a seat which never had a task. Failures may slow a job down."""
