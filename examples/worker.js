@@ -213,10 +213,13 @@ function connect(wanted) {
   socket.setNoDelay(true);
 
   const dialledAt = performance.now();
-  let rest = Buffer.alloc(0), moveTo, giveUp;
+  let rest = Buffer.alloc(0), moveTo, giveUp, hasGivenUp = false;
   function giveUpAfter(ms) {
     clearTimeout(giveUp);
-    giveUp = setTimeout(() => socket.destroy(), ms);
+    giveUp = setTimeout(() => {
+      hasGivenUp = true;
+      socket.destroy();
+    }, ms);
   }
   giveUpAfter(CONNECT_MS);
   socket.on("connect", () => giveUpAfter(patienceMs()));
@@ -227,8 +230,9 @@ function connect(wanted) {
     failures++;
     const pauseMs = Math.random() * (moveTo ? MOVE_PAUSE_MS : Math.min(FIRST_PAUSE_MS * failures, MOST_PAUSE_MS));
     const spentMs = welcomed ? 0 : performance.now() - dialledAt; // a failed attempt counts toward the pause
+    const onlyBroke = welcomed && !hasGivenUp; // so this node may be well, while another is frozen
     welcomed = false;
-    setTimeout(connect, Math.max(0, pauseMs - spentMs), moveTo ?? []);
+    setTimeout(connect, Math.max(0, pauseMs - spentMs), moveTo ?? (onlyBroke ? [node] : []));
   });
   socket.on("data", (data) => {
     giveUpAfter(SILENT_MS);

@@ -51,5 +51,5 @@ assert CONNECT_S <= FIRST_PATIENCE_S / MOST_BAD_NODES, (
     "a node that is off must cost no more than a frozen one"
 )
 assert MOST_PAUSE_S <= MOST_PATIENCE_S / MOST_BAD_NODES, "and so must one that refuses"
-assert FIRST_PAUSE_S + GREETING_S <= RECONNECT_S, "a worker whose connection broke is back in time"
+assert FIRST_PAUSE_S + GREETING_S <= RECONNECT_S, "a worker whose connection broke is back at its node"
 assert GATEWAY_BEAT_S + BEAT_S < GATEWAY_SILENT_S, "a worker does not leave a gateway that is on time"

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import signal
+import socket
 import threading
 import time
 
@@ -11,6 +13,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse import limits
+from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tests.client.conftest import Crew
 from tests.relay.rig import RelayProcess
@@ -106,6 +109,37 @@ def test_slow_votes_outlast_a_relay_that_stops_while_a_node_hangs(tmp_path, stac
     round_ = panel.ask(deadline=60)
     panel.relay.process.send_signal(how)
     panel.assert_every_vote_counts(round_)
+
+
+@pytest.mark.slow
+def test_workers_whose_own_connections_break_while_a_node_hangs_keep_their_seats(tmp_path, stack):
+    """Each round waits for one worker, so no other's return holds it open."""
+    workers, may_answer = 20, threading.Event()
+
+    async def answer(task, number):
+        while number == task.input and not may_answer.is_set():
+            await asyncio.sleep(0.05)
+        return 1
+
+    cluster = stack.enter_context(LocalCluster(tmp_path, shards=1, gateways=1))
+    client = stack.enter_context(th.connect(cluster.profile(), timeout=30))
+    crew = Crew(cluster, client)
+    stack.callback(crew.dismiss)
+    crew.hire(answer, workers)
+    jobs = [crew.job(th.Sum(), fanout=workers, quorum=1, deadline=60) for _ in range(workers)]
+    cluster.pause(next(node for node in "abc" if node not in client.status().leaders))
+    time.sleep(2 * GRACE_S + 1)  # until the hung node's own grace is long over
+    client.wait_for_workers(workers, timeout=30)
+    rounds = [job.submit(number) for number, job in enumerate(jobs)]
+    eventually(lambda: len(crew.outcomes) == workers * (workers - 1))
+    ports = {cluster.config(node).listen(WORKER_PORT)[1] for node in "abc"}
+    for connection in psutil.Process().net_connections():
+        if connection.raddr and connection.raddr.port in ports:
+            with socket.socket(fileno=os.dup(connection.fd)) as broken:
+                broken.shutdown(socket.SHUT_RDWR)
+    time.sleep(GRACE_S)
+    may_answer.set()
+    assert [round_.result(30).fresh for round_ in rounds] == [workers] * workers
 
 
 @pytest.mark.slow

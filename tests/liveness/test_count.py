@@ -132,6 +132,11 @@ def test_no_worker_is_sent_to_a_node_that_has_a_slow_gateway(replica):
     assert replica.count.by_node(replica.now) == {"a": [3]}
 
 
+def test_no_worker_is_sent_to_a_node_that_is_stopping(replica):
+    replica.run(1, {A: BOTH[A], B: census([], is_shut=True)})
+    assert replica.count.by_node(replica.now) == {"a": [3]}
+
+
 def answer(count, *gateways, empty=()):
     return Count(Live(count=count, age=0.0), {*gateways, *empty}, set(gateways))
 

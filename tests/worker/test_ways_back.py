@@ -5,9 +5,9 @@ from random import Random
 import pytest
 
 from tallyhouse.errors import Unavailable
-from tallyhouse.timers import CONNECT_S, GATEWAY_SILENT_S, GREETING_S
+from tallyhouse.timers import CONNECT_S, GATEWAY_SILENT_S, GREETING_S, RECONNECT_S
 from tallyhouse.wire.worker import Welcome
-from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, Lost, Moved, NoWelcome
+from tallyhouse.worker.dialer import MOVE_PAUSE_S, PROBE, RELAY, Broken, Dialer, Lost, Moved, NoWelcome
 
 GRACE_S = 3.0
 SEEDS = range(2000)
@@ -59,12 +59,12 @@ class Trip:
             self.fail_one_dial()
         self.now = max(self.now, self.dialer.dial.at) + GREETING_S
 
-    def assert_back_in_time(self, why, lost_at):
+    def assert_back_in_time(self, why, lost_at, grace_s=GRACE_S):
         self.dials.clear()
         if why:
             self.dialer.failed(why, self.now)
         self.reach_a_node()
-        assert self.now - lost_at <= GRACE_S + 1e-9, f"lost at {lost_at:.2f}, then {self.dials}"
+        assert self.now - lost_at <= grace_s + 1e-9, f"lost at {lost_at:.2f}, then {self.dials}"
 
 
 @clusters
@@ -127,3 +127,35 @@ def test_from_an_outage_after_which_only_a_majority_returns(size, relay):
         for name in returning:
             del trip.faults[name]
         trip.assert_back_in_time(None, ends_at)
+
+
+@clusters
+@relays
+def test_from_a_break_of_its_own_while_other_nodes_are_bad(size, relay):
+    for seed in SEEDS:
+        trip = Trip(seed, size, relay)
+        trip.work_on_a_node()
+        others = sorted(trip.nodes.keys() - {trip.dialer.dial.node})
+        trip.faults |= {name: trip.random.choice(FAULTS) for name in trip.random.sample(others, size // 2)}
+        trip.assert_back_in_time(Broken(), trip.now, RECONNECT_S)
+
+
+@clusters
+@relays
+def test_from_a_node_that_broke_the_connection_as_it_failed(size, relay):
+    for seed in SEEDS:
+        trip = Trip(seed, size, relay)
+        trip.work_on_a_node()
+        trip.spoil_a_minority(node := trip.dialer.dial.node)
+        trip.faults[node] = trip.random.choice(FAULTS)
+        trip.assert_back_in_time(Broken(), trip.now)
+
+
+@clusters
+def test_a_move_to_a_node_that_refuses_costs_no_pause(size):
+    for seed in SEEDS:
+        trip = Trip(seed, size, None)
+        trip.work_on_a_node()
+        target = trip.random.choice(sorted(trip.nodes.keys() - {trip.dialer.dial.node}))
+        trip.faults[target] = "refusing"
+        trip.assert_back_in_time(Moved([target]), trip.now, MOVE_PAUSE_S + GREETING_S)

@@ -154,11 +154,11 @@ class LiveCount:
     def by_node(self, now: float) -> dict[str, list[int]]:
         """Workers on each gateway, for the nodes that workers may be sent to or from.
 
-        A node with a slow gateway is left out. It would look empty, and that gateway would get its share.
+        A node with a slow or shut gateway is left out. It would look empty, and be sent workers.
         """
         fresh = self._fresh(now)
         slow = {node for node, index in self._latest if (node, index) not in fresh}
-        slow |= {node for (node, _), census in fresh.items() if census.is_starved}
+        slow |= {node for (node, _), census in fresh.items() if census.is_starved or census.is_shut}
         nodes = {node: counts for node, counts in _by_node(fresh).items() if node not in slow}
         return {} if now < self._trusted_from else nodes
 

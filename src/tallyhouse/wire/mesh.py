@@ -250,6 +250,7 @@ class LiveWorkers(Notice):
     relayed: int = 0  # of its live workers
     relays: int = 0  # whose workers are here
     lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
+    is_shut: bool = False  # it is sending its workers away, and takes no more
 
 
 class WorkerCounts(Notice):

@@ -22,7 +22,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, decode, frame
 from tallyhouse.worker import results
-from tallyhouse.worker.dialer import RELAY, Lost, Moved, NoWelcome
+from tallyhouse.worker.dialer import RELAY, Broken, Lost, Moved, NoWelcome
 from tallyhouse.worker.results import NO_WORD, Result, pack_row
 from tallyhouse.worker.task import Task
 
@@ -98,7 +98,7 @@ class WorkerCore:
 
     def disconnect(self) -> errors.TallyhouseError:
         """Forget the connection, and say why it ended. Tasks run on, and results wait for the next."""
-        why = self.hangup or Lost("the connection was lost")
+        why = self.hangup or Broken("the connection was lost")
         self._reset()
         return why
 

@@ -4,6 +4,7 @@ A worker that has a relay dials it first, and dials the nodes while it fails. It
 and then on a second connection, so that it gives up a working node only for a relay that is serving.
 
 The nodes are tried in a random order that is then kept, so a frozen one costs its patience once in each pass.
+A connection that only broke is made again to the same node, the one node that was seen to be serving.
 timers.py has the budget that the whole way back must fit.
 """
 
@@ -48,6 +49,10 @@ class Moved(Unavailable):
 
 class Lost(Unavailable):
     """The connection broke or went silent, and no reason was given."""
+
+
+class Broken(Lost):
+    """It broke before it went silent, so its node may be well."""
 
 
 class NoWelcome(Unavailable):
@@ -120,6 +125,8 @@ class Dialer:
         self.probe_at = inf
         was_welcomed, self._is_welcomed = self._is_welcomed, False
         if self.dial.node != RELAY:
+            if was_welcomed and isinstance(why, Broken):
+                return self._plan([self.dial.node], now + self._random.uniform(0, FIRST_PAUSE_S))
             self._blame_node(why)
             is_relay_due = now >= self._relay_at and (was_welcomed or not self._failures % RELAY_TURN)
             if self.relay and (is_relay_due or (isinstance(why, Moved) and RELAY in why.nodes)):
@@ -129,6 +136,8 @@ class Dialer:
             return self._dial_relay(now)  # one more try may spare the nodes a whole machine's handshakes
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
+        if self.dial.node != RELAY and not was_welcomed and self._failures < len(self._addresses):
+            return self._plan([], now)  # a crowd has been spread out already, and some node is untried
         steps = 1 if self.dial.node == RELAY else self._failures
         pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * steps, MOST_PAUSE_S, self._patience_s))
         return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
