@@ -329,3 +329,36 @@ a quieter one, where the old workloads had taken 1.0 s.
 | A live worker took over 3 s to find its way back | 6 |
 | A seat was unknown with no cause | 1 |
 | An input waited behind a wider one | 1 |
+
+## The new seat tracking under the new checks
+
+At 29d65d2, about 1 seed in 100 failed. Each kind was traced, and judged by the promises' words. None was a wrong status.
+
+| Finding | Seed | Cause | Change |
+| --- | --- | --- | --- |
+| The count was too high | 100004 | A thawed relay passed on old hellos, and then said that those workers had moved. Movers are counted for 0.75 s. | Only a worker that has answered its welcome is counted as moving. |
+| A count was 3.3 s old | 158 | A front froze with an answer in hand. No seed could show it until fronts froze with their nodes. | The front asks again. |
+| A seat with one attempt was lost with no fault | 2019 | Its worker handed it back unstarted. | The worker says so, and the seat is dealt again. |
+
+A gateway already takes any release from a worker that is not leaving for a hand-back, so the first thought was to deal all of those again. That
+could run a seat twice: a worker that drains while it is told to move gives up tasks that it has started. So the release carries the fact, and
+one that does not is treated as before.
+
+A well node also had no count when a whole node froze (110082 with `--mix outages`). That was the simulator's doing. The frozen node's front
+kept running, so the node looked alive with stalled gateways. The front now freezes too, and a frozen node is no excuse.
+
+### Checks that were eased
+
+| Check | Now allows | Seed | By which words |
+| --- | --- | --- | --- |
+| A well node has a count | Unknown once a gateway has been frozen for 0.5 s on a machine that still runs | 100306 | "A node that is cut off from the majority, or too far behind to know, says `unknown`" |
+| The same | Unknown for 0.75 s after a gateway or relay returns from a stall or cut of 0.5 s or more | 100019 | The same |
+| The same | Unknown while a relay is stalled again, within 2.75 s of its last trouble | 110341, outages | The same |
+| A vote's winner is safe | An early close when every owed seat has lost its only attempt | 100263 | "A round that no seat can add to seals at once" |
+| A round is exhausted | A task that its worker gave up as too old, by a clock 30% fast, can add nothing | 122265 | The same |
+| Unknown seats have a cause | A seat with one attempt, whose acknowledgement a fault may have lost, and whose worker was not heard again | 103357 | "never use up a seat's attempts, unless the job has only one" |
+| Waiting seats stay in the base | A failed seat that is tried again takes one of the spare workers | 103956 | "a live, matching, unbenched worker with no seat in this round could take it" |
+| Waiting seats have workers | Any version matches, if the job names none and no task went out | 121542 | The same |
+
+The first three could have been mended in the product, by leaving such workers out of the count. But a replica cannot tell a gateway that has
+frozen from one that is starved, or a node that returns from one that lagged as a whole. The count would be too low under load, where it is now unknown.
