@@ -13,9 +13,11 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.front.capacity import POOLS, list_pools, needed_tags
-from tallyhouse.wire.api import Live, WorkerGroup
+from tallyhouse.liveness.slots import add_slots_and_relays
+from tallyhouse.wire.api import CountLive, Live, WorkerGroup
 from tallyhouse.wire.calls import Waiting
 from tests.client.conftest import client, crew, shared  # noqa: F401
+from tests.liveness.test_count import census
 from tests.web.api import JOB, ROUND, Api, until
 from tests.web.test_monitoring import scrape
 
@@ -88,7 +90,33 @@ def test_a_map_with_no_workers_asks_for_some_and_a_paused_job_does_not(client, c
     crew.hire(lambda task, _: 1, count=3)
     driver.join(20)
     assert len(seals) == 1
-    until(lambda: client.capacity(handler=crew.handler).waiting == 0)
+    crew.leave()
+    assert client.capacity(handler=crew.handler).waiting == 0  # the finished map wants none back
+
+
+def test_a_panels_seats_wait_for_their_own_tags(client, crew):
+    def waiting():
+        return [client.capacity(handler=crew.handler, tags=[tag]).waiting for tag in "ab"]
+
+    gate, seals = threading.Event(), []
+    crew.hire(lambda task, _: 1, count=2, slots=50, tags=["a"])
+    job = client.job("panel", handler=crew.handler, aggregate=th.Sum(), panel={"a": 2, "b": 1}, deadline=60)
+    driver = threading.Thread(
+        target=lambda: seals.extend(job.map(dict.fromkeys("wxyz", "slow"))), daemon=True
+    )
+    driver.start()
+    until(lambda: waiting() == [0, 1])
+    crew.hire(held_until(gate), count=1, slots=1, tags=["b"])
+    until(lambda: waiting() == [2 * (4 - job.info().opened), 3])
+    until(lambda: (job.progress().seats["fresh"], job.progress().seats["running"]) == (2, 1))
+    assert {pool.tags for pool in client.status().pools if pool.handler == crew.handler} == {
+        (),
+        ("a",),
+        ("b",),
+    }
+    gate.set()
+    driver.join(20)
+    assert [seal.value for seal in seals] == [3] * 4
 
 
 def test_explain_names_the_round_that_holds_up_the_rest(shared, client, crew):
@@ -166,3 +194,14 @@ def test_a_status_lists_only_the_pools_in_most_need():
     pools = list_pools(Live(count=1000, age=0, groups=groups), waiting)
     assert len(pools) == POOLS and min(pool.waiting for pool in pools) == 1000 - POOLS // 2
     assert set(needed_tags(waiting)) == {tag for pool in pools for tag in pool.tags}
+
+
+def test_workers_that_have_left_a_frozen_node_do_not_count_twice():
+    def gateway(ids):
+        pools, size = [([("h", None)], ["own-tag"], len(ids))], len(ids)
+        return census(ids, pools, slots=[(4 * size, size)], relayed=size, relays=size // 10)
+
+    live, frozen, other = Live(count=30, age=0), gateway(range(10)), gateway(range(30))
+    add_slots_and_relays(live, [frozen, other], 30, CountLive(detail=True, group_by=()))
+    assert live.groups == [WorkerGroup(frozenset("h"), frozenset(), 30, 120, 30)]
+    assert (live.relayed, live.relays) == (30, 3)

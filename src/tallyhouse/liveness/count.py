@@ -146,7 +146,7 @@ class LiveCount:
             live.count = max(sum(counts.values()) - merged.surplus, *(counts[g] for g in fresh), 0)
         if query.detail:
             _add_detail(live, fresh)
-        add_slots_and_relays(live, censuses.values(), query)
+        add_slots_and_relays(live, censuses.values(), merged.distinct, query)
         siblings = Counter(node for node, _ in fresh)
         whole = {node for (node, _), census in fresh.items() if siblings[node] >= census.siblings}
         return Count(live, set(censuses), heard, nodes <= whole)

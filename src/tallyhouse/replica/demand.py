@@ -3,14 +3,16 @@
 import bisect
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from random import Random
 
 from tallyhouse.errors import NotFound
+from tallyhouse.model.job import JobSpec, Need
 from tallyhouse.model.progress import Progress
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.offers import Offers
-from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
+from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
@@ -23,17 +25,21 @@ ASKING_S = 5.0  # a driver that waits for workers asks again sooner than this
 
 
 class Arrivals:
-    """When one job's inputs came, and since when a driver has been asking it for rounds."""
+    """When one job's inputs came, and since when a driver has been asking it for rounds in vain."""
 
     def __init__(self) -> None:
         self.asking_since = self.asked_at = -math.inf
         self._marks: deque[tuple[int, float]] = deque()  # a round, and when it and those after it came
 
+    def note_fleet(self, is_too_small: bool, clock: float) -> None:
+        """As a call finds it. A driver that has finished makes no more calls, and so asks for no workers."""
+        if clock - self.asked_at > ASKING_S:
+            self.asking_since = clock
+        self.asked_at = clock if is_too_small else -math.inf
+
     def note_call(self, job: Job, clock: float) -> None:
         """Before any of the call's inputs is taken."""
         marks, next_round = self._marks, job.opened + len(job.queue) + 1
-        is_same_wait = clock - self.asked_at <= ASKING_S and marks and marks[-1][0] == next_round
-        self.asking_since, self.asked_at = self.asking_since if is_same_wait else clock, clock
         while marks and marks[-1][0] >= next_round:  # no input has come since
             marks.pop()
         if not marks or clock - marks[-1][1] >= MARK_S:
@@ -63,14 +69,16 @@ class Demand:
             if job_id not in self._arrivals:
                 self._arrivals = {id: each for id, each in self._arrivals.items() if id in self._machine.jobs}
                 self._arrivals[job_id] = Arrivals()
-            self._arrivals[job_id].note_call(job, clock)
+            arrivals = self._arrivals[job_id]
+            arrivals.note_call(job, clock)
+            arrivals.note_fleet(self.leader.fleet.eligible(job.spec) < job.spec.floor_count, clock)
 
     def waiting(self, clock: float) -> list[Waiting]:
         """One for each handler and tags that some job needs, whether or not anything waits."""
         if clock - self._counted[0] >= FRESH_S:
             pools: dict[tuple[str, tuple[str, ...]], Waiting] = {}
-            for handler, tags, seats, since in self._waits(clock):
-                pool = pools.setdefault((handler, tags), Waiting(handler, tags))
+            for need, seats, since in self._waits(clock):
+                pool = pools.setdefault((need.handler, need.tags), Waiting(need.handler, need.tags))
                 if seats:
                     pool.seats += seats
                     pool.longest = max(pool.longest, clock - since)
@@ -90,29 +98,40 @@ class Demand:
             progress.holds_up = job.opened - number if number <= job.opened else 0
         return progress
 
-    def _waits(self, clock: float) -> Iterator[tuple[str, tuple[str, ...], int, float]]:
-        """A handler and tags, some seats that wait for such workers, and since when."""
+    def _waits(self, clock: float) -> Iterator[tuple[Need, int, float]]:
+        """Some seats that wait for such workers, and since when. A panel's tags wait apart."""
         for job in self._machine.jobs.values():
             if not job.ended:
-                need = job.spec.need
-                yield need.handler, need.tags, *self._unopened_seats(job, clock)
+                for spec in job.spec.by_tag.values() or [job.spec]:
+                    yield spec.need, *self._unopened_seats(job, spec, clock)
         for key, open_round in self.leader.rounds.by_key.items():
             if seats := _seats_without_workers(open_round):
                 job, round_ = self._machine.jobs[job_of(key)], open_round.round
                 since = self._came_at(job, round_.number) if job.spec.every is None else round_.started
-                yield open_round.need.handler, open_round.need.tags, seats, since
+                parts: Sequence[Seating] = open_round.parts or [open_round]
+                for part in parts:
+                    yield part.need, (seats & part.seats.seats).bit_count(), since
 
-    def _unopened_seats(self, job: Job, clock: float) -> tuple[int, float]:
-        """A driver holds its inputs back while too few workers are live. It counts for one round."""
-        spec, arrivals = job.spec, self._arrivals.get(job.id)
+    def _unopened_seats(self, job: Job, spec: JobSpec, clock: float) -> tuple[int, float]:
+        """`spec` is the job's, or that of one of its panel's tags.
+
+        A driver holds its inputs back while too few workers are live. It counts for one round.
+        """
         if job.state != "running" or spec.every is not None:
             return 0, clock
         if job.queue:
             return len(job.queue) * spec.fanout, self._came_at(job, job.opened + 1)
+        arrivals = self._arrivals.get(job.id)
         is_asked = arrivals and clock - arrivals.asked_at <= ASKING_S and job.opened == job.sealed
-        if arrivals and is_asked and self.leader.fleet.eligible(spec) < spec.floor_count:
+        if arrivals and is_asked and self._live(job, spec) < spec.floor_count:
             return spec.fanout, arrivals.asking_since
         return 0, clock
+
+    def _live(self, job: Job, spec: JobSpec) -> int:
+        """The most workers of one version that `spec` could use."""
+        fleet = self.leader.fleet
+        versions = fleet.live_by_version(job.spec)
+        return max((fleet.total(spec.need.at(version)).live for version in versions), default=0)
 
     def _came_at(self, job: Job, number: int) -> float:
         time = self._arrivals[job.id].time_of(number) if job.id in self._arrivals else None
@@ -133,7 +152,8 @@ class Demand:
                 ahead=place,
                 cause=self._why_queued(job),
             )
-        round_, labels = open_round.round, self._offers.labels(open_round)
+        offers = PanelOffers(self._offers) if open_round.panel else self._offers
+        round_, labels = open_round.round, offers.labels(open_round)
         return Progress(
             job=job.name,
             round=number,
