@@ -352,13 +352,16 @@ kept running, so the node looked alive with stalled gateways. The front now free
 | Check | Now allows | Seed | By which words |
 | --- | --- | --- | --- |
 | A well node has a count | Unknown once a gateway has been frozen for 0.5 s on a machine that still runs | 100306 | "A node that is cut off from the majority, or too far behind to know, says `unknown`" |
-| The same | Unknown for 0.75 s after a gateway or relay returns from a stall or cut of 0.5 s or more | 100019 | The same |
-| The same | Unknown while a relay is stalled again, within 2.75 s of its last trouble | 110341, outages | The same |
+| The same | Unknown for 1 s after a gateway or relay returns from a stall or cut of 0.5 s or more | 100019 | The same |
+| The same | Unknown while a relay is stalled again, within 3 s of its last trouble | 110341, outages | The same |
 | A vote's winner is safe | An early close when every owed seat has lost its only attempt | 100263 | "A round that no seat can add to seals at once" |
 | A round is exhausted | A task that its worker gave up as too old, by a clock 30% fast, can add nothing | 122265 | The same |
 | Unknown seats have a cause | A seat with one attempt, whose acknowledgement a fault may have lost, and whose worker was not heard again | 103357 | "never use up a seat's attempts, unless the job has only one" |
 | Waiting seats stay in the base | A failed seat that is tried again takes one of the spare workers | 103956 | "a live, matching, unbenched worker with no seat in this round could take it" |
 | Waiting seats have workers | Any version matches, if the job names none and no task went out | 121542 | The same |
+
+The second was 0.75 s at first, which seed 140621 overran. A thawed relay vouches for nobody for 0.4 s, and its next report and its gateway's next census
+take up to 0.5 s more. A replica then kept its last merge of the censuses for a further 0.2 s, which it no longer does when `unjudged` changes.
 
 The first three could have been mended in the product, by leaving such workers out of the count. But a replica cannot tell a gateway that has
 frozen from one that is starved, or a node that returns from one that lagged as a whole. The count would be too low under load, where it is now unknown.

@@ -206,3 +206,10 @@ def test_a_gateway_that_connects_again_may_have_another_clock(replica):
     replica.count.connected(B)
     replica.count.hear(B, census([7, 8, 9], stamp=0.0), replica.now)
     assert replica.run(0.3, {A: BOTH[A]})[-1] == 6
+
+
+def test_the_count_is_known_as_soon_as_a_relay_has_caught_up():
+    replica = Replica()
+    assert replica.run(1, {A: census([1], unjudged=np.array([2], "<u8").tobytes())})[-1] is None
+    replica.count.hear(A, census([1, 2], stamp=500 + replica.now), replica.now)
+    assert replica.read().live.count == 2

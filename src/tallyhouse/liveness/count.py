@@ -106,7 +106,7 @@ class LiveCount:
         stamp, sent = self._sent.get(gateway, (census.stamp, now))
         sent = min(now, sent + (census.stamp - stamp) * (1 + DRIFT))
         self._sent[gateway] = census.stamp, sent
-        if gateway not in self._heard:
+        if gateway not in self._heard or census.unjudged != self._heard[gateway].census.unjudged:
             self._merged = None
         self._heard[gateway] = _Heard(census, sent - census.age)
         before = self._latest.get(gateway)

@@ -13,7 +13,7 @@ SLACK_S = 0.35  # between a deadline as a task states it and as the leader recko
 DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
 RECOVERY_S = 5.0  # after an overload's end, in which a shard may still shed new work
 BEHIND_S = 0.5  # a gateway or relay that has stalled for less must still be able to say who is live,
-CATCH_UP_S = 0.75  # and any must be again this long after it returns
+CATCH_UP_S = 1.0  # and any must be again this long after it returns
 
 
 def deadline_of(seen, job, number):
