@@ -338,6 +338,7 @@ At 29d65d2, about 1 seed in 100 failed. Each kind was traced, and judged by the 
 | --- | --- | --- | --- |
 | The count was too high | 100004 | A thawed relay passed on old hellos, and then said that those workers had moved. Movers are counted for 0.75 s. | Only a worker that has answered its welcome is counted as moving. |
 | A count was 3.3 s old | 158 | A front froze with an answer in hand. No seed could show it until fronts froze with their nodes. | The front asks again. |
+| The count was unknown for a second after a long freeze | 142382 | The thawed gateway read old frames from dead workers, and they were awaited elsewhere. | A deserted gateway's stale lists are ignored for 0.5 s, where only its first was. |
 | A seat with one attempt was lost with no fault | 2019 | Its worker handed it back unstarted. | The worker says so, and the seat is dealt again. |
 
 A gateway already takes any release from a worker that is not leaving for a hand-back, so the first thought was to deal all of those again. That
@@ -362,6 +363,7 @@ kept running, so the node looked alive with stalled gateways. The front now free
 
 The second was 0.75 s at first, which seed 140621 overran. A thawed relay vouches for nobody for 0.4 s, and its next report and its gateway's next census
 take up to 0.5 s more. A replica then kept its last merge of the censuses for a further 0.2 s, which it no longer does when `unjudged` changes.
+A thawed gateway has 1.25 s: it is blind for 0.4 s, and a worker that it listed then has 0.75 s to show elsewhere.
 
 The first three could have been mended in the product, by leaving such workers out of the count. But a replica cannot tell a gateway that has
 frozen from one that is starved, or a node that returns from one that lagged as a whole. The count would be too low under load, where it is now unknown.

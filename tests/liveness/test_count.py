@@ -213,3 +213,14 @@ def test_the_count_is_known_as_soon_as_a_relay_has_caught_up():
     assert replica.run(1, {A: census([1], unjudged=np.array([2], "<u8").tobytes())})[-1] is None
     replica.count.hear(A, census([1, 2], stamp=500 + replica.now), replica.now)
     assert replica.read().live.count == 2
+
+
+def test_a_gateway_that_thaws_after_its_workers_have_left_never_makes_the_count_unknown():
+    """At first it lists worker 2, which died during the freeze, on the strength of old frames."""
+    replica = Replica()
+    replica.run(1, {A: census([1]), B: census([2])})
+    replica.run(5, {A: census([1])})
+    replica.running = {"a", "b"}
+    counts = replica.run(0.6, {A: census([1]), B: replace(census([2]), age=5.0)})
+    counts += replica.run(1, {A: census([1]), B: census([])})
+    assert set(counts) == {1}

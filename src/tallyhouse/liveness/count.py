@@ -60,6 +60,7 @@ class _Heard(NamedTuple):
 class _Latest(NamedTuple):
     workers: bytes
     arrived: float
+    deserted_until: float = -math.inf  # after a long stall it lists workers that it knows from old frames
 
 
 class _Held(NamedTuple):
@@ -112,7 +113,9 @@ class LiveCount:
         before = self._latest.get(gateway)
         self._latest[gateway] = _Latest(census.workers + census.unjudged, now)
         if census.stamp - stamp >= DESERTED_S:
-            self._latest[gateway] = _Latest(b"", now)
+            self._latest[gateway] = _Latest(b"", now, deserted_until=now + SETTLE_S)
+        elif before and census.age > FRESH_S and now < before.deserted_until:
+            self._latest[gateway] = before._replace(arrived=now)
         elif before and census.age > FRESH_S:
             held = self._held[gateway].workers.tobytes() if gateway in self._held else b""
             workers = np.unique(np.frombuffer(held + before.workers, "<u8"))

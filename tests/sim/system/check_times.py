@@ -14,6 +14,7 @@ DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the ti
 RECOVERY_S = 5.0  # after an overload's end, in which a shard may still shed new work
 BEHIND_S = 0.5  # a gateway or relay that has stalled for less must still be able to say who is live,
 CATCH_UP_S = 1.0  # and any must be again this long after it returns
+LEAVERS_S = 0.25  # more for a gateway, since workers that left it as it caught up may be redialling
 
 
 def deadline_of(seen, job, number):
@@ -190,7 +191,8 @@ def _has_a_gateway_behind(seen, at):
     for node in seen.nodes:
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
-        if not is_silent and _is_behind([(h.start, h.end) for h in halts if h.part[0] == "gateway"], at):
+        freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
+        if not is_silent and _is_behind(freezes, at, CATCH_UP_S + LEAVERS_S):
             return True
     return False
 
@@ -205,10 +207,10 @@ def _has_a_relay_behind(seen, at):
     return False
 
 
-def _is_behind(stalls, at):
+def _is_behind(stalls, at, catch_up_s=CATCH_UP_S):
     """Whether one of these has lasted long, and has not long ended."""
     return any(
-        start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in intervals.union(stalls)
+        start + BEHIND_S <= min(at, end) and at <= end + catch_up_s for start, end in intervals.union(stalls)
     )
 
 
