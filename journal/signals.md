@@ -32,6 +32,8 @@ before it replies. At most 50 pools are listed.
 - **That waiting seats are all in the cluster.** With no workers, `map` submits nothing, so a fleet at zero would have stayed there. A driver
   that keeps asking a job that is under its floor now counts for one round. `map` also keeps most of a batch to itself, so `waiting` says that more workers
   would help and not how many. The example still goes from none to its limit in a few looks.
+- **That any recent call shows a waiting driver.** The example then bounced between 1 and 3 workers for 5 s after its batch had finished. Only a call that
+  itself finds too few workers counts.
 - **That censuses can be added.** In the storm at a tenth of its size, the dashboard showed 5,381 relayed workers of 4,006 live. A frozen node's last census still
   counted, and its relays had already moved. Sums are now scaled by distinct workers over listed ones. That is exact when nobody has moved, and right on
   average otherwise. Leaving out old censuses would not do: relays move in less time than a census takes to grow old.
