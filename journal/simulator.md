@@ -355,6 +355,7 @@ kept running, so the node looked alive with stalled gateways. The front now free
 | A well node has a count | Unknown once a gateway has been frozen for 0.5 s on a machine that still runs | 100306 | "A node that is cut off from the majority, or too far behind to know, says `unknown`" |
 | The same | Unknown for 1 s after a gateway or relay returns from a stall or cut of 0.5 s or more | 100019 | The same |
 | The same | Unknown while a relay is stalled again, within 3 s of its last trouble | 110341, outages | The same |
+| A moving worker stays in the count | One that hangs up to return to its relay, before its notice has left behind an upload, is like one whose connection broke | 180031, with a catalog | "A worker is live while the cluster hears from it" |
 | A vote's winner is safe | An early close when every owed seat has lost its only attempt | 100263 | "A round that no seat can add to seals at once" |
 | A round is exhausted | A task that its worker gave up as too old, by a clock 30% fast, can add nothing | 122265 | The same |
 | Unknown seats have a cause | A seat with one attempt, whose acknowledgement a fault may have lost, and whose worker was not heard again | 103357 | "never use up a seat's attempts, unless the job has only one" |

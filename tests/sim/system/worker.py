@@ -10,7 +10,7 @@ from tallyhouse.timers import CONNECT_S
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results
-from tallyhouse.worker.core import WorkerCore
+from tallyhouse.worker.core import PARTING_S, WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, Moved
 from tallyhouse.worker.session import PROBE_POLL_S
 from tallyhouse.worker.task import Task
@@ -207,10 +207,17 @@ class Worker(Machine):
     def _end_visit(self, how=None):
         if self.visit:
             moved = isinstance(self.core.hangup, Moved)
-            self.visit.ended_by = how or ("move" if moved else "reset" if self.end.broken else "loss")
+            cause = "move" if moved else "reset" if self.end.broken else "loss"
+            self.visit.ended_by = how or ("reset" if moved and self._left_unannounced() else cause)
             self.visit.end, self.visit = self.clock.now, None
         for assignment in self._on_their_way:
             assignment.dropped_at = min(assignment.dropped_at, self.clock.now)
+
+    def _left_unannounced(self):
+        """It hung up to return to its relay, while its notice of that still waited behind an upload."""
+        now, uploads = self.clock.now, self.seen.uploads[self.name]
+        is_held_up = any(span.start < now - PARTING_S / 2 and now < span.end for span in uploads)
+        return is_held_up and RELAY in self.core.hangup.nodes
 
     def _arrived(self, ticket):
         work = self._work(ticket)
