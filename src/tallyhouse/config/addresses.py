@@ -29,6 +29,10 @@ def relay_endpoint(where: str) -> tuple[str, int]:
     if ":" in where and "/" not in where:
         check_address("the relay's address", where, 65535)
         return endpoint(where, 0)
+    if where.isdigit():
+        raise Invalid(
+            f"the relay is {where!r}; write 127.0.0.1:{where} for a port, or ./{where} for a socket"
+        )
     if not where.isprintable() or not 0 < len(where.encode()) <= SOCKET_PATH_BYTES:
         raise Invalid(
             f"the relay is {where!r}; it must be HOST:PORT, or the path of a Unix socket "

@@ -24,6 +24,7 @@ from tallyhouse.liveness.detector import CAP_S
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import LAGGING_RELAYS, LiveWorkers
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
@@ -33,6 +34,7 @@ LAG_S = 0.1  # past the time that a relay promised, its link lags
 USUAL_LATENESS_S = 0.03
 MOST_ALLOWANCE_S = 0.4
 LATENESS_HALF_LIFE_S = 2.0
+LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
 
 LINK = np.dtype(
     [
@@ -91,6 +93,7 @@ class Relays:
         self._lateness_s = self._flushed = 0.0
         self._gone: list[int] = []  # relayed connections whose numbers are to be given back
         self._gone_links: list[int] = []
+        self._lagged_at: dict[str, float] = {}  # by the relay's name
 
     def open(self, connection: int, hello: wire.LinkHello, now: float) -> None:
         if not (link := self._link_numbers.take()):
@@ -202,6 +205,17 @@ class Relays:
         may_live = roster.detector.heard[top] > long_silent.take(self._routes["link"][top])
         ids: Column = roster.worker[top][may_live & ~roster.live[top] & (roster.worker[top] != 0)]
         return ids
+
+    def describe(self, census: LiveWorkers, now: float) -> None:
+        """A standby link has no workers, so no relay is counted twice."""
+        roster, top = self._roster, slice(self._roster.top)
+        relayed = self.is_relayed[top] & (roster.worker[top] != 0)
+        carriers = self._links[true_at(np.bincount(self._routes["link"][top][relayed]) > 0)]
+        for connection in carriers["connection"][_is_lagging(carriers, now)].tolist():
+            self._lagged_at[self.hellos[connection].name[: limits.NAME_CHARS]] = now
+        self._lagged_at = {name: at for name, at in self._lagged_at.items() if now - at < LAG_SHOWN_S}
+        census.relayed, census.relays = int(np.count_nonzero(relayed & roster.live[top])), len(carriers)
+        census.lagging_relays = list(self._lagged_at)[:LAGGING_RELAYS]
 
     def silent_links(self, before: float) -> list[int]:
         links = self._links[: self._link_numbers.top]

@@ -6,6 +6,7 @@ backlog, and is encrypted only as the socket takes it, so that an input for many
 
 import asyncio
 import contextlib
+import logging
 import math
 import resource
 import select
@@ -36,11 +37,14 @@ BACKLOG_BYTES = 32 * limits.MIB  # unsent, for one worker
 BACKLOG_WRITES = 4096
 BACKLOGS_BYTES = 1024 * limits.MIB  # for all; past it, the worker that has had one for longest is dropped
 SPARE_FILES = 400
+COMPLAINT_GAP_S = 10.0
 LISTENER = 0  # in place of a connection's number
 
 _TCP_INFO = struct.Struct("B51xI")  # its state, and the milliseconds since it last got data
 _TCP_ESTABLISHED = 1
 _ONCE = select.EPOLLIN | select.EPOLLONESHOT
+
+log = logging.getLogger(__name__)
 
 
 def listen_tcp(where: tuple[str, int], shared: bool) -> socket.socket:
@@ -96,6 +100,7 @@ class Sockets:
         self._write_budget = WRITE_BUDGET_BYTES
         self._polled = self._emptied = 0.0  # the second is when no connection last waited to be accepted
         self._backlog_bytes = 0
+        self._complained_at = -math.inf
         self._modes = bytearray(numbers.limit)
         self._descriptors = array("i", [0]) * numbers.limit
 
@@ -268,14 +273,17 @@ class Sockets:
             try:
                 sock, _ = self._listener.accept()
                 sock.setblocking(False)
-                if sock.fileno() >= self._most or (tls and _abandoned(sock)):
+                if sock.fileno() >= self._most:
+                    self._turn_away(sock, "it is near its limit on open files; raise that", now)
+                    continue
+                if tls and _abandoned(sock):
                     sock.close()
                     continue
             except OSError:
                 self._emptied = now
                 return
             if not (connection := self._numbers.take()):
-                sock.close()
+                self._turn_away(sock, "it has as many connections as it can take", now)
                 continue
             if tls:
                 _bulk.watch(self._epoll.fileno(), sock.fileno(), connection, select.EPOLLIN)
@@ -283,6 +291,12 @@ class Sockets:
                 self._shake(connection, now)
             else:
                 self._welcome(connection, sock, now)
+
+    def _turn_away(self, sock: socket.socket, why: str, now: float) -> None:
+        sock.close()
+        if now - self._complained_at > COMPLAINT_GAP_S:
+            self._complained_at = now
+            log.warning("turning workers away: %s", why, extra={"connections": len(self._open)})
 
     def _shake(self, connection: int, now: float) -> None:
         handshake = self._shaking[connection]

@@ -126,7 +126,7 @@ class Session:
             if self._left:
                 return
             if not isinstance(why, Moved):
-                self._complain("dial", f"is trying another node after {dial.node!r}: {why}")
+                self._complain_of_dial(dial, why)
                 self._reread_profile()
             dial = self._dialer.failed(why, monotonic())
 
@@ -241,6 +241,13 @@ class Session:
         if self._transport is not None and not self._transport.is_closing():
             self._transport.write(self._core.flush(monotonic()))
             self._follow()
+
+    def _complain_of_dial(self, dial: Dial, why: TallyhouseError) -> None:
+        if dial.node == RELAY:
+            where = f"{dial.host}:{dial.port}" if dial.port else dial.host
+            self._complain("relay", f"cannot use its relay at {where!r}, so it dials the nodes: {why}")
+        else:
+            self._complain("dial", f"is trying another node after {dial.node!r}: {why}")
 
     def _complain(self, topic: str, text: str) -> None:
         if monotonic() - self._complained_at.get(topic, -inf) > COMPLAINT_GAP_S:
