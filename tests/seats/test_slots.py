@@ -105,7 +105,7 @@ def test_jobs_share_busy_workers_by_weight(shard):
     before = tasks_by_job(workers)
     bench.run(6)
     given = tasks_by_job(workers) - before
-    assert given["j1"] / given["j2"] == pytest.approx(3, rel=0.1 if shard == 1 else 0.7)
+    assert given["j1"] / given["j2"] == pytest.approx(3, rel=0.1)
     assert {seal.fresh for seal in bench.seals} == {2}
 
 

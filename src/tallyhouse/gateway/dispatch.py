@@ -4,6 +4,9 @@ A round's seats are tried once as they arrive. Rounds that arrive together share
 so share frames. Seats that find no worker then join one queue for all shards, in order of priority and
 weighted share. Each of those rounds has been tried on every worker that is free now, so the queue is looked
 at only when another worker comes free, and waiting costs nothing.
+
+A submitted input is started on the prospect of slots, and has no other chance. So if a higher priority comes
+between, its seats wait only until their `patience` ends. Admission sees to it that few are in that position.
 """
 
 import bisect
@@ -35,6 +38,7 @@ GAP_S = 0.014  # between dispatches, at most
 FRAME_S = 0.00008  # and for each frame of the last, so that a quiet gateway dispatches at once
 FRAMES = 3000  # in one dispatch, so that results are read in between,
 SENT_BYTES = 16 * limits.MIB  # and bytes of inputs
+IMPATIENT = Rank(-(1 << 30), 0.0)  # ahead of any job's priority
 
 
 class Dispatch:
@@ -101,8 +105,16 @@ class Dispatch:
         self._next = now if self._is_spent else now + min(GAP_S, self._frames * FRAME_S)
 
     def tidy(self, now: float) -> None:
-        """Drop the rounds that have sealed, or need no worker, while none has come free."""
+        """Drop the rounds that have sealed, or need no worker, and review those that still wait."""
         self._queue = [round_ for round_ in self._queue if _keeps_waiting(round_, now)]
+        for round_ in self._queue:
+            terms = _terms(round_)
+            if round_.zero + terms.patience <= now:
+                round_.rank = IMPATIENT
+            for need, seats in round_.parts:
+                if round_.waiting & seats:
+                    self._roster.benching.claims.note_waiting(need, terms.priority, now)
+        self._queue.sort(key=_rank)
         self._roster.benching.tidy(now)
 
     @property

@@ -10,7 +10,7 @@ from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.gateway.roster import Roster, meets
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import ROOM_DEPTHS, Supply
+from tallyhouse.wire.mesh import ROOM_DEPTHS, Claim, Supply
 
 DEEPEST = ROOM_DEPTHS[-1]
 # A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
@@ -28,6 +28,17 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
     live, able = roster.live[top], roster.able()
     moving = roster.moving[top] & live & ~roster.unsure[top]
 
+    claims = roster.benching.claims.strongest(now)
+    claimed = {claim.need: roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims}
+
+    def room_of(workers: Column) -> tuple[int, ...]:
+        return tuple((np.bincount(room[workers], minlength=DEEPEST + 1) @ _SEATS_BY_FREE_SLOTS).tolist())
+
+    def claims_on(workers: Column) -> tuple[tuple[Claim, tuple[int, ...]], ...]:
+        shared = ((need, workers & theirs) for need, theirs in claimed.items())
+        rooms = {need: room_of(both) for need, both in shared if both.any()}
+        return tuple((claim, rooms[claim.need]) for claim in claims if claim.need in rooms)
+
     def count(need: Need) -> Supply:
         deadlines = roster.benching.deadlines(need)
         by_deadline = tuple((deadline, count_within(need.within(deadline))) for deadline in deadlines)
@@ -36,7 +47,6 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
     def count_within(need: Need) -> Supply:
         matches = _matches(roster, need)
         matching_able, matching_live = roster.unbenched(matches & able, need), matches & live
-        workers_by_room = np.bincount(room[matching_able], minlength=DEEPEST + 1)
         absent = {
             cause: sum(workers for kind, workers in kinds.items() if meets(kind, need))
             for cause, kinds in leases.absent.items()
@@ -46,9 +56,10 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
             able=int(np.count_nonzero(matching_able)),
             free=int(np.count_nonzero(matching_able & has_slot)),
             unsure=int(np.count_nonzero(matches & moving)) + absent[Cause.OWN],
-            room=tuple((workers_by_room @ _SEATS_BY_FREE_SLOTS).tolist()),
+            room=room_of(matching_able),
             given=int(roster.given[top] @ matching_live),
             excused=int(np.count_nonzero(matches & roster.unsure[top])) + absent[Cause.EXCUSED],
+            claims=claims_on(matching_able) if claims else (),
         )
 
     def count_by_version(need: Need) -> dict[Need, Supply]:

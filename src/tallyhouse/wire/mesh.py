@@ -38,6 +38,7 @@ CENSUS_S = 0.2
 BENCHED = 100  # workers that a census, or a live count, lists
 LAGGING_RELAYS = 100  # likewise
 ROOM_DEPTHS = 1, 2, 4, 8, 16, 32, 64, 128, 256  # see Supply
+CLAIM_S = 0.75  # for which a Claim stands unless it is renewed
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
 
 
@@ -91,6 +92,19 @@ class Terms(Struct, array_like=True, gc=False):
     priority: int = 0
     weight: float = 1.0
     panel: list[tuple[str, bytes]] | None = None  # each tag's seats, in the order in which to fill them
+    patience: float = math.inf  # from then, its waiting seats go ahead of any priority
+
+
+class Claim(Struct, array_like=True, frozen=True, gc=False):
+    """Work that waits for some workers' slots: see rounds/leading/rivals.py."""
+
+    need: Need
+    priority: int
+    job: int = 0  # at the head of a line; 0 for seats that wait at the gateway, which have no turn
+    turn: float = math.inf
+    lead: float = 0.0  # by which its turn may be later than a rival's, before it waits for that
+    saves: int = 0  # free slots that it is saving up, from jobs of its own priority,
+    saves_from_lower: int = 0  # and from those of a lower one
 
 
 class FillSeats(Struct, array_like=True, gc=False):
@@ -102,6 +116,8 @@ class FillSeats(Struct, array_like=True, gc=False):
     withdraw: bytes = b""  # seats to give back, unless they have found workers
     answered: bytes = b""  # 64-bit ids of workers that have come here since they answered the round
     attempts: list[tuple[int, bytes]] = []  # of the added seats, those past attempt 0, under each number
+    # With key 0, which is no round's: the time at which they lapse, and all the claims of the shard's lines.
+    claims: tuple[float, list[Claim]] | None = None
 
 
 class Sealed(Struct, array_like=True, gc=False):
@@ -187,6 +203,7 @@ class Supply(Struct, array_like=True, frozen=True, gc=False):
     excused: int = 0  # workers that are absent through the trouble of this gateway or of a relay
     # For each deadline that some are benched for missing, the shortest first: the supply up to that deadline.
     by_deadline: "tuple[tuple[float, Supply], ...]" = ()
+    claims: tuple[tuple[Claim, tuple[int, ...]], ...] = ()  # on any able ones, each with their part of `room`
 
     def within(self, deadline: float) -> "Supply":
         for missed, supply in self.by_deadline:

@@ -6,39 +6,45 @@ a round as soon as one of these holds:
 - The round's quorum of slots is free, besides those for rounds that have just started. Only workers that
   exist are counted, so with too few alive a round starts, and seals short on time.
 - Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
-  keeps slots from idling between tasks, and is where jobs of different shards get their shares.
+  keeps slots from idling between tasks.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
 
-A job with a panel starts when one of them holds for each of its tags.
+A job with a panel starts when one of them holds for each of its tags. Only the first counts while a job in
+another line is ahead of it: see rivals.py.
 
 A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
-for it, but only for SAVE_S. Jobs that pass count among the others, so they cannot keep it waiting for ever.
+for it, for SAVE_S. From a lower priority they are saved for as long as its own rounds take, so that the slots
+that those hold come free. Jobs that pass count among the others, so they cannot keep it waiting for ever.
 """
 
 import heapq
 import itertools
 import math
+import statistics
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
+from tallyhouse.rounds.leading import rivals
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.overload import Overload
+from tallyhouse.rounds.leading.rivals import Announcer, Rival
 from tallyhouse.rounds.leading.schedule import may_start
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.mesh import ROOM_DEPTHS, Supply
+from tallyhouse.wire.mesh import ROOM_DEPTHS, Claim, Supply
 
 ENTRY_OPENS = 200
 QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
 SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
 TURNOVER_S = 0.25  # over which turnover is measured
 SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
+SAVE_ROUNDS = 1.25  # times the head's usual round, for which it saves slots from a lower priority
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
 
 
@@ -73,12 +79,29 @@ class _Line:
     jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
     shares: FairShares = field(default_factory=FairShares)
     flows: dict[str, _Flow] = field(default_factory=lambda: defaultdict(_Flow))  # by the tags of `_parts`
-    saves_until: float = math.inf  # free slots, for the head
+    clock_offsets: dict[int, float] = field(default_factory=dict)  # by priority, from a rank to a turn
+    claims: list[Claim] = field(default_factory=list)  # of its head
+    is_contested: bool = False  # it has rivals
+    saving_since: float = math.inf  # when the head first had to leave slots free
     pass_at: float = 0.0  # when next to look for jobs that can pass it
+
+    def turn(self, rank: Rank) -> float:
+        return rank.start + self.clock_offsets.get(-rank.negated_priority, 0.0)
+
+    def catch_up(self, rank: Rank, turn: float) -> None:
+        if self.turn(rank) < turn:
+            self.clock_offsets[-rank.negated_priority] = turn - rank.start
+
+    def is_saving(self, head: Job, priority: int, clock: float) -> bool:
+        """Whether a job of this priority must leave the head the slots that it could use."""
+        save_s = SAVE_S
+        if priority < head.spec.priority and head.recent:
+            save_s = max(save_s, SAVE_ROUNDS * statistics.median(took for _, took in head.recent))
+        return clock < self.saving_since + save_s
 
     def pop_head(self) -> None:
         heapq.heappop(self.jobs)
-        self.saves_until = math.inf
+        self.saving_since = math.inf
         for flow in self.flows.values():
             flow.turn_at = math.inf
 
@@ -97,6 +120,8 @@ class Admission:
         self._demand: dict[Need, Demand] = {}
         self._opened = 0
         self._opened_by_job: Counter[int] = Counter()
+        self._announcer = Announcer()
+        self._rivals: dict[tuple[Need, Need], list[Rival]] = {}  # in this entry, by line and need
 
     @property
     def has_jobs(self) -> bool:
@@ -115,6 +140,7 @@ class Admission:
 
     def begin(self, demand: dict[Need, Demand]) -> None:
         self._demand, self._opened, self._opened_by_job = {}, 0, Counter()
+        self._rivals = {}
         for need, part in demand.items():
             whole = self._demand.setdefault(need.untimed, Demand())
             whole.rounds += part.rounds
@@ -138,6 +164,11 @@ class Admission:
                 self._lines[need] = line
             if self._opened >= ENTRY_OPENS:
                 break
+        claims = [claim for line in self._lines.values() for claim in line.claims]
+        if order := self._announcer.order(
+            claims, any(line.is_contested for line in self._lines.values()), clock
+        ):
+            self._fleet.tell_gateways(order)
         return opens
 
     def open_at_once(self, job: Job, clock: float) -> Open | None:
@@ -167,15 +198,53 @@ class Admission:
                 line.pop_head()
                 del self._places[job_id]
                 self._restored.add(job_id)
-            elif opening := self._open(job, self._fleet.choices(job, job.spec), line, clock):
+            elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
                 opens.append(opening)
                 line.pop_head()
                 line.shares.served(rank)
                 self._rejoin(line, job)
             else:
-                line.saves_until = min(line.saves_until, clock + SAVE_S)
+                self._claim(line, job, choices[0], clock)
                 break
         return opens
+
+    def _claim(self, line: _Line, head: Job, need: Need, clock: float) -> None:
+        """For a head that has to wait. It saves all the slots that it is short of, and enough of others."""
+        priority, turn, specs = head.spec.priority, line.turn(line.jobs[0][0]), _specs(head.spec)
+        parts = [(tag, part, self._fleet.total(part)) for tag, part in _parts(need)]
+        if any(supply.free for *_, supply in parts):
+            line.saving_since = min(line.saving_since, clock)
+        line.is_contested = any(self._rivals_of(head, part) for _, part, _ in parts)
+        line.claims = []
+        for tag, part, supply in parts:
+            demand = self._demand.get(part.untimed, Demand())
+            is_short = _lacking(_needed(specs[tag], supply), demand, supply.room) > 0
+            enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
+            slots = rivals.ALL_SLOTS if is_short else enough
+            saves = (slots * line.is_saving(head, other, clock) for other in (priority, priority - 1))
+            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), *saves))
+
+    def _rivals_of(self, job: Job, need: Need) -> list[Rival]:
+        """`need` is that of some of its seats."""
+        supply, own_line = self._fleet.total(need), job.spec.need.untimed
+        if supply.claims and (own_line, need) not in self._rivals:
+            self._rivals[own_line, need] = [
+                rival for rival in rivals.rivals_in(supply) if not self._is_of_line(rival.claim, own_line)
+            ]
+        return self._rivals.get((own_line, need), [])
+
+    def _is_of_line(self, claim: Claim, line: Need) -> bool:
+        return claim.job in self._jobs and self._jobs[claim.job].spec.need.untimed == line
+
+    def _ahead_of(self, job: Job, need: Need, line: _Line | None) -> list[Rival]:
+        """A head waits its turn only once its rivals can see its claim, by which they catch up with it."""
+        others, spec, turn, lead = self._rivals_of(job, need), job.spec, -math.inf, 0.0
+        if others and line and line.jobs:
+            rank = line.jobs[0][0]
+            line.catch_up(rank, rivals.front_turn(others, spec.priority))
+            if any(self._is_of_line(claim, spec.need.untimed) for claim, _ in self._fleet.total(need).claims):
+                turn, lead = line.turn(rank), _lead(spec, line)
+        return rivals.ahead_of(others, spec.priority, turn, lead)
 
     def _serve_past_head(self, line: _Line, clock: float) -> list[Open]:
         """The jobs behind the head are served in their own order, for as long as any has free slots."""
@@ -183,12 +252,13 @@ class Admission:
         line.pass_at = clock + PASS_GAP_S * len(line.jobs)
         still_waiting = [heapq.heappop(line.jobs)]
         head = self._jobs[still_waiting[0][-1]]
-        saved = self._fleet.choices(head, head.spec) if clock < line.saves_until else []
+        wanted = self._fleet.choices(head, head.spec)
         while line.jobs:
             rank, place, job_id = heapq.heappop(line.jobs)
             if self._places.get(job_id) != place:
                 continue
             job = self._jobs[job_id]
+            saved = wanted if line.is_saving(head, job.spec.priority, clock) else []
             if opening := self._pass(job, saved, clock):
                 opens.append(opening)
                 line.shares.served(rank)
@@ -214,7 +284,7 @@ class Admission:
 
     def _open(self, job: Job, choices: list[Need], line: _Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
-        specs = job.spec.by_tag if job.spec.panel else {"": job.spec}
+        specs = _specs(job.spec)
         if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
             return None
         if self._overload.holds_back(job.spec):
@@ -224,7 +294,10 @@ class Admission:
             for tag, part in _parts(need):
                 supply, demand = self._fleet.total(part), self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
-                may_open &= _may_open(job, specs[tag], supply, demand, line.flows[tag] if line else None)
+                if supply.claims and (ahead := self._ahead_of(job, part, line)):
+                    may_open &= _has_slots_to_spare(specs[tag], supply, demand, ahead)
+                else:
+                    may_open &= _may_open(job, specs[tag], supply, demand, line.flows[tag] if line else None)
             if may_open:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
@@ -240,11 +313,38 @@ def _parts(need: Need) -> list[tuple[str, Need]]:
     return [(tag, need.of(tag)) for tag in need.panel] or [("", need)]
 
 
+def _specs(spec: JobSpec) -> dict[str, JobSpec]:
+    """Under the same tags."""
+    return spec.by_tag if spec.panel else {"": spec}
+
+
+def _lead(spec: JobSpec, line: _Line) -> float:
+    """By how much a head's turn may be later than a rival's. News of the rival's takes a moment to come."""
+    return (spec.fanout + sum(flow.turnover for flow in line.flows.values()) * QUEUE_S) / spec.weight
+
+
+def _needed(spec: JobSpec, supply: Supply) -> int:
+    seats = min(spec.fanout, supply.able)
+    return min(seats, spec.quorum_count(seats))
+
+
+def _lacking(needed: int, demand: Demand, room: Sequence[int]) -> float:
+    return demand.untried + needed - float(np.interp(demand.rounds + 1, ROOM_DEPTHS, room))
+
+
+def _has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: list[Rival]) -> bool:
+    """Whether it can start without taking a slot from the rivals that are ahead of it."""
+    needed = _needed(spec, supply)
+    left_free = supply.room[-1] - demand.untried - needed
+    leaves_enough = left_free >= rivals.saved_from(spec.priority, ahead)
+    room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
+    return not needed or _lacking(needed, demand, room) <= 0
+
+
 def _may_open(job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: _Flow | None) -> bool:
     """`spec` is the job's, or that of one tag in its panel."""
-    seats = min(spec.fanout, supply.able)
-    needed = min(seats, spec.quorum_count(seats))
-    lacking = demand.untried + needed - float(np.interp(demand.rounds + 1, ROOM_DEPTHS, supply.room))
+    seats, needed = min(spec.fanout, supply.able), _needed(spec, supply)
+    lacking = _lacking(needed, demand, supply.room)
     if lacking <= 0 or not seats:
         return True
     if flow is None:

@@ -12,7 +12,7 @@ from tallyhouse.rounds.leading.setbacks import Setbacks
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.mesh import Supply, round_key
+from tallyhouse.wire.mesh import FillSeats, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
@@ -41,8 +41,13 @@ class Fleet:
                 unsure=sum(supply.unsure for supply in every),
                 room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
                 given=sum(supply.given for supply in every),
+                claims=tuple(claim for supply in prompt for claim in supply.claims),
             )
         return self._totals[need]
+
+    def tell_gateways(self, order: FillSeats) -> None:
+        for session in self._sessions:
+            session.next_update.fills.append(order)
 
     def eligible(self, spec: JobSpec) -> int:
         """The most live workers that one round of such a job could use."""

@@ -31,6 +31,7 @@ from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import FillSeats, Terms, job_of
 
 FLOOR_MARGIN = 1.03
+PATIENCE_SHARE = 0.2  # of its deadline, for which a submitted input's seats wait behind higher priorities
 WITHDRAW_S = 0.05  # in which no idle worker is the reason for more than one seat to be withdrawn
 PASS_OVER_S = 0.2  # for which a gateway that gave seats back is dealt only as many as it is sure to fill
 
@@ -224,6 +225,7 @@ class Offers:
             lull=lull_at(open_round),
             priority=spec.priority,
             weight=spec.weight,
+            patience=math.inf if spec.every else round_.started + PATIENCE_SHARE * spec.deadline,
         )
 
 

@@ -1,0 +1,92 @@
+"""Promise 8: priorities and weights between lines of inputs, on this shard or on others.
+
+While a line's head waits for slots it has a **claim** at every gateway. Each gateway reports, with a need's
+supply, the claims on any of the same workers. Those of other lines are that need's **rivals**.
+
+A rival is **ahead** of a job if its priority is higher, or if that is the same and its turn is earlier. A
+turn is a time on the virtual clock of model/fairness.py. Lines that share workers keep their clocks together,
+so jobs get slots by their weights wherever they are. A line's clock only ever moves forward to meet another.
+
+A job with a rival ahead starts only on free slots which that rival cannot use, or is not saving. It saves
+them for only so long, as from the jobs in its own line (see admission.py).
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from tallyhouse.model.job import Need
+from tallyhouse.wire.mesh import CLAIM_S, Claim, FillSeats, Supply
+
+ALL_SLOTS = 1 << 40
+RENEW_S = CLAIM_S / 3
+
+
+class Rival(NamedTuple):
+    claim: Claim
+    room: tuple[int, ...]  # the part of `Supply.room` that is on workers which it could use too
+
+
+def rivals_in(supply: Supply) -> list[Rival]:
+    """For the sum of all gateways' supplies, in which each names a claim as it last heard it."""
+    rivals: dict[tuple[int, Need, int], Rival] = {}
+    for claim, room in supply.claims:
+        name = claim.job, claim.need, claim.priority
+        if known := rivals.get(name):
+            room = tuple(map(sum, zip(room, known.room, strict=True)))
+            claim = known.claim if known.claim.turn > claim.turn else claim
+        rivals[name] = Rival(claim, room)
+    return list(rivals.values())
+
+
+def front_turn(rivals: Iterable[Rival], priority: int) -> float:
+    """A line whose clock is behind this has been idle, or has only just begun, and is owed nothing."""
+    peers = (rival.claim for rival in rivals if rival.claim.priority == priority and rival.claim.job)
+    return max((claim.turn - 2 * claim.lead for claim in peers), default=-math.inf)
+
+
+def ahead_of(rivals: Iterable[Rival], priority: int, turn: float, lead: float) -> list[Rival]:
+    """Two jobs allow each other the smaller of their leads."""
+
+    def is_ahead(claim: Claim) -> bool:
+        if claim.priority != priority:
+            return claim.priority > priority
+        return claim.turn + min(lead, claim.lead) < turn
+
+    return [rival for rival in rivals if is_ahead(rival.claim)]
+
+
+def saved_from(priority: int, ahead: Iterable[Rival]) -> int:
+    """The free slots that a job of this priority must leave for them. They take those in turn."""
+    claims = (rival.claim for rival in ahead)
+    return max(claim.saves_from_lower if claim.priority > priority else claim.saves for claim in claims)
+
+
+def room_elsewhere(supply: Supply, ahead: Iterable[Rival]) -> list[int]:
+    """The part of `Supply.room` on workers that none of them could use, or less if they overlap."""
+    by_need: dict[Need, tuple[int, ...]] = {}
+    for claim, room in ahead:  # a claim for waiting seats comes only from the gateways that have them
+        by_need[claim.need.untimed] = max(room, by_need.get(claim.need.untimed, room))
+    return [
+        max(0, whole - sum(theirs)) for whole, *theirs in zip(supply.room, *by_need.values(), strict=True)
+    ]
+
+
+class Announcer:
+    """Decides when gateways are told of a shard's claims."""
+
+    def __init__(self) -> None:
+        self._told: list[Claim] = []
+        self._told_at = -math.inf
+
+    def order(self, claims: list[Claim], is_contested: bool, clock: float) -> FillSeats | None:
+        """With no rival, only a claim's coming and going is news."""
+        is_news = claims != self._told if is_contested else _names(claims) != _names(self._told)
+        if not is_news and (not claims or clock < self._told_at + RENEW_S):
+            return None
+        self._told, self._told_at = claims, clock
+        return FillSeats(0, claims=(clock + CLAIM_S, claims))
+
+
+def _names(claims: list[Claim]) -> set[tuple[Need, int]]:
+    return {(claim.need.untimed, claim.priority) for claim in claims}
