@@ -119,7 +119,9 @@ def test_panels_are_full_and_the_scarcest_pool_is_busy_while_judges_fail_and_are
     samples = [(int(busy), int(size)) for at, busy, size in judges.notes("c", "busy") if began < at < ended]
     busy, size = map(sum, zip(*samples, strict=True))
     full = sum(seal.fresh == 3 for seal in seals)
-    print(f"{full} full panels in {job.info().sealed} rounds; {busy / size:.1%} busy for {ended - began:.0f} s")
+    print(
+        f"{full} full panels in {job.info().sealed} rounds; {busy / size:.1%} busy for {ended - began:.0f} s"
+    )
     assert full >= 0.99 * 3000
     assert busy >= 0.85 * size
 
@@ -172,7 +174,9 @@ def test_a_higher_priority_on_another_shard_waits_only_for_the_next_free_slots(c
         assert drive(high, began + 7) == low_statuses.result() == {"complete"}
     first = min(at for at, job, _ in judges.notes("any", "call") if job == high.name)
     calls = calls_by_job(judges, first, began + 7)
-    print(f"its first call came after {first - began:.2f} s, and it had {calls[high.name] / calls.total():.1%}")
+    print(
+        f"its first call came after {first - began:.2f} s, and it had {calls[high.name] / calls.total():.1%}"
+    )
     assert first - began < 0.5
     assert calls[high.name] > 0.9 * calls.total()
 

@@ -117,6 +117,17 @@ def test_a_second_try_goes_out_while_another_tags_seat_waits_at_the_same_gateway
     assert bench.labels(job=3) == {"fresh": 1, "waiting": 1}
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_seal_tells_a_seat_that_always_failed_from_one_that_also_lost_a_worker(is_lost):
+    bench = panel_bench({"x": 1}, attempts=2)
+    [first] = bench.hire("a", value=FAIL, tags=["x"])
+    bench.submit(key="k")
+    bench.hire("b", work_s=0, value=FAIL, tags=["x"])
+    first.freeze() if is_lost else first.answer()
+    bench.run(2)
+    assert [(seal.failed, seal.panel["x"].interrupted) for seal in bench.seals] == [(1, is_lost)]
+
+
 def test_a_pool_that_fails_every_input_seals_at_once_and_is_not_benched():
     bench = panel_bench()
     bench.hire("abc", work_s=0, tags=["x"])

@@ -247,16 +247,28 @@ class Mapper:
             return
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
-                if self._judges.gave(seal):
-                    self._retries.sealed(item, seal)
-                else:  # its judges were chosen or changed while it was queued
+                if not self._judges.gave(seal):  # they were chosen or changed while it was queued
                     self._retries.put_back([item])
+                elif self._retries.enabled and not item.asks and _was_interrupted(seal):
+                    item.seal, item.asks = seal, 1
+                    self._retries.put_back([item])
+                else:
+                    self._retries.sealed(item, seal)
 
     def _moved(self) -> None:
         self._retries.advance()
         self._trial.release()
         self._has_work.set()
         self._progressed.set()
+
+
+def _was_interrupted(seal: SealRecord) -> bool:
+    """Whether a panel is short only because lost workers took some seats' attempts, while others answered.
+
+    That is likelier to be chance than the input's fault, so it is asked once more before it is a suspect.
+    """
+    short = [seal.panel[tag] for tag in seal.short_tags] if seal.panel and seal.fresh else []
+    return bool(short) and all(tag.fresh + tag.interrupted + tag.silent >= tag.floor for tag in short)
 
 
 class _WaitNotice:

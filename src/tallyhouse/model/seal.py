@@ -31,6 +31,7 @@ class TagSeats(Struct, frozen=True, kw_only=True):
     failed: int
     unoffered: int
     eligible: int  # when it sealed
+    interrupted: int = 0  # failed seats that used up their attempts partly on workers that were lost
 
 
 class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):

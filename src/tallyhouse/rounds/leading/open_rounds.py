@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from tallyhouse.model.job import Need
-from tallyhouse.model.outcome import FIRST_CODE, Code
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.looks import Looks
 from tallyhouse.rounds.leading.panels import Panel, Part
@@ -163,6 +163,8 @@ class OpenRounds:
                 self._changed[key] = self._unlogged[key] = None
             if outcome >= FIRST_CODE:
                 open_round.note_losses(seats)
+                if open_round.panel and outcome <= LAST_FAILURE:
+                    open_round.panel.failures.add_one(seats)
             if open_round.is_near:
                 self._changed[key] = None
         for (session, report), outcomes in reports if unplaced else ():

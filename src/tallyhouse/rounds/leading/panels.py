@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from tallyhouse.model.job import Need
+from tallyhouse.rounds.leading.attempts import Counts
 from tallyhouse.rounds.leading.labels import Evidence, Labels
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.leading.seat_table import SeatTable, Share
@@ -72,6 +73,7 @@ class Panel:
     def __init__(self, round_: Round, table: SeatTable) -> None:
         self.seated: dict[int, dict[str, int]] = {}  # by session number: see RoundSeats.seated_by_tag
         self.seats: dict[str, Bitmap] = {}
+        self.failures = Counts([])  # of each seat's workers, that this leader has heard of
         self._table = table
         self._rounds: dict[str, Round] = {}
         first = 0
@@ -94,6 +96,11 @@ class Panel:
             max(0, self._rounds[tag].spec.floor_count - (fresh & seats).bit_count())
             for tag, seats in self.seats.items()
         )
+
+    def interrupted(self, failed: Bitmap, attempts: int) -> Bitmap:
+        """Those of these failed seats that would have attempts left, had no worker been lost."""
+        spent = failed & self._table.attempts.spent & ~self._table.failed_for_good
+        return spent & ~self.failures.at_least(attempts, spent)
 
     def answered(self, fresh: Bitmap) -> Bitmap:
         """All the seats of those tags that have a result."""

@@ -137,12 +137,18 @@ def draft_seal(
 
 
 def count_by_tag(open_round: OpenRound, labels: Labels, fleet: Fleet) -> dict[str, TagSeats]:
+    assert open_round.panel
     counts = {}
     for part in open_round.parts:
         spec, theirs = part.round.spec, part.of(labels)
         states = {state: getattr(theirs, state).bit_count() for state in SEAT_STATES}
-        eligible = fleet.total(part.need).live
-        counts[part.tag] = TagSeats(seats=spec.fanout, floor=spec.floor_count, eligible=eligible, **states)
+        counts[part.tag] = TagSeats(
+            seats=spec.fanout,
+            floor=spec.floor_count,
+            eligible=fleet.total(part.need).live,
+            interrupted=open_round.panel.interrupted(theirs.failed, spec.attempts).bit_count(),
+            **states,
+        )
     return counts
 
 
