@@ -28,7 +28,7 @@ With tasks of 4 s, the first, third and fourth rows fall to 72%, 91% and 61%. Th
 priority no longer keeps slots idle for seconds while it gathers a round. It never could against a job on another shard.
 
 Saving for as long as the head's own rounds take would keep its share. It was not built, since one slow call in a wide round would again
-hold up a narrow job beside idle workers.
+hold up a narrow job beside idle workers. It has since been built for lower priorities only: see [claims](claims.md).
 
 ## A second wrong guess
 

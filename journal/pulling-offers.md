@@ -33,7 +33,7 @@ Only the second was built. Each queued round has been tried on every worker that
 
 ## What it does not do
 
-- **Weights across shards are loose.** Two leaders see the same free slots, and a gateway can weigh only seats that are both waiting.
+- **Weights across shards were loose,** until [claims](claims.md). Two leaders see the same free slots, and a gateway can weigh only seats that are both waiting.
   The bench holds 3 to 1 within a tenth on one shard, and only within 70% on two. Leaders would have to learn their share of the turnover.
 - Two leaders can each start a round on the same free slots. One then waits for a task with its deadline running.
 - Silent seats of a submitted round that carries no late work are retried past the quorum's slack. Without that, 291 of 3,000 grades

@@ -1,0 +1,49 @@
+# Priorities and weights between shards
+
+## The problem
+
+Each leader orders its own inputs, and a gateway orders only seats that are already waiting. Few ever are, since an input waits at its leader so that
+its deadline does not run. So two leaders raced for the same free slots. A priority of 5 got 51% of them against 0 on another shard. The same held
+on one shard for jobs with different handlers, which stand in different lines. There the lower one also started rounds that starved and sealed partial.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Start more rounds, so that the gateway's queue decides | Their deadlines run while they wait |
+| One scheduler for the cluster | Another role to elect, and a round trip in every start |
+| Each leader counts the tasks that other jobs get | Two leaders count from different moments, and each can believe that it is ahead and wait for the other |
+| **A line's head leaves a claim at the gateways** | Built |
+
+A claim carries the line's own virtual time, so every leader compares the same numbers, and the earliest always goes. A clock that is far behind jumps
+forward to its rivals', and never back. Gateways know which workers two needs share, so a job takes at once the slots that its rival cannot use.
+
+## Figures
+
+Eight worker processes with 8 slots each, and weights 3 and 1 on two shards, on a machine with a load of 20 to 30 on 32 cores.
+
+| Calls take | Deadline | Ratio before | After | Slots in use before | After |
+| --- | --- | --- | --- | --- | --- |
+| 0.02 to 0.1 s | 10 s | 1.10 | 3.00 and 2.99 | 83% | 65% and 80% |
+| 0.2 to 1 s | 10 s | 2.26 | 3.00 | 97% | 93% |
+| 0.2 to 1 s | 2.5 s | 1.06 | 3.00 | 95% | 86% |
+
+That is the price: a slot that comes free is now left for the job whose turn it is. A higher priority on another shard had its first call after 0.06 s,
+and then 99.9% of the calls.
+
+On the pure cores, the wide backlogs of [passing the head](passing-the-head.md) now get 100% of the tasks in every row that was tried, in one line, in
+two, or on two shards. The worst row had 49%. Slots are saved from a lower priority for as long as the head's usual round. So a narrow job of low priority
+can wait that long beside idle workers, once for each of the wide job's inputs. A job of the same priority still waits 0.75 s at most.
+
+## Wrong guesses
+
+- **That a rival need only be left as many free slots as its round has seats.** A wide round needs them on different workers, and got 70 to 84%.
+  It now saves all the slots that it is short of, and that many of any other tag in its panel.
+- **That each job may run ahead by a tenth of a second of the fleet, at its own weight.** The lighter job's allowance is then the larger, and over 6 s
+  the ratio was 2.68. Two jobs now allow each other the smaller one.
+
+## What remains
+
+One slow call still idles the fleet if inputs are large. A job may hold 64 MiB of inputs, rounds seal in order, and an answered round keeps its input
+until its seal, because a backup asks open rounds again. Dropping such an input would lose it from backups. It has to be moved to history, and read from
+there by a backup.
