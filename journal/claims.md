@@ -32,7 +32,7 @@ That is the price: a slot that comes free is now left for the job whose turn it 
 and then 99.9% of the calls.
 
 On the pure cores, the wide backlogs of [passing the head](passing-the-head.md) now get 100% of the tasks in every row that was tried, in one line, in
-two, or on two shards. The worst row had 49%. Slots are saved from a lower priority for as long as the head's usual round. So a narrow job of low priority
+two, or on two shards. The worst row had 49%. Slots are saved from a lower priority for as long as the head's usual round, while it has rounds open. So a narrow job of low priority
 can wait that long beside idle workers, once for each of the wide job's inputs. A job of the same priority still waits 0.75 s at most.
 
 ## Wrong guesses

@@ -35,7 +35,6 @@ def test_a_higher_priority_gets_nearly_all_slots(place, fanout, slots, work_s, d
     bench.submit(1000, job=2)
     bench.run(5 * work_s)
     given = given_in(8 * work_s, bench, workers)
-    print("FIG", given)
     assert given["j2"] > 0.9 * given.total() > 0.9 * 0.6 * 12 * slots * 8 / 1.17
     assert {seal.status for seal in bench.seals if seal.job_id == 1} == {"complete"}
 
@@ -54,7 +53,6 @@ def test_jobs_get_slots_by_their_weights(place, weight, fanouts, slots, work_s, 
     bench.submit(1000, job=2)
     bench.run(1)
     given = given_in(6, bench, workers)
-    print("FIG", given)
     assert given["j1"] / given["j2"] == pytest.approx(weight, rel=0.1)
     assert given.total() > 0.8 * 12 * slots * 6 / (1.17 * work_s)
     assert {seal.status for seal in bench.seals} == {"complete"}
@@ -86,6 +84,23 @@ def test_a_rival_that_waits_for_held_slots_does_not_keep_the_free_ones(priority)
     bench.submit(3, job=3)
     bench.run(0.9)
     assert seals_of(bench, 3) == [{"fresh": 2}] * 3
+
+
+@pytest.mark.parametrize("shard", [1, 2])
+def test_a_higher_priority_with_long_rounds_keeps_no_slots_while_it_waits_only_for_a_third_job(shard):
+    bench = Bench(shards=2, fanout=1, deadline=3600)
+    bench.job(2, fanout=4, priority=5)
+    bench.job(3, shard=shard, fanout=2)
+    workers = bench.hire("abca", work_s=4, slots=1)
+    bench.submit(job=2)
+    bench.run(4.1)
+    bench.submit()
+    for worker in workers:
+        worker.work_s = None if len(worker.tasks) == 2 else 0
+    bench.submit(job=2)
+    bench.submit(job=3)
+    bench.run(0.8)
+    assert seals_of(bench, 3) == [{"fresh": 2}]
 
 
 def test_a_backlog_on_some_workers_keeps_none_of_the_others():

@@ -13,8 +13,9 @@ A job with a panel starts when one of them holds for each of its tags. Only the 
 another line is ahead of it: see rivals.py.
 
 A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
-for it, for SAVE_S. From a lower priority they are saved for as long as its own rounds take, so that the slots
-that those hold come free. Jobs that pass count among the others, so they cannot keep it waiting for ever.
+for it, for SAVE_S. While it has rounds open, they are saved from a lower priority for as long as its rounds
+take, so that the slots which those hold come free. Jobs that pass count among the others, so they cannot keep
+it waiting for ever.
 """
 
 import heapq
@@ -95,7 +96,7 @@ class _Line:
     def is_saving(self, head: Job, priority: int, clock: float) -> bool:
         """Whether a job of this priority must leave the head the slots that it could use."""
         save_s = SAVE_S
-        if priority < head.spec.priority and head.recent:
+        if priority < head.spec.priority and head.recent and head.opened > head.sealed:
             save_s = max(save_s, SAVE_ROUNDS * statistics.median(took for _, took in head.recent))
         return clock < self.saving_since + save_s
 
