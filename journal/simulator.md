@@ -339,6 +339,7 @@ At 29d65d2, about 1 seed in 100 failed. Each kind was traced, and judged by the 
 | The count was too high | 100004 | A thawed relay passed on old hellos, and then said that those workers had moved. Movers are counted for 0.75 s. | Only a worker that has answered its welcome is counted as moving. |
 | A count was 3.3 s old | 158 | A front froze with an answer in hand. No seed could show it until fronts froze with their nodes. | The front asks again. |
 | The count was unknown for a second after a long freeze | 142382 | The thawed gateway read old frames from dead workers, and they were awaited elsewhere. | A deserted gateway's stale lists are ignored for 0.5 s, where only its first was. |
+| The count was too low as a node stopped | 180934, with a catalog | A census came between the gateway's sending its workers away and its next step, and listed them nowhere. | They are listed as moving from the moment that they go. |
 | A seat with one attempt was lost with no fault | 2019 | Its worker handed it back unstarted. | The worker says so, and the seat is dealt again. |
 
 A gateway already takes any release from a worker that is not leaving for a hand-back, so the first thought was to deal all of those again. That
@@ -368,3 +369,14 @@ A thawed gateway has 1.25 s: it is blind for 0.4 s, and a worker that it listed 
 
 The first three could have been mended in the product, by leaving such workers out of the count. But a replica cannot tell a gateway that has
 frozen from one that is starved, or a node that returns from one that lagged as a whole. The count would be too low under load, where it is now unknown.
+
+### Sweeps along the way
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 797c8b9 | 140000 to 143043 | 2, both an unknown count, and both above |
+| 797c8b9 | 150000 to 151788, `--mix outages` | 0 |
+
+Only 3 seeds in 10 have a catalog, and so a live count. Giving every seed one, by an edit of `world.py`, found the last two faults of the count in 1,000 seeds.
+
+At 29d65d2, seed 110204 with `--mix outages` skipped starts for 1.8 s after an outage, in the pattern of the overload control's shedding. That was not mended.

@@ -420,3 +420,12 @@ def test_a_new_leader_does_not_take_a_thawed_gateway_s_word_that_a_dead_worker_i
     bench.elect()
     bench.run(0.15)
     assert bench.labels() == {"fresh": 2, "unknown": 1}
+
+
+def test_a_worker_that_is_sent_away_is_in_a_census_taken_before_the_gateways_next_step():
+    bench = Bench()
+    [mover] = bench.hire("a")
+    gateway = bench.nodes["a"].gateway
+    gateway.connections.shut = "the node is stopping"
+    gateway.connections.move(mover.connection, [], bench.now)
+    assert (len(gateway.roster.hellos), len(gateway.census(bench.now).workers)) == (0, 8)

@@ -159,6 +159,11 @@ class Leases:
         roster = self._roster
         absentees = (absentee for queue in self._absentees.values() for absentee in queue)
         counted = {absentee.worker for absentee in absentees if absentee.counted_until >= now}
+        counted |= {
+            worker
+            for lease, worker, _, counted_until in self._just_closed
+            if counted_until >= now and self.closings[lease].cause in self.absent
+        }
         return sorted(worker for worker in counted if not roster.live[roster.connection_of.get(worker, 0)])
 
     def _date_closings(self, now: float) -> set[int]:
