@@ -242,8 +242,8 @@ class Assignment:
     def _keep_ended(self, ended: dict[int, int], roster: Roster) -> None:
         """Of the holds with no lease, keep one for each worker with no other. It still counts as seated."""
         is_kept = self.holds.leases != NO_LEASE
-        holders = set(self.holds.workers[is_kept].tolist()) if ended else set()
-        is_kept[[row for worker, row in ended.items() if worker not in holders]] = True
+        rows = np.array(list(ended.values()), np.intp)
+        is_kept[rows[~among(self.holds.workers[rows], np.sort(self.holds.workers[is_kept]))]] = True
         self.loose = [roster.connection_of[worker] for worker in ended if worker in roster.connection_of]
         if not is_kept.all():
             self.holds = self.holds.take(is_kept)

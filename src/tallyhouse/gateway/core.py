@@ -269,6 +269,7 @@ class Gateway:
         self._load = Load(
             workers=int(np.count_nonzero(live[top])),
             relayed=int(np.count_nonzero(live[top] & self.relays.is_relayed[top])),
+            relays=len(self.relays.carriers(live[top])),
             tasks=self._load.tasks * 0.5 ** (elapsed_s / LOAD_HALF_LIFE_S) + new_tasks,
         )
 

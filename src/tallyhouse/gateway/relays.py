@@ -206,11 +206,17 @@ class Relays:
         ids: Column = roster.worker[top][may_live & ~roster.live[top] & (roster.worker[top] != 0)]
         return ids
 
+    def carriers(self, workers: Column) -> Column:
+        """The links of those in a mask that are relayed. A standby has none, so no relay comes twice."""
+        top = slice(len(workers))
+        links = self._routes["link"][top][workers & self.is_relayed[top]]
+        carriers: Column = self._links[true_at(np.bincount(links) > 0)]
+        return carriers
+
     def describe(self, census: LiveWorkers, now: float) -> None:
-        """A standby link has no workers, so no relay is counted twice."""
         roster, top = self._roster, slice(self._roster.top)
         relayed = self.is_relayed[top] & (roster.worker[top] != 0)
-        carriers = self._links[true_at(np.bincount(self._routes["link"][top][relayed]) > 0)]
+        carriers = self.carriers(relayed)
         for connection in carriers["connection"][_is_lagging(carriers, now)].tolist():
             self._lagged_at[self.hellos[connection].name[: limits.NAME_CHARS]] = now
         self._lagged_at = {name: at for name, at in self._lagged_at.items() if now - at < LAG_SHOWN_S}

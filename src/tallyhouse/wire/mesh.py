@@ -216,7 +216,8 @@ class Load(NamedTuple):
     """How busy a gateway's live workers are, whatever their kind."""
 
     workers: int = 0
-    relayed: int = 0  # of them
+    relayed: int = 0  # of them,
+    relays: int = 0  # and the relays that they are behind
     tasks: float = 0.0  # given lately; a task counts for half after LOAD_HALF_LIFE_S
 
 

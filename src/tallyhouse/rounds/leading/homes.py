@@ -6,22 +6,33 @@ the log without crossing the network, and the leader waits for fewer gateways at
 It is safe only for relayed workers, since a relay brings its seats to another node within their grace.
 Direct workers take too long to leave a frozen node, so their rounds are spread, and no node has most of one.
 
+On that node it goes to as few gateways as will do, since each describes its part whenever a worker changes.
+
 Workers' loads stay even when shards' are not, since a node that is busier than the others passes rounds on.
 """
 
 from collections import defaultdict
+from random import Random
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.gateways import Session
 
-LEAST_WORKERS = 500  # idle on one node. A smaller fleet costs little however its rounds are spread.
-SPARE_TIMES = 2  # a round's seats, that its node must have in idle workers
+LEAST_WORKERS = 500  # idle in a home. A smaller fleet costs little however its rounds are spread.
+SPARE_TIMES = 2  # a round's seats, that its home must have in idle workers
+LEAST_RELAYS = 16  # so that the usual quorum can spare any one machine
 RELAYED_SHARE = 0.9
 UNEVEN = 1.25  # times the fleet's tasks for each worker, that the leader's own node may have
 
 
-def home(sessions: list[Session], need: Need, seats: int, own_node: str) -> list[Session]:
-    """The gateways of the node that should have these seats, or none if they are to be spread."""
+def home(sessions: list[Session], need: Need, seats: int, own_node: str, rng: Random) -> list[Session]:
+    """The gateways that should have these seats, or none if they are to be spread."""
+    gateways = _pick_node(sessions, need, seats, own_node)
+    rng.shuffle(gateways)
+    some = (gateways[:count] for count in range(1, len(gateways)))
+    return next((each for each in some if _can_take(each, need, seats)), gateways)
+
+
+def _pick_node(sessions: list[Session], need: Need, seats: int, own_node: str) -> list[Session]:
     workers = sum(session.load.workers for session in sessions)
     if workers < LEAST_WORKERS:
         return []
@@ -37,11 +48,9 @@ def home(sessions: list[Session], need: Need, seats: int, own_node: str) -> list
 
 
 def _can_take(gateways: list[Session], need: Need, seats: int) -> bool:
-    workers, relayed = (
-        sum(each.load.workers for each in gateways),
-        sum(each.load.relayed for each in gateways),
-    )
-    if relayed < RELAYED_SHARE * workers:
+    workers = sum(each.load.workers for each in gateways)
+    relayed = sum(each.load.relayed for each in gateways)
+    if relayed < RELAYED_SHARE * workers or sum(each.load.relays for each in gateways) < LEAST_RELAYS:
         return False
     return sum(each.idle_workers(need) for each in gateways) >= max(LEAST_WORKERS, SPARE_TIMES * seats)
 

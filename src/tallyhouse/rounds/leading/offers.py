@@ -132,7 +132,9 @@ class Offers:
             if table.shares.get(session.number, _NO_SHARE).has_terms or session.can_take_input(size)
         ]
         place, node = self._surroundings.place, self._surroundings.node
-        nearby = set(home(sessions, need, wanted, node) or preferred(sessions, need, wanted, place))
+        nearby = set(
+            home(sessions, need, wanted, node, self._rng) or preferred(sessions, need, wanted, place)
+        )
         idle = [self._idle(open_round, session) if session in nearby else 0 for session in sessions]
         counts = deal_by_node(sessions, idle, wanted, self._rng)
         if (rest := wanted - sum(counts)) and not self._awaits_window(open_round, sessions):
