@@ -332,10 +332,11 @@ a quieter one, where the old workloads had taken 1.0 s.
 
 ## The new seat tracking under the new checks
 
-At 29d65d2, about 1 seed in 100 failed. Each kind was traced, and judged by the promises' words. None was a wrong status.
+At 29d65d2, about 1 seed in 100 failed. Each kind was traced, and judged by the promises' words. One was a wrong status.
 
 | Finding | Seed | Cause | Change |
 | --- | --- | --- | --- |
+| **A round was `complete` without a live worker's seat** | 163049 | The worker reached a starved gateway within its grace. Its connection was dated from when the gateway ran again, after the grace. | A connection is dated from the gateway's last step, or from the oldest handshake that was then under way. |
 | The count was too high | 100004 | A thawed relay passed on old hellos, and then said that those workers had moved. Movers are counted for 0.75 s. | Only a worker that has answered its welcome is counted as moving. |
 | A count was 3.3 s old | 158 | A front froze with an answer in hand. No seed could show it until fronts froze with their nodes. | The front asks again. |
 | The count was unknown for a second after a long freeze | 142382 | The thawed gateway read old frames from dead workers, and they were awaited elsewhere. | A deserted gateway's stale lists are ignored for 0.5 s, where only its first was. |
@@ -376,6 +377,7 @@ frozen from one that is starved, or a node that returns from one that lagged as 
 | --- | --- | --- |
 | 797c8b9 | 140000 to 143043 | 2, both an unknown count, and both above |
 | 797c8b9 | 150000 to 151788, `--mix outages` | 0 |
+| 432db41 | 160000 to 164553 | 2: the wrong status, and an unannounced return to a relay |
 
 Only 3 seeds in 10 have a catalog, and so a live count. Giving every seed one, by an edit of `world.py`, found the last two faults of the count in 1,000 seeds.
 

@@ -164,3 +164,18 @@ def test_a_worker_that_never_acknowledges_keeps_its_seat_and_gets_no_other(fault
         assert bench.labels() == {"fresh": 2, "running": 1}
         assert_it_counts_the_slow_worker(bench, slow)
     assert (len(slow.tasks), [counts(seal) for seal in bench.seals]) == (1, [{"fresh": 3}])
+
+
+def test_a_connection_that_waited_for_a_stalled_gateway_is_dated_from_before_the_stall():
+    """So a grace that ended during the stall stays open until that worker's inventory has come."""
+    bench = Bench()
+    [mover] = bench.hire("b")
+    bench.submit()
+    node, stalled_at = bench.nodes["a"], bench.now
+    node.freeze()
+    mover.hang_up()
+    bench.run(0.3)
+    mover.connect("a")  # which stands for the gateway's accepting it as it runs again
+    assert node.gateway.connections.joining_since(bench.now) == stalled_at
+    node.step(bench.now)
+    assert node.gateway.connections.joining_since(bench.now) == stalled_at

@@ -53,18 +53,20 @@ class Connections:
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
         self.shut = ""  # why no worker is let in
+        self.opened_until = math.inf  # the owner sets it: any connection yet to be opened came later
         self.counters: dict[str, float] = defaultdict(float)
         self._node, self._roster, self._outbox, self._tickets = node, roster, outbox, tickets
         self._leases, self._relays, self._authorize = leases, relays, authorize
         self._nodes: dict[str, str] = {}
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
+        self._came: dict[int, float] = {}  # and the earliest at which it may have reached this machine
         self._identities: dict[int, bytes] = {}
         self._moved_links: dict[int, float] = {}  # when each was told to move
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
 
     def connect(self, connection: int, now: float) -> None:
         self.streams.open(connection)
-        self._strangers[connection] = now
+        self._strangers[connection], self._came[connection] = now, min(now, self.opened_until)
         if len(self._strangers) > limits.STRANGERS:
             self.reject(next(iter(self._strangers)), Overloaded("too many connections have sent no hello"))
 
@@ -77,7 +79,7 @@ class Connections:
 
     def joining_since(self, now: float) -> float:
         """When the first connection came that may yet bring seats. A worker waits only so long."""
-        strangers = (came for came in self._strangers.values() if came > now - MOST_PATIENCE_S)
+        strangers = (self._came[each] for each, at in self._strangers.items() if at > now - MOST_PATIENCE_S)
         return min(self.inventories.oldest, next(strangers, math.inf))
 
     def greet(self, greetings: list[Greeting], now: float) -> Column:
@@ -86,7 +88,7 @@ class Connections:
         connections = np.array(list(arrivals), np.intp)
         if not arrivals:
             return connections
-        came = [self._strangers.get(connection, now) for connection in arrivals]
+        came = [self._came.get(connection, min(now, self.opened_until)) for connection in arrivals]
         for connection, (worker, hello) in arrivals.items():
             if (old := self._roster.connection_of.get(worker)) is not None:
                 self._roster.moving[old] = True
@@ -117,6 +119,7 @@ class Connections:
             return
         self.streams.close(connection)
         self._strangers.pop(connection, None)
+        self._came.pop(connection, None)
         if connection in self._relays.hellos:
             self._close_link(connection)
         elif connection in self._roster.hellos:
@@ -219,6 +222,7 @@ class Connections:
 
     def _trust(self, connection: int) -> None:
         self._strangers.pop(connection, None)
+        self._came.pop(connection, None)
         self.streams.trust(connection)
 
     def _greet_link(self, connection: int, payload: bytes, now: float) -> None:

@@ -151,6 +151,7 @@ class Gateway:
         # After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's.
         hellos, self._intake.hellos = self._intake.hellos, []
         self._greet(hellos, now)
+        self.connections.opened_until = min(now, self.queued_since)
         if has_news or self.leases.needs_review or now - self._judged >= JUDGE_S:
             self._judge(now)
         return self._report(now)
