@@ -24,8 +24,8 @@ def test_from_python(client, judges):
     job = client.job(judges.handler, panel=PANEL, **definition)
     assert [seal.value for seal in job.map({str(n): n for n in range(50)})] == [102] * 50
     short = job.submit("too long").result(5)
-    assert (short.status, short.record.short_tags) == ("short", ["model-b"])
-    assert short.record.panel["model-a"].fresh == 2
+    assert (short.status, short.short_tags) == ("short", ["model-b"])
+    assert short.panel["model-a"].fresh == 2
     with pytest.raises(th.ShortRound, match="Tag 'model-b' fell short"):
         _ = short.value
     assert (
@@ -46,7 +46,7 @@ def test_over_http(shared, judges):
     assert api("PUT", JOB, {"spec": spec | {"panel": PANEL}}, job=name)["spec"]["fanout"] == 3
     assert api("POST", ROUNDS, {"input": 1}, job=name, wait=5)["seal"]["value"] == 102
     assert api("PATCH", JOB, {"spec": {"panel": PANEL | {"model-a": 1}}}, job=name)["spec"]["fanout"] == 2
-    assert api("POST", ROUNDS, {"input": "too long"}, job=name, wait=5)["seal"]["status"] == "short"
+    assert api("POST", ROUNDS, {"input": "too long"}, job=name, wait=5)["seal"]["short_tags"] == ["model-b"]
     assert "Tag 'model-b' fell short" in api("GET", ROUND + "/explanation", job=name, round=2)["causes"][0]
 
 

@@ -1,9 +1,8 @@
 """A job's definition as command-line options."""
 
 import ast
-import functools
 from collections.abc import Callable
-from typing import Any, TypeVar, cast, get_args
+from typing import Any, TypeVar, get_args
 
 import click
 import msgspec
@@ -63,14 +62,7 @@ def settings_options(command: F) -> F:
                 type=click.Choice([kind, *others]) if isinstance(kind, str) else kind,
                 help=_HELP[field.name] + default,
             )(command)
-
-    @functools.wraps(command)
-    def with_fanout(**options: Any) -> Any:
-        if options["panel"] and options["fanout"] is None:
-            options["fanout"] = sum(options["panel"].values())
-        return command(**options)
-
-    return cast(F, with_fanout)
+    return command
 
 
 def _parse_panel(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, int] | None:

@@ -33,8 +33,8 @@ def job() -> None:
 def create(
     name: str, aggregate: str, input_: str | None, profile: str | None, as_json: bool, **options: Any
 ) -> None:
-    """Create a job. It needs --fanout and --deadline. Repeating the same command changes nothing."""
-    for required in ("fanout", "deadline"):
+    """Create a job. It needs --fanout or --panel, and --deadline. Repeating the command changes nothing."""
+    for required in ("panel" if options["panel"] else "fanout", "deadline"):
         if options[required] is None:
             raise click.UsageError(f"Missing option '--{required}'.")
     definition: dict[str, Any] = given(options) | {"aggregate": parse_aggregate(aggregate)}

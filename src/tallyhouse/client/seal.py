@@ -6,7 +6,7 @@ from typing import Any
 from tallyhouse.errors import ShortRound
 from tallyhouse.model.explain import Explanation, causes, explain
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.seal import SealRecord, Status
+from tallyhouse.model.seal import SealRecord, Status, TagSeats
 
 
 class BaseSeal:
@@ -27,6 +27,8 @@ class BaseSeal:
         self.waiting: int = record.waiting
         self.unknown: int = record.unknown
         self.sealed_at: float | None = record.sealed_at
+        self.panel: dict[str, TagSeats] | None = record.panel
+        self.short_tags: list[str] = record.short_tags
         self.digest: str = record.digest.hex()
         self.reused: bool | None = None  # from `map`: whether its round was there before the call
         self._spec = spec

@@ -60,10 +60,6 @@ class SeatAssignments:
             round_.note_change()
 
     def fill(self, order: FillSeats, zero: float) -> Assignment:
-        if order.claims:
-            until, claims = order.claims
-            self._roster.benching.claims.replace(self._shard, claims, zero + until)
-            return Assignment(self._shard, order.key, {})  # with no seats, and never reported
         round_ = self._round(order.key)
         round_.terms, round_.zero = order.terms or round_.terms, zero
         round_.fill(order)

@@ -12,7 +12,6 @@ import math
 
 import numpy as np
 
-from tallyhouse.gateway.claims import Claims
 from tallyhouse.model.job import Need
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import NO_ANSWER
@@ -78,7 +77,6 @@ class Benching:
 
     def __init__(self, size: int) -> None:
         self.watched = np.zeros(size, "i4")  # on how many cards. Only their good results need be told.
-        self.claims = Claims()  # which also keep workers from some work, and are counted with the supply
         self.reviews = 0  # that have changed a standing
         self._changed_in = np.zeros(size, "i8")  # by connection: the last of those that changed its own
         self._cards: dict[Work, _Card] = {}

@@ -113,7 +113,7 @@ class Dispatch:
                 round_.rank = IMPATIENT
             for need, seats in round_.parts:
                 if round_.waiting & seats:
-                    self._roster.benching.claims.note_waiting(need, terms.priority, now)
+                    self._roster.claims.note_waiting(need, terms.priority, now)
         self._queue.sort(key=_rank)
         self._roster.benching.tidy(now)
 

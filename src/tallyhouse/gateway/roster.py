@@ -9,6 +9,7 @@ import numpy as np
 from tallyhouse import limits
 from tallyhouse.errors import Invalid
 from tallyhouse.gateway.benching import Benching
+from tallyhouse.gateway.claims import Claims
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need, check_name
 from tallyhouse.wire.columns import Column
@@ -57,6 +58,7 @@ class Roster:
         self.busy_until = np.zeros(size)  # the last deadline among its tasks since it was last idle
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
         self.benching = Benching(size)
+        self.claims = Claims()
         self._place = np.zeros(size)
         self._zone_places = [0.0]
         self._ring: Column | None = None

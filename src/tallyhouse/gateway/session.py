@@ -27,6 +27,7 @@ from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import (
+    CLAIM_S,
     IDLE_BEAT_S,
     LEAD_BEAT_S,
     TICK_S,
@@ -69,7 +70,7 @@ class ShardSession:
         self.clock = ShardClock(0.0)
         self.assignments = SeatAssignments(shard, roster, leases)
         self.results = ResultQueue(roster, outbox, self.assignments)
-        self._roster, self._outbox, self._dispatch = roster, outbox, dispatch
+        self._shard, self._roster, self._outbox, self._dispatch = shard, roster, outbox, dispatch
         self._sent = self._applied = 0  # the serials of the last report and update
         self._rounds_left = REPORT_ROUNDS  # to describe before the next update
         self._out_of_step = False
@@ -126,6 +127,8 @@ class ShardSession:
             self.last_tick = self.tick
         if update.needs is not None:
             self.needs = list(dict.fromkeys(need.untimed for need in update.needs))
+        if update.claims is not None:
+            self._roster.claims.replace(self._shard, update.claims, now + CLAIM_S)
         if update.outcomes:
             self.results.settle(update.outcomes)
         if update.grant:

@@ -28,7 +28,7 @@ def count_supply(roster: Roster, leases: Leases, needs: Iterable[Need], now: flo
     live, able = roster.live[top], roster.able()
     moving = roster.moving[top] & live & ~roster.unsure[top]
 
-    claims = roster.benching.claims.strongest(now)
+    claims = roster.claims.strongest(now)
     claimed = {claim.need: roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims}
 
     def room_of(workers: Column) -> tuple[int, ...]:

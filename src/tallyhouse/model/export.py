@@ -45,6 +45,8 @@ def summary(seal: SealRecord, aggregate: Aggregate, value: Any = None) -> dict[s
     shown = {"value": None, "unchecked_value": value} if seal.status == "short" else {"value": value}
     head = {name: getattr(seal, name) for name in ("job", "round", "key", "status")}
     facts = {name: getattr(seal, name) for name in (*_COUNTS, *_SINCE_FORMAT_2)}
+    if seal.panel:
+        facts |= {"panel": msgspec.to_builtins(seal.panel), "short_tags": seal.short_tags}
     return {**head, **shown, **facts, "digest": seal.digest.hex()}
 
 

@@ -9,7 +9,7 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.limits import NAME_CHARS, TAGS, WAIT_S
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.seal import ClosedBy, Status
+from tallyhouse.model.seal import ClosedBy, Status, TagSeats
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import Retry
 
@@ -142,6 +142,8 @@ class Seal(Struct, kw_only=True):
     waiting: Annotated[int, Meta(description="Owed seats that had no worker yet.")]
     unknown: Annotated[int, Meta(description="Owed seats whose workers the cluster could not judge.")]
     version: Annotated[str | None, Meta(description="Of its workers' handler; `*` if the job mixes them.")]
+    panel: Annotated[dict[str, TagSeats], Meta(description="Each tag's seats.")] | UnsetType = UNSET
+    short_tags: Annotated[list[str], Meta(description="Of a panel: under their floors.")] | UnsetType = UNSET
     closed_by: ClosedBy
     sealed_at: Annotated[float | None, Meta(description="Unix time, for people only.")]
     digest: str

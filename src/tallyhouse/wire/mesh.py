@@ -116,8 +116,6 @@ class FillSeats(Struct, array_like=True, gc=False):
     withdraw: bytes = b""  # seats to give back, unless they have found workers
     answered: bytes = b""  # 64-bit ids of workers that have come here since they answered the round
     attempts: list[tuple[int, bytes]] = []  # of the added seats, those past attempt 0, under each number
-    # With key 0, which is no round's: the time at which they lapse, and all the claims of the shard's lines.
-    claims: tuple[float, list[Claim]] | None = None
 
 
 class Sealed(Struct, array_like=True, gc=False):
@@ -153,6 +151,7 @@ class Update(Notice):
     tick: float | None = None  # when to send the next report, with news or without; the leader waits for it
     grant: tuple[int, int] | None = None  # bytes of bulky results that the next report may carry: fresh, late
     service: Service = Service()
+    claims: list[Claim] | None = None  # of all the shard's lines, in place of the last
 
 
 class Progress(Struct, array_like=True, gc=False):

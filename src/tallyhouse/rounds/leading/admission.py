@@ -166,10 +166,8 @@ class Admission:
             if self._opened >= ENTRY_OPENS:
                 break
         claims = [claim for line in self._lines.values() for claim in line.claims]
-        if order := self._announcer.order(
-            claims, any(line.is_contested for line in self._lines.values()), clock
-        ):
-            self._fleet.tell_gateways(order)
+        if self._announcer.is_due(claims, any(line.is_contested for line in self._lines.values()), clock):
+            self._fleet.tell_gateways(claims)
         return opens
 
     def open_at_once(self, job: Job, clock: float) -> Open | None:

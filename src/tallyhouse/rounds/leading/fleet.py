@@ -12,7 +12,7 @@ from tallyhouse.rounds.leading.setbacks import Setbacks
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.mesh import FillSeats, Supply, round_key
+from tallyhouse.wire.mesh import Claim, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
@@ -45,9 +45,9 @@ class Fleet:
             )
         return self._totals[need]
 
-    def tell_gateways(self, order: FillSeats) -> None:
+    def tell_gateways(self, claims: list[Claim]) -> None:
         for session in self._sessions:
-            session.next_update.fills.append(order)
+            session.next_update.claims = claims
 
     def eligible(self, spec: JobSpec) -> int:
         """The most live workers that one round of such a job could use."""

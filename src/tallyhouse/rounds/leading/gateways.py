@@ -83,7 +83,9 @@ class Session:
         is_urgent = (
             update.start is not None or update.fills or update.outcomes or update.grant or update.needs
         )
-        return bool(is_urgent) or clock < self.has_stake_until or clock >= self.updated_at + NEWS_S
+        if is_urgent or update.claims is not None:
+            return True
+        return clock < self.has_stake_until or clock >= self.updated_at + NEWS_S
 
     def take_update(self, clock: float) -> Update:
         update, self.update = self.next_update, None

@@ -16,7 +16,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from tallyhouse.model.job import Need
-from tallyhouse.wire.mesh import CLAIM_S, Claim, FillSeats, Supply
+from tallyhouse.wire.mesh import CLAIM_S, Claim, Supply
 
 ALL_SLOTS = 1 << 40
 RENEW_S = CLAIM_S / 3
@@ -79,13 +79,13 @@ class Announcer:
         self._told: list[Claim] = []
         self._told_at = -math.inf
 
-    def order(self, claims: list[Claim], is_contested: bool, clock: float) -> FillSeats | None:
+    def is_due(self, claims: list[Claim], is_contested: bool, clock: float) -> bool:
         """With no rival, only a claim's coming and going is news."""
         is_news = claims != self._told if is_contested else _names(claims) != _names(self._told)
         if not is_news and (not claims or clock < self._told_at + RENEW_S):
-            return None
+            return False
         self._told, self._told_at = claims, clock
-        return FillSeats(0, claims=(clock + CLAIM_S, claims))
+        return True
 
 
 def _names(claims: list[Claim]) -> set[tuple[Need, int]]:
