@@ -40,6 +40,8 @@ class Outages:
         if self._is_founding:
             self._is_founding, open_at = False, since + FOUNDING_S
         if since > open_at:
+            if not all(session.reports for session in sessions):  # the rest may have been open all along
+                return since + LONGEST_GRACE_S
             resumed_at = since
         self.service = Service(max(open_at, horizon), resumed_at)
         return resumed_at + LONGEST_GRACE_S
