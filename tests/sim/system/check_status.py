@@ -8,8 +8,11 @@ import math
 from bisect import bisect
 from collections import Counter
 from functools import cached_property
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
+from msgspec.structs import replace
+
+from tallyhouse.model.seal import SEAT_STATES
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import MOST_GRACE_S, SETTLE_S, Evidence, grace_s
 from tests.sim.system.fleet import ANY_VERSION, Fleet
@@ -25,6 +28,17 @@ def share(fraction, count):
     return -(-round(fraction * 100) * count // 100)
 
 
+def seats_by_tag(spec):
+    ends = list(accumulate((spec.panel or {}).values(), initial=0))
+    return {tag: set(range(*run)) for tag, run in zip(spec.panel or (), pairwise(ends), strict=True)}
+
+
+def lacking_by_tag(spec, fresh_seats):
+    """The results that a panel's tags need for their floors."""
+    tags = seats_by_tag(spec).values()
+    return sum(max(0, share(spec.floor, len(seats)) - len(seats & fresh_seats)) for seats in tags)
+
+
 def honest_status(seen):
     evidence = Evidence(seen)
     fleet = Fleet(seen, evidence)
@@ -32,7 +46,7 @@ def honest_status(seen):
         seal, sealed = reads[0][2], None
         facts = _arithmetic(seen.jobs[job], seal)
         for people in seen.contributors.get((job, number), [])[:1]:
-            sealed = SealedRound(seen, evidence, fleet, seal, people)
+            sealed = (SealedPanel if seal.panel else SealedRound)(seen, evidence, fleet, seal, people)
             facts |= sealed.facts()
         for fact in [fact for fact, holds in facts.items() if not holds]:
             lines = [f"a seal is wrong about {fact}: {story.of_seal(seen, seal)}"]
@@ -49,6 +63,10 @@ def honest_status(seen):
 
 def _arithmetic(plan, seal):
     floor = share(plan.spec.floor, seal.fanout)
+    if plan.spec.panel:
+        tags = [(share(plan.spec.floor, n), seal.panel[tag].fresh) for tag, n in plan.spec.panel.items()]
+        is_short = any(fresh < least for least, fresh in tags)
+        floor = sum(map(max, tags)) if is_short else sum(least for least, _ in tags)
     quorum = max(floor, share(plan.spec.quorum, seal.fresh + seal.owed))
     status = "complete" if seal.fresh >= quorum else "partial" if seal.fresh >= floor else "short"
     seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
@@ -433,3 +451,53 @@ class SealedRound:
 
     def _may_be_benched(self, worker):
         return any(start <= self.at < end for start, end in self.fleet.maybe_benched(worker, self.plan))
+
+
+class SealedPanel(SealedRound):
+    """What depends on which workers could take a seat is checked for each tag."""
+
+    def __init__(self, *facts):
+        super().__init__(*facts)
+        self._tags = [SealedTag(tag, *facts) for tag in self.plan.spec.panel]
+
+    def _keeps_the_base(self):
+        return {
+            f"{fact}, for tag {tag.name}": holds for tag in self._tags for fact, holds in tag.facts().items()
+        }
+
+    def _idle_beside_waiting_seats(self):
+        return [worker for tag in self._tags for worker in tag._idle_beside_waiting_seats()]
+
+    def _gave_up_too_soon(self):
+        short = [tag for tag in self._tags if tag.seal.fresh < tag.seal.floor]
+        return bool(short) and all(tag._gave_up_too_soon() for tag in short)
+
+    def _maybe_spare(self):
+        return [worker for tag in self._tags for worker in tag._maybe_spare()]
+
+
+class SealedTag(SealedRound):
+    """One tag's seats. A worker that has had any of the round's is no spare for them."""
+
+    def __init__(self, name, *facts):
+        super().__init__(*facts)
+        self.name, self._seats = name, seats_by_tag(self.plan.spec)[name]
+        self.open_seats &= self._seats
+        counts = {field: getattr(self.seal.panel[name], field) for field in (*SEAT_STATES, "floor")}
+        self.seal = replace(self.seal, **counts)
+
+    def facts(self):
+        seal, takers = (
+            self.seal,
+            {one.work.worker for one in self.assignments if one.work.seat in self._seats},
+        )
+        base = self._keeps_the_base()
+        del base["being complete"]  # the quorum is of the whole round, and follows from the owed seats
+        return base | {
+            "its seats": sum(getattr(seal, state) for state in SEAT_STATES) == len(self._seats),
+            "its results": seal.fresh == len(self._seats - self.open_seats),
+            "its workers' tags": all(self.name in self.seen.workers[worker].tags for worker in takers),
+        }
+
+    def _matching(self):
+        return self.fleet.matching(self.plan, self.plan.spec.version or self.seal.version, self.name)

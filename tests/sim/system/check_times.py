@@ -2,9 +2,18 @@
 
 import math
 from bisect import bisect
+from itertools import product
 
 from tests.sim.system import intervals, story
-from tests.sim.system.check_status import ELECTION_S, LIVE_S, PROMPT_S, lead_of, share, waits_for_winner
+from tests.sim.system.check_status import (
+    ELECTION_S,
+    LIVE_S,
+    PROMPT_S,
+    lacking_by_tag,
+    lead_of,
+    share,
+    waits_for_winner,
+)
 from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
 from tests.sim.system.fleet import Fleet
 from tests.sim.system.seen import FRONT
@@ -86,6 +95,8 @@ def _closes_when_it_can(seen, plan, seal):
     most, ready = share(max(spec.floor, spec.quorum), seal.fanout), math.inf
     for count in range(most, len(receipts) + 1) if spec.close in ("auto", "quorum") else ():
         votes = [seen.sent[work].value for _, work in receipts[:count]]
+        if lacking_by_tag(spec, {work.seat for _, work in receipts[:count]}):
+            continue
         if not waits_for_winner(plan) or lead_of(votes) > seal.fanout - count + seal.late:
             ready = min(ready, receipts[count - 1][0] + spec.grace)
     if spec.close != "deadline" and len(final) == seal.fanout:
@@ -133,14 +144,16 @@ def _inputs_wait_only_for_slots(seen, fleet, plan):
 def _short_of_slots(seen, fleet, plan):
     """When a matching worker was busy, and the idle ones of that version were too few for a round."""
     versions = [plan.spec.version] if plan.spec.version else {one.version for one in seen.workers.values()}
-    reasons, fanout = [], max(plan.fanouts)
-    for version in versions:
+    reasons, wanted = [], plan.spec.panel or {None: max(plan.fanouts)}
+    for version, (tag, fanout) in product(versions, wanted.items()):
         spans = []
-        for worker in fleet.matching(plan, version):
+        for worker in fleet.matching(plan, version, tag):
             live_until = max(seen.heard[worker], default=0.0) + LIVE_S
             spans += [(*span, "busy") for span in intervals.within(fleet.busy(worker), 0.0, live_until)]
             spans += [(*span, "idle") for span in fleet.idle(worker, plan)]
-        reasons += intervals.where(lambda states: "busy" in states and states.count("idle") < fanout, spans)
+        reasons += intervals.where(
+            lambda states, n=fanout: "busy" in states and states.count("idle") < n, spans
+        )
     return reasons
 
 

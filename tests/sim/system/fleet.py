@@ -14,11 +14,14 @@ class Fleet:
         self._seen, self._evidence = seen, evidence
         self._benched, self._tasks = cache(self._find_benched), cache(self._find_tasks)
 
-    def matching(self, plan, version):
+    def matching(self, plan, version, tag=None):
+        tags = {tag} if tag else set(plan.spec.panel or ())
         return [
             name
             for name, profile in self._seen.workers.items()
-            if plan.spec.handler in profile.handlers and version in (ANY_VERSION, profile.version)
+            if plan.spec.handler in profile.handlers
+            and version in (ANY_VERSION, profile.version)
+            and (not tags or tags & set(profile.tags))
         ]
 
     def has_failed(self, plan, at):

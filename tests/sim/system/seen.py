@@ -29,6 +29,7 @@ class Profile(NamedTuple):
     zone: str
     version: str | None  # of each of its handlers
     handlers: tuple[str, ...]
+    tags: tuple[str, ...] = ()
 
 
 @dataclass(eq=False)

@@ -63,15 +63,17 @@ class Worker(Machine):
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
         self._expires = random.random() < 0.5
         self._uplink_bytes_per_s = random.choice(world.workload.uplinks_bytes_per_s)
-        self.seen.workers[name] = slots, zone, version, handlers = Profile(
+        self.seen.workers[name] = slots, zone, version, handlers, tags = Profile(
             random.choice(world.workload.slots),
             random.choice(["", "east", "west"]),
             random.choice(world.versions),
             random.choice(world.workload.skills),
+            random.choice(world.workload.tags) if world.workload.tags else (),
         )
         self._broken_handler = handlers[0] if random.random() < world.workload.broken_share else None
         offered = [(handler, version) for handler in handlers]
         hello = wire.Hello(protocol=PROTOCOL, token="", name=name, handlers=offered, zone=zone, slots=slots)
+        hello.tags = list(tags)
         self.core = WorkerCore(hello, self._welcomed)
         profile = {name: node.address for name, node in world.view.nodes.items()}
         self._relay = random.choice([*world.relays * 4, None])

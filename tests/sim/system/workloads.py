@@ -3,6 +3,8 @@
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tallyhouse.aggregates import Collect, Stats, Sum, Vote
 from tallyhouse.model.job import JobSpec
 from tests.sim.system.seen import Plan
@@ -40,6 +42,8 @@ class Workload(NamedTuple):
     value_bytes: tuple = ()  # of each collected value, if they are large
     uplinks_bytes_per_s: tuple = (None,)  # of a worker that has no relay
     faults: tuple = ()  # that it has more often than others do
+    tags: tuple = ()  # that a worker has
+    panels: tuple = ()  # that a job has in place of a fan-out
     first_job: tuple = ()  # (field, choices) in which the first job differs from the others
 
 
@@ -73,6 +77,13 @@ WORKLOADS = {
         most_rounds=8,
     ),
     "long": LONG,
+    "panels": LONG._replace(
+        share=0,
+        deadlines_s=(1.0, 4.0, 6.0),
+        flaws=(0, 0.05, 0.3),
+        tags=(("x",), ("x",), ("x",), ("y",), ("y",), ("y",), ("x", "y"), ()),
+        panels=({"x": 1, "y": 1}, {"x": 2, "y": 1}, {"x": 2, "y": 4}),
+    ),
     "unlike": LONG._replace(
         share=8,
         jobs=(2,),
@@ -139,6 +150,8 @@ def plan_job(random, workload, number, shard, workers, versions):
         attempts=random.choice([1, 2, 3, 3]),
         **({} if is_default else {"close": close}),
     )
+    if workload.panels:
+        spec = replace(spec, fanout=0, panel=random.choice(workload.panels))
     return Plan(number, shard, kind, spec, {spec.fanout})
 
 
