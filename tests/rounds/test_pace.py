@@ -38,13 +38,16 @@ def test_ticks_stop_for_a_while_when_reports_keep_missing_them():
 
 def test_shards_with_different_clocks_pick_the_same_ticks():
     first, second = pacer_of(5), pacer_of(5, phase=7.011)
-    first.proposed([1], 1.0)
-    second.proposed([1], 1.004 + 7.011)
-    assert 1.0 < first.tick < 1.0 + 1.25 * TICK_S
+    now = 40 * TICK_S
+    first.proposed([1], now)
+    second.proposed([1], now + 0.004 + 7.011)
+    assert now < first.tick < now + 1.25 * TICK_S
     assert second.tick - 7.011 == pytest.approx(first.tick)
 
 
-@pytest.mark.parametrize(("rounds", "deadline", "reporters"), [(1, 2, [1]), (5, 0.3, [1]), (5, 2, [])])
+@pytest.mark.parametrize(
+    ("rounds", "deadline", "reporters"), [(1, 2, [1]), (5, 9.5 * TICK_S, [1]), (5, 2, [])]
+)
 def test_a_quiet_or_hasty_shard_has_no_tick(rounds, deadline, reporters):
     pacer = pacer_of(rounds, deadline=deadline)
     pacer.proposed(reporters, 1.0)
