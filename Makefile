@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 
-.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-slow
+.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-lowest test-slow
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -13,6 +13,17 @@ test: lint
 # The long drills, and variants of the shorter ones.
 test-slow: .venv/.dev
 	$(PYTEST) -m slow
+
+# The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
+LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \
+	tests/web --ignore tests/web/test_dashboard.py \
+	tests/client/test_commands.py tests/client/test_users_data.py tests/client/test_whole_files.py
+test-lowest:
+	$(PYTHON) -m venv --clear build/lowest
+	grep -oE '[a-z-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' > build/lowest/versions.txt
+	build/lowest/bin/pip install -q --disable-pip-version-check -c build/lowest/versions.txt \
+		'.[parquet]' hypothesis jsonschema pytest pytest-timeout pytest-xdist
+	$(subst $(BIN),build/lowest/bin,$(PYTEST)) -m "not slow" $(LIBRARY_TESTS)
 
 # The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
 # The interpreter keeps memory until it exits, so leaks are not looked for.

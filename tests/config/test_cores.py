@@ -39,6 +39,12 @@ def machine(tmp_path, monkeypatch):
             {"cpu,cpuacct/cpu.cfs_quota_us": "50000", "cpu,cpuacct/cpu.cfs_period_us": "100000"},
             0.5,
         ),
+        (
+            "4:cpuacct,cpu:/",
+            {"cpu,cpuacct/cpu.cfs_quota_us": "300", "cpu,cpuacct/cpu.cfs_period_us": "100"},
+            3,
+        ),
+        ("4:cpuacct,cpu:/pod", {"cpu/pod/cpu.cfs_quota_us": "300", "cpu/pod/cpu.cfs_period_us": "100"}, 3),
     ],
 )
 def test_the_least_quota_counts(machine, membership, files, expected):

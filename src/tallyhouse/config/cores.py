@@ -18,9 +18,18 @@ def _control_groups() -> Iterator[Path]:
     """A container may see its own group as the root, so some of these folders need not exist."""
     for line in _read(MEMBERSHIP).splitlines():
         _, controllers, path = line.split(":", 2)
-        if not controllers or "cpu" in controllers.split(","):  # version 2 names none
-            group = Path(path.lstrip("/"))
-            yield from (CGROUPS / controllers / each for each in (group, *group.parents))
+        group = Path(path.lstrip("/"))
+        for mount in _mounts(controllers):
+            yield from (mount / each for each in (group, *group.parents))
+
+
+def _mounts(controllers: str) -> list[Path]:
+    """Version 2 names no controllers. Version 1 may list them in another order than its folder does."""
+    if not controllers:
+        return [CGROUPS]
+    if "cpu" not in controllers.split(","):
+        return []
+    return [folder for folder in CGROUPS.glob("*") if "cpu" in folder.name.split(",")]
 
 
 def _quota(group: Path) -> float:
