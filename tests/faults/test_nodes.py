@@ -8,9 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from tallyhouse.config.files import write_toml
-from tallyhouse.config.init import PROFILES
 from tallyhouse.config.node import SETTINGS_FILE
-from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.config.profile import PROFILES, load_profile, write_profile
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tests.faults.rig import DEADLINE_S, SHARD, WORKERS

@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tallyhouse.model import packing_rules
 from tallyhouse.model._packing import pack, unpack
 
 NUMBERS = st.integers(0, 9) | st.integers(0, 2**32 - 1)
@@ -17,6 +18,15 @@ ROWS = st.lists(st.tuples(NUMBERS, NUMBERS, WORKERS)).map(
 @given(ROWS)
 def test_any_rows_come_back(rows):
     assert unpack(pack(rows)) == rows
+
+
+@given(ROWS)
+def test_the_c_and_its_definition_agree(rows):
+    packed = pack(rows)
+    assert (packing_rules.pack(rows), packing_rules.unpack(packed)) == (packed, rows)
+    for wrong in packed[:-1], packed + b"\0":
+        with pytest.raises(ValueError, match="malformed"):
+            packing_rules.unpack(wrong)
 
 
 @given(ROWS, st.data())

@@ -1,4 +1,4 @@
-"""The definition of each function in _encoded.c. Tests hold the C to these, and only tests call them.
+"""The definition of each function in _encoded.c. Tests hold the C to these.
 
 Decoding builds an object for every item, which takes up to a second for a value of 1 MiB. A shard's leader
 cannot stop for that long, so it runs the C: see journal/costly-aggregates.md.

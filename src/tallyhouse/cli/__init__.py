@@ -2,6 +2,7 @@
 
 import os
 from importlib import import_module
+from importlib.util import find_spec
 
 import click
 
@@ -30,17 +31,30 @@ COMMANDS = {
     "verify": "seals:verify",
 }
 
+# The install for workers and drivers lacks what these need.
+SERVER_COMMANDS = {"backup", "demo", "drill", "init", "node", "relay", "renew", "restore", "serve", "up"}
+SERVER_MODULE = "tallyhouse.wire._bulk"  # it is in C, which only the whole package builds
+
 # Importing NumPy otherwise starts a spinning thread for each core, and no command multiplies matrices.
 ONE_BLAS_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 
 
+def _is_installed(command: str) -> bool:
+    return command not in SERVER_COMMANDS or find_spec(SERVER_MODULE) is not None
+
+
 class LazyCommands(Commands):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return sorted(COMMANDS)
+        return sorted(filter(_is_installed, COMMANDS))
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
             return None
+        if not _is_installed(cmd_name):
+            raise click.ClickException(
+                f"this install is only for workers and drivers; for `tallyhouse {cmd_name}`, "
+                "install the whole package from the top folder of a clone"
+            )
         if cmd_name != "worker":  # whose program is the user's, and inherits the environment
             os.environ.update(ONE_BLAS_THREAD)
         module, name = COMMANDS[cmd_name].split(":")

@@ -18,8 +18,7 @@ from rich.text import Text
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import connected
 from tallyhouse.cli.nodes import gateways_option
-from tallyhouse.config.init import PROFILES, init_node
-from tallyhouse.config.profile import ProfileSource, load_profile, write_profile
+from tallyhouse.config.profile import PROFILES, ProfileSource, load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import View
 from tallyhouse.text import counted, printable
@@ -193,6 +192,8 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
 
     Once the node runs, workers and replicas spread onto it, and a new shard takes new jobs.
     """
+    from tallyhouse.config.init import init_node  # a driver's install cannot import it
+
     name, equals, address = pair.partition("=")
     if not equals:
         raise Invalid(f"{pair} must be NAME=HOST:PORT")

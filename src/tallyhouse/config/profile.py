@@ -15,6 +15,7 @@ from tallyhouse.config.private import ignore_in_checkout
 from tallyhouse.config.tls import client_context
 from tallyhouse.errors import Invalid
 
+PROFILES = {"admin": "admin", "client": "submitter", "worker": "worker"}  # file and token id: role
 VARIABLE = "TALLYHOUSE_PROFILE"
 RELAY_VARIABLE = "TALLYHOUSE_RELAY"
 

@@ -6,7 +6,7 @@ from typing import Any
 from tallyhouse.catalog.commands import Adopt, Command
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.cluster.tasks import next_beat
-from tallyhouse.config.init import PROFILES
+from tallyhouse.config.profile import PROFILES
 from tallyhouse.errors import ProtocolError
 from tallyhouse.liveness.count import DESERTED_S, LiveCount
 from tallyhouse.model.view import View
