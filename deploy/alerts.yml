@@ -59,6 +59,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will have under 1 GiB free in 6 hours. Add disk, or keep less."
 
+      - alert: TallyhouseCertificateExpiring
+        expr: tallyhouse_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 14 days. Renew it."
+
       - alert: TallyhouseShortRounds
         expr: >
           sum by (job) (rate(tallyhouse_seals_total{status="short"}[5m]))

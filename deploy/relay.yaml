@@ -14,6 +14,7 @@ spec:
       labels: {app.kubernetes.io/name: tallyhouse-relay}
     spec:
       nodeSelector: {tallyhouse/workers: "true"}
+      tolerations: [{operator: Exists}]  # workers' machines are often tainted, as spot or GPU machines
       terminationGracePeriodSeconds: 10
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -23,7 +24,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: own
-          image: tallyhouse:0.1.0
+          image: tallyhouse:0.2.0
           command: [chown, "10001:10001", /run/tallyhouse-relay]
           securityContext:
             runAsUser: 0
@@ -33,7 +34,7 @@ spec:
             - {name: socket, mountPath: /run/tallyhouse-relay}
       containers:
         - name: relay
-          image: tallyhouse:0.1.0
+          image: tallyhouse:0.2.0
           args:
             - relay
             - --profile=/etc/tallyhouse/worker.toml
@@ -49,6 +50,15 @@ spec:
             - {name: profile, mountPath: /etc/tallyhouse, readOnly: true}
           ports:
             - {name: metrics, containerPort: 7003}
+          readinessProbe:  # it passes once the relay has a link, and so paces a rollout
+            httpGet: {path: /readyz, port: metrics}
+            periodSeconds: 2
+            timeoutSeconds: 2
+          livenessProbe:  # not /healthz, or an outage of the cluster would restart every relay
+            httpGet: {path: /metrics, port: metrics}
+            periodSeconds: 10
+            timeoutSeconds: 10
+            failureThreshold: 6
           resources:  # no CPU limit: a throttled relay makes all of its workers late
             requests: {cpu: 200m, memory: 128Mi}
             limits: {memory: 2Gi}

@@ -46,6 +46,7 @@ tests:
       - {series: 'up{job="tallyhouse",instance="a"}', values: 1x80}
       - {series: 'tallyhouse_lagging_relays{job="tallyhouse",instance="a"}', values: 0x8 40 0x19 1x50}
       - {series: 'tallyhouse_relay_linked{job="tallyhouse-relay",instance="m"}', values: 1 0 1x28 0x50}
+      - {series: 'tallyhouse_certificate_expiry_time_seconds{certificate="ca"}', values: 1210200x80}  # 14 days and 10 minutes
       - {series: 'tallyhouse_process_max_files{job="tallyhouse",process="gateway"}', values: 1024x80}
       - {series: 'tallyhouse_process_open_files{job="tallyhouse",process="gateway"}', values: 300x30 624x50}
       - {series: 'tallyhouse_pool_longest_wait_seconds{job="tallyhouse",handler="h"}', values: 0+15x80}
@@ -56,5 +57,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="TallyhouseRelaysLagging"}', value: 1}
           - {labels: '{alertname="TallyhouseRelayUnlinked"}', value: 1}
+          - {labels: '{alertname="TallyhouseCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TallyhouseOutOfFiles"}', value: 1}
           - {labels: '{alertname="TallyhouseSeatsWaiting"}', value: 1}

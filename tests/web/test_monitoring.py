@@ -12,6 +12,7 @@ from tests.web.api import Api, until
 
 ROOT = Path(__file__).parents[2]
 NAMES = {f"tallyhouse_{name}" for name in HELP}
+TLS_NAMES = {"tallyhouse_certificate_expiry_time_seconds"}
 POOL_NAMES = {name for name in NAMES if name.startswith("tallyhouse_pool_")}
 
 
@@ -23,7 +24,7 @@ def scrape(api):
 def test_metrics_count_seals_and_gain_no_series_from_users_but_pools(shared, crew):
     apis = [Api(shared, "reader", node) for node in shared.names]
     before = until(lambda: (found := scrape(apis[0]))["tallyhouse_live_known",] and found)
-    assert {name for name, *_ in before} == NAMES - POOL_NAMES
+    assert {name for name, *_ in before} == NAMES - POOL_NAMES - TLS_NAMES
     crew.hire(lambda task, _: 1, count=3)
     crew.job(th.Sum(), fanout=3, quorum=1).submit(0).result(5)
     crew.job(th.Sum(), fanout=10, deadline=0.3).submit(0).result(5)

@@ -11,7 +11,7 @@ import click
 
 from tallyhouse.config.node import load_node
 from tallyhouse.config.private import ignore_names
-from tallyhouse.config.profile import marked_up, up_link
+from tallyhouse.config.profile import PROFILES, marked_up, up_link
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import HTTP_PORT
 
@@ -71,8 +71,6 @@ def parse_nodes(pairs: tuple[str, ...]) -> dict[str, str]:
 
 
 def say_how_to_run(dir: Path, nodes: dict[str, str]) -> None:
-    from tallyhouse.config.init import PROFILES
-
     click.echo("Move each node's folder to its machine, and run it there:")
     for name, address in nodes.items():
         click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}    # {address}")
@@ -82,14 +80,21 @@ def say_how_to_run(dir: Path, nodes: dict[str, str]) -> None:
 
 @click.command()
 @click.argument("dir", type=click.Path(exists=True, file_okay=False, path_type=Path))
-def renew(dir: Path) -> None:
+@click.option(
+    "--name",
+    "names",
+    metavar="HOST",
+    multiple=True,
+    help="Add a name, such as a load balancer's, to every node's certificate from now on. Repeatable.",
+)
+def renew(dir: Path, names: tuple[str, ...]) -> None:
     """Give the CA in DIR, and each node, a certificate for another ten years.
 
     The CA keeps its key, so old and new certificates work together and nothing need restart.
     """
     from tallyhouse.config.renew import renew_certificates
 
-    for folder in renew_certificates(dir):
+    for folder in renew_certificates(dir, names):
         click.echo(f"Renewed ca.pem, node.pem and node.key in {folder}")
     click.echo("Copy those into each node's own folder, if it is elsewhere. A running node takes them up.")
     click.echo(f"The profiles in {dir} have the renewed CA. Other copies work until the old one expires.")

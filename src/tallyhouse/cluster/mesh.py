@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import logging
 import math
+import socket
+import ssl
 from collections.abc import Callable
 from time import monotonic
 from typing import Any
@@ -16,7 +18,7 @@ from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.patience import Patience
 from tallyhouse.periods import EARLY_S, next_multiple
-from tallyhouse.wire.link import Greeting, Handler, Link, dial
+from tallyhouse.wire.link import Greeting, Handler, Link, dial, reason_for
 from tallyhouse.wire.mesh import (
     ECHO_S,
     IDLE_BEAT_S,
@@ -33,6 +35,7 @@ from tallyhouse.wire.mesh import (
 )
 
 REDIAL_S = 0.1
+COMPLAINT_GAP_S = 60.0
 STUCK_S = 0.3  # a dial that has taken this long starts afresh when its node proves to be up
 PROBE_S = 1.0  # each end of a link between nodes that has nothing to say beats this often
 DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
@@ -52,7 +55,7 @@ class Mesh(Handler):
         self.config = config
         self.view = config.view()
         self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
-        self.refusals: dict[str, str] = {}  # by node: why it refused the last link dialled, if it did
+        self.obstacles: dict[str, str] = {}  # by node: what an operator must mend before a link can open
         self.patience = Patience()  # a gateway or a replica looks at it in each of its steps
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
@@ -62,6 +65,7 @@ class Mesh(Handler):
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
         self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
         self._leaders: dict[int, tuple[int, Link]] = {}
+        self._complained_at: dict[str, float] = {}  # by node
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
         self._resting: set[int] = set()  # the groups whose leaders last said so
         self._looks = Beats()
@@ -222,7 +226,7 @@ class Mesh(Handler):
 
     async def _keep(self, group: int, node: str) -> None:
         role = "watcher" if self._role == "replica" and group != self._index else self._role
-        config, refusal = self.config, ""
+        config = self.config
         greeting = Greeting(
             token=config.node_token, role=role, node=config.name, index=self._index, to=node, group=group
         )
@@ -231,12 +235,23 @@ class Mesh(Handler):
             try:
                 where = endpoint(config.address_of(node, self.view), REPLICA_PORT + group)
                 link = await dial(where, config.client_tls(), greeting, self)
-                self.refusals.pop(node, None)
+                self.obstacles.pop(node, None)
                 with contextlib.closing(link):
                     await asyncio.shield(link.ended)
             except TallyhouseError as error:
-                if str(error) != refusal and not isinstance(error, Unavailable):
-                    log.warning("node %s refused group %d's link: %s", node, group, error)
-                refusal = str(error)
-                self.refusals[node] = "" if isinstance(error, Unavailable) else refusal
+                self._note_failure(node, error)
             await asyncio.sleep(REDIAL_S)
+
+    def _note_failure(self, node: str, error: TallyhouseError) -> None:
+        """A node that is merely down is no news, but a refusal, a bad certificate or a bad name is."""
+        if not isinstance(error, Unavailable):
+            obstacle = f"it refuses node {self.config.name}: {error}"
+        elif isinstance(error.__cause__, ssl.SSLError | socket.gaierror):
+            obstacle = f"node {self.config.name} cannot link to it: {reason_for(error.__cause__)}"
+        else:
+            self.obstacles.pop(node, None)
+            return
+        self.obstacles[node] = obstacle
+        if monotonic() - self._complained_at.get(node, -math.inf) > COMPLAINT_GAP_S:
+            self._complained_at[node] = monotonic()
+            log.warning("no link to node %s: %s", node, obstacle)

@@ -8,6 +8,7 @@ from itertools import combinations
 from tallyhouse.errors import Invalid
 from tallyhouse.model.view import PORTS, endpoint
 
+HOST_NAME = r"(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?"
 LAST_PORT = 65536 - PORTS
 SOCKET_PATH_BYTES = 107  # the most that Linux takes
 
@@ -19,9 +20,19 @@ def check_node(name: str, address: str) -> None:
 
 
 def check_address(what: str, address: str, last_port: int = LAST_PORT) -> None:
-    match = re.fullmatch(r"(?:(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?|\[[\w:.%]+\]):(\d{1,5})", address, re.ASCII)
+    match = re.fullmatch(rf"(?:{HOST_NAME}|\[[\w:.%]+\]):(\d{{1,5}})", address, re.ASCII)
     if not match or not 0 < int(match[1]) <= last_port:
         raise Invalid(f"{what} is {address!r}; it must be HOST:PORT, with a port from 1 to {last_port}")
+
+
+def check_host(what: str, host: str) -> None:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        if not re.fullmatch(HOST_NAME, host, re.ASCII):
+            raise Invalid(
+                f"{what} is {host!r}; it must be a host name or an IP address, with no port"
+            ) from None
 
 
 def relay_endpoint(where: str) -> tuple[str, int]:
@@ -44,7 +55,7 @@ def relay_endpoint(where: str) -> tuple[str, int]:
 def relay_uses_tls(where: str) -> bool:
     """Workers' tokens go to a relay in the clear only if they stay on this machine."""
     _, port = relay_endpoint(where)
-    return port != 0 and not _is_loopback(where)
+    return port != 0 and not _is_local(where)
 
 
 def check_layout(nodes: Mapping[str, str]) -> None:
@@ -59,11 +70,15 @@ def check_layout(nodes: Mapping[str, str]) -> None:
 
 def uses_tls(forced: bool | None, addresses: Iterable[str]) -> bool:
     """TLS is on unless it is forced off, or nothing leaves this machine."""
-    return not all(map(_is_loopback, addresses)) if forced is None else forced
+    return not all(map(_is_local, addresses)) if forced is None else forced
 
 
-def _is_loopback(address: str) -> bool:
-    host, _ = endpoint(address, 0)
+def _is_local(address: str) -> bool:
+    return is_loopback(endpoint(address, 0)[0])
+
+
+def is_loopback(host: str) -> bool:
+    """Going by how it is written, with no lookup."""
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

@@ -60,11 +60,11 @@ def _self_signed(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> Pair:
     return _pair(draft.sign(key, SHA256()), key)
 
 
-def make_node_cert(ca: Pair, node: str, host: str) -> Pair:
+def make_node_cert(ca: Pair, node: str, *names: str) -> Pair:
     """Tallyhouse ignores the host names in it. They are there for browsers and curl."""
     issuer, signer = _load(ca)
     key = ec.generate_private_key(ec.SECP256R1())
-    hosts = [_host(each) for each in dict.fromkeys([host, "localhost", "127.0.0.1"])]
+    hosts = [_host(each) for each in dict.fromkeys([*names, "localhost", "127.0.0.1"])]
     draft = (
         _draft(_name("Tallyhouse node", node), issuer.subject, key)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
@@ -73,6 +73,16 @@ def make_node_cert(ca: Pair, node: str, host: str) -> Pair:
         .add_extension(x509.SubjectAlternativeName(hosts), critical=False)
     )
     return _pair(draft.sign(signer, SHA256()), key)
+
+
+def expiries(chain: str, trusted: str) -> dict[str, float]:
+    """The Unix times at which a node's chain expires, and the trusted CA that vouches for it."""
+    links, authorities = (x509.load_pem_x509_certificates(pem.encode()) for pem in (chain, trusted))
+    vouching = [ca for ca in authorities if ca.subject == links[-1].issuer] or authorities
+    return {
+        "node": min(link.not_valid_after_utc for link in links).timestamp(),
+        "ca": max(ca.not_valid_after_utc for ca in vouching).timestamp(),
+    }
 
 
 def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tallyhouse.config import tokens
-from tallyhouse.config.addresses import check_layout, uses_tls
+from tallyhouse.config.addresses import check_host, check_layout, uses_tls
 from tallyhouse.config.certs import Pair, make_ca, make_node_cert
 from tallyhouse.config.files import read_text, write_file, write_toml
 from tallyhouse.config.node import (
@@ -23,12 +23,12 @@ from tallyhouse.config.node import (
     read_secret,
 )
 from tallyhouse.config.private import ignore_folder, ignore_names
-from tallyhouse.config.profile import Profile, load_profile, write_profile
+from tallyhouse.config.profile import PROFILES, Profile, load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import View, endpoint
 
-PROFILES = {"admin": "admin", "client": "submitter", "worker": "worker"}  # file and token id: role
 CA_CERT, CA_KEY = "ca.pem", "ca.key"
+SHARED_NAMES = "names.txt"  # host names that every node's certificate has, such as a load balancer's
 
 
 def cluster_files(nodes: Iterable[str]) -> list[str]:
@@ -109,6 +109,13 @@ def init_node(
         return _write_node(root, settings, secret, ca).folder
 
 
+def shared_names(root: Path) -> list[str]:
+    names = read_text(root / SHARED_NAMES).split() if (root / SHARED_NAMES).exists() else []
+    for name in names:
+        check_host(f"a name in {root / SHARED_NAMES}", name)
+    return names
+
+
 def found_groups(names: list[str], shards: int | None, replicas: int | None = None) -> list[list[str]]:
     """The catalog, then the shards, each starting one node further on so that the load is even."""
     if len(names) in (0, 2):
@@ -146,7 +153,9 @@ def _creating(root: Path, names: list[str]) -> Iterator[None]:
 
 
 def _write_node(root: Path, settings: NodeSettings, secret: bytes, ca: Pair) -> NodeConfig:
-    pair = make_node_cert(ca, settings.name, endpoint(settings.nodes[settings.name], 0)[0])
+    pair = make_node_cert(
+        ca, settings.name, endpoint(settings.nodes[settings.name], 0)[0], *shared_names(root)
+    )
     folder = root / settings.name
     folder.mkdir(mode=0o700)
     ignore_folder(folder)

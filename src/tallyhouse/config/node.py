@@ -75,6 +75,10 @@ class NodeConfig:
     def listen(self, offset: int) -> tuple[str, int]:
         return endpoint(self._listen, offset)
 
+    def listen_on(self, host: str) -> None:
+        """Bind this in place of the name in the settings."""
+        self._listen = f"[{host}]:{self.listen(0)[1]}"
+
     def address_of(self, node: str, view: View) -> str:
         """node.toml wins, because a cluster whose nodes have all moved cannot agree on a new view."""
         return self.settings.nodes.get(node) or view.nodes[node].address
@@ -126,6 +130,10 @@ class NodeConfig:
 
     def client_tls(self) -> ssl.SSLContext | None:
         return self._client.current() if self._client else None
+
+    def certificates(self) -> tuple[str, str] | None:
+        """The node's chain and the CAs that it trusts, in PEM, as they are in use. None without TLS."""
+        return (self._server.pem(), self._client.pem()) if self._server and self._client else None
 
     def _default_gateways(self) -> int:
         """Nodes on one host share its cores."""

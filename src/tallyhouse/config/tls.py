@@ -50,7 +50,7 @@ class Renewable:
         self._build, self._paths = build, paths
         self._checked = monotonic()
         self._stamps = self._stat()
-        self._context = build()
+        self._load()
 
     def current(self) -> ssl.SSLContext:
         if monotonic() - self._checked >= RECHECK_S:
@@ -58,11 +58,19 @@ class Renewable:
             if (stamps := self._stat()) != self._stamps:
                 self._stamps = stamps
                 try:
-                    self._context = self._build()
+                    self._load()
                     log.info("loaded the renewed %s", self._paths[0].name)
                 except Invalid as error:
                     log.warning("still using the old certificate: %s", error)
         return self._context
+
+    def pem(self) -> str:
+        """The first file, as it was when the current context was built."""
+        self.current()
+        return self._pem
+
+    def _load(self) -> None:
+        self._context, self._pem = self._build(), read_text(self._paths[0])
 
     def _stat(self) -> list[tuple[int, int, int]]:
         try:

@@ -36,8 +36,8 @@ async def read_status(router: Router) -> Status:
     nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
     for node in nodes:
         node.address = config.address_of(node.name, view)
-        if refusal := router.mesh.refusals.get(node.name):
-            node.alarms.append(f"it refuses node {config.name}: {refusal}")
+        if obstacle := router.mesh.obstacles.get(node.name):
+            node.alarms.append(obstacle)
         if node.name == config.name and node.state == "unreachable":
             node.state = "recovering"
     return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live, pools=pools)

@@ -18,6 +18,7 @@ from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.gateway import server as gateway
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node import front, watcher
+from tallyhouse.node.binding import choose_host
 from tallyhouse.node.children import Children
 from tallyhouse.node.logs import log_as
 from tallyhouse.node.ports import check_free
@@ -95,6 +96,7 @@ def _prepare(config: NodeConfig) -> None:
             raise Invalid(f"cannot create {folder}: {error.strerror}") from None
         if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
             raise Invalid(f"this user cannot write to {folder}")
+    config.listen_on(choose_host(config))
     for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, *(REPLICA_PORT + group for group in _groups(config)):
         check_free(*config.listen(offset))
 

@@ -7,6 +7,7 @@ import psutil
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from tallyhouse.config.certs import expiries
 from tallyhouse.model.view import CATALOG
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.health import unready
@@ -53,6 +54,7 @@ HELP = {
     "results_total": "Contributions in those seals.",
     "skipped_starts_total": "Starts that were missed before those rounds.",
     "elections_won_total": "Times that this replica became its shard's leader.",
+    "certificate_expiry_time_seconds": "The Unix time at which this node's certificate or its CA expires.",
     "http_requests_total": "HTTP requests that ended.",
     "http_connections": "Open HTTP connections.",
     "http_held_bytes": "Bytes that large HTTP requests hold.",
@@ -85,6 +87,10 @@ async def get_metrics(x: Exchange) -> bytes:
     _add_cluster(samples, status)
     _add_pools(samples, status)
     _add_replicas(samples, status)
+    if certificates := site.front.config.certificates():
+        with contextlib.suppress(ValueError):  # OpenSSL takes some certificates that `cryptography` refuses
+            for certificate, expiry in expiries(*certificates).items():
+                samples.add("certificate_expiry_time_seconds", expiry, certificate=certificate)
     for (operation, code), count in sorted(site.answered.items()):
         samples.add("http_requests_total", count, operation=operation, code=code)
     samples.add("http_connections", len(site.connections.open))

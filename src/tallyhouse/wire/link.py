@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import ssl
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from functools import cache
 from time import monotonic
 from typing import Any, cast
@@ -15,6 +15,7 @@ from msgspec.msgpack import Decoder, encode
 from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
+from tallyhouse.wire.names import resolve
 
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
 GREET_S = 3.0
@@ -257,12 +258,10 @@ async def dial(
     where: tuple[str, int], tls: ssl.SSLContext | None, greeting: Greeting, handler: Handler
 ) -> Link:
     """An open link, or the peer's refusal, or Unavailable."""
-    connect = asyncio.get_running_loop().create_connection
     try:
-        async with asyncio.timeout(GREET_S):
-            _, link = await connect(lambda: Link(handler, greeting), *where, ssl=tls)
+        link = await _connect(*where, tls, lambda: Link(handler, greeting))
     except OSError as error:
-        raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {error or 'timed out'}") from None
+        raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {reason_for(error)}") from error
     try:
         await link.settled.wait()
     except asyncio.CancelledError:
@@ -271,6 +270,31 @@ async def dial(
     if not link.open:
         raise link.ended.result()
     return link
+
+
+async def _connect(host: str, port: int, tls: ssl.SSLContext | None, new_link: Callable[[], Link]) -> Link:
+    """Try each of the host's addresses. A slow name server does not count against the time for that."""
+    connect = asyncio.get_running_loop().create_connection
+    failure = OSError(f"{host} has no address")
+    for address in await resolve(host):
+        try:
+            async with asyncio.timeout(GREET_S):
+                _, link = await connect(
+                    new_link, address, port, ssl=tls, server_hostname=host if tls else None
+                )
+            return link
+        except OSError as error:
+            if not isinstance(failure, ssl.SSLError):  # which says more than that another address is closed
+                failure = error
+    raise failure
+
+
+def reason_for(error: OSError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate is not trusted: {error.verify_message}"
+    if isinstance(error, TimeoutError):
+        return "timed out"
+    return error.strerror or str(error) or "the peer closed the connection"
 
 
 async def listen(where: tuple[str, int], tls: ssl.SSLContext | None, handler: Handler) -> asyncio.Server:

@@ -49,8 +49,10 @@ log = logging.getLogger(__name__)
 
 def listen_tcp(where: tuple[str, int], shared: bool) -> socket.socket:
     """Processes that share a port are each dealt some of its connections."""
-    family = socket.AF_INET6 if ":" in where[0] else socket.AF_INET
-    listener = socket.create_server(where, family=family, backlog=4096, reuse_port=shared)
+    family, _, _, _, address = min(
+        socket.getaddrinfo(*where, type=socket.SOCK_STREAM)
+    )  # IPv4, if it has both
+    listener = socket.create_server(address, family=family, backlog=4096, reuse_port=shared)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return listener
 

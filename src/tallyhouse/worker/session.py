@@ -13,6 +13,7 @@ from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.timers import CONNECT_S
+from tallyhouse.wire.names import resolve
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
@@ -50,7 +51,7 @@ class Session:
         self._loop = hub.io.loop
         self._source = source
         self._profile = load_profile(source)
-        self._relay_tls = self._profile.relay_tls(relay) if relay else None
+        self._relay = relay
         self._report = report
         self._dialer = Dialer(self._profile.nodes, Random(), monotonic(), relay)
         self._core = WorkerCore(hello, self._welcomed)
@@ -127,7 +128,7 @@ class Session:
                 return
             if not isinstance(why, Moved):
                 self._complain_of_dial(dial, why)
-                self._reread_profile()
+            self._reread_profile()
             dial = self._dialer.failed(why, monotonic())
 
     async def _return_to_relay(self) -> None:
@@ -181,7 +182,7 @@ class Session:
         return self._core.disconnect()
 
     async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
-        tls = self._relay_tls if dial.node == RELAY else self._tls_for(dial)
+        tls = self._tls_for(dial)
         sock = await connect(self._loop, dial)
         give_up_at = monotonic() + dial.patience_s
         try:
@@ -194,6 +195,8 @@ class Session:
         return transport, give_up_at
 
     def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
+        if self._relay and dial.node == RELAY:
+            return self._profile.relay_tls(self._relay)
         if not self._profile.may_dial(f"[{dial.host}]:{dial.port}"):
             raise PermissionError(f"{dial.host} is another machine, and the profile does not set `tls`")
         return self._profile.tls()
@@ -269,7 +272,8 @@ async def connect(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
 async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
     """Try each of the host's addresses. A slow name server does not count against the time for that."""
     failure = OSError(f"{dial.host} has no address")
-    for family, kind, _, _, address in await loop.getaddrinfo(dial.host, dial.port, type=socket.SOCK_STREAM):
+    for host in await resolve(dial.host):
+        family, kind, _, _, address = socket.getaddrinfo(host, dial.port, type=socket.SOCK_STREAM)[0]
         try:
             with ExitStack() as unless_connected:
                 sock = unless_connected.enter_context(private(socket.socket(family, kind)))

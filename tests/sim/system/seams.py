@@ -248,6 +248,11 @@ def _stand_ins(module):
             yield name, SimpleNamespace(Random=seeded, SystemRandom=seeded)
 
 
+async def _as_named(host):
+    """The simulated network knows machines by name."""
+    return [host]
+
+
 @contextmanager
 def simulated(ticking=False):
     """While this lasts, the product's shells run only inside a Process. `ticking` makes shards act busy."""
@@ -276,6 +281,7 @@ def simulated(ticking=False):
         (gateway_server, "Gateway", _gateway),
         (limits, "RELAY_KEPT_BYTES", limits.RELAY_KEPT_BYTES),  # which a fault lowers
         (link, "_strangers", {}),  # or the last run's would be left in it
+        (link, "resolve", _as_named),
         (link.Link, "__hash__", serial),
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
