@@ -29,3 +29,6 @@ gone, and the size has fallen little. NumPy is part of the API for vectors and c
 
 I expected msgspec's bound to be the only one that was too low. With click 8.1, 16 tests failed, because its test runner mixes
 the two output streams. The lowest xxhash was a withdrawn release.
+
+I also expected the same name to be enough for pip to replace one install with the other. From a `git+` URL it kept the one that
+it had, since the versions were equal. The smaller one's version now ends in `+client`.

@@ -82,7 +82,8 @@ def python(tmp_path_factory):
 
 
 def test_it_matches_the_whole_package_but_for_the_servers_libraries():
-    for key in "name", "version", "requires-python", "scripts":
+    assert CLIENT["version"] == WHOLE["version"] + "+client"
+    for key in "name", "requires-python", "scripts":
         assert CLIENT[key] == WHOLE[key]
     assert CLIENT["optional-dependencies"].items() <= WHOLE["optional-dependencies"].items()
     differing = {Requirement(each).name for each in {*WHOLE["dependencies"]} ^ {*CLIENT["dependencies"]}}
