@@ -20,7 +20,7 @@ from tallyhouse.rounds.leading.gateways import Session
 LEAST_WORKERS = 500  # idle in a home. A smaller fleet costs little however its rounds are spread.
 SPARE_TIMES = 2  # a round's seats, that its home must have in idle workers
 LEAST_RELAYS = 16  # so that the usual quorum can spare any one machine
-RELAYED_SHARE = 0.9
+RELAYED_SHARE = 0.75  # so that losing the direct ones with their node leaves a round well over its floor
 UNEVEN = 1.25  # times the fleet's tasks for each worker, that the leader's own node may have
 
 
