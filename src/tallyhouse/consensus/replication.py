@@ -106,7 +106,8 @@ class Replication:
                     self._append(node, peer, entries, contact_age, now)
             if now >= peer.beat_at:
                 self._append(node, peer, [], contact_age, now)
-        self._read = None
+        if not any(self._was_read(peer.sent + 1) for peer in self.peers.values()):
+            self._read = None
 
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
@@ -126,12 +127,21 @@ class Replication:
         last = log.batch_end(first, self._tuning.batch_bytes)
         if first > log.evicted:
             return log.entries(first, last)
-        if self._read and self._read[0] == first:
-            return self._read[1]
+        if self._read and self._was_read(first):
+            read_from, entries = self._read
+            return entries[first - read_from : last - read_from + 1]
         if not self._reading and self.is_live(peer, now):
-            self._reading = Read(first, min(last, log.evicted))
-            self._output.jobs.append(self._reading)
+            self._read_window(first)
         return []
+
+    def _read_window(self, first: int) -> None:
+        """A busy leader takes so few steps that with one batch for each, a follower would never catch up."""
+        last = self._log.batch_end(first, self._tuning.window_bytes)
+        self._reading = Read(first, min(last, self._log.evicted))
+        self._output.jobs.append(self._reading)
+
+    def _was_read(self, index: int) -> bool:
+        return self._read is not None and 0 <= index - self._read[0] < len(self._read[1])
 
     def _needs_snapshot(self, peer: Peer) -> bool:
         return peer.diverged or peer.sent < self._log.base
