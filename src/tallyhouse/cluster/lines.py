@@ -2,6 +2,9 @@
 
 One batch at a time leaves a line, so a job's rounds are numbered in the order that its submits arrived, and a
 flood makes batches larger instead of more. No job has more than one batch ahead of another job's submit.
+
+A flood is refused quickly instead of being answered slowly. One job's is seen in its own line. One that is
+spread over many jobs is seen only in all of a shard's lines together. Jobs that hold little go on.
 """
 
 import asyncio
@@ -17,6 +20,8 @@ from tallyhouse.text import counted
 from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit
 
 LINE_S = 1.0  # a line whose oldest submit has waited this long is full
+JUDGED_S = 0.4  # of waiting, after which the pace of answers foretells a new submit's wait
+SMALL_SHARE = 0.5  # of the average line; a job with fewer submits is not refused for the others' flood
 
 Outcome = int | TallyhouseError  # a round's number, or why there is none
 J = TypeVar("J", bound=Hashable)
@@ -26,6 +31,7 @@ class _Waiting(NamedTuple):
     call: Submit
     outcome: asyncio.Future[Outcome]
     since: float
+    answered_before: int  # submits of any job
 
 
 @dataclass(slots=True)
@@ -33,6 +39,12 @@ class _Line:
     serving: asyncio.Task[None]
     waiting: deque[_Waiting] = field(default_factory=deque)
     input_bytes: int = 0
+    unanswered: int = 0  # waiting, or in the batch that has left
+
+    @property
+    def is_full(self) -> bool:
+        is_slow = bool(self.waiting) and monotonic() - self.waiting[0].since >= LINE_S
+        return is_slow or self.input_bytes >= limits.JOB_INPUT_BYTES
 
     def take_batch(self) -> list[_Waiting]:
         """Without the calls whose senders have given up."""
@@ -52,24 +64,48 @@ class Lines(Generic[J]):
         """`answer` takes one job's batch. What it raises is raised for each submit in the batch."""
         self._answer = answer
         self._lines: dict[J, _Line] = {}
+        self._arrivals: deque[_Waiting] = deque()  # of all jobs, from the oldest that has no answer
+        self._joined = self._answered = 0
 
     def refusal(self, job: J) -> str:
         """Why no more should join this job's line for now, or an empty string."""
         line = self._lines.get(job)
-        if line is None or not line.waiting:
+        if line is None:
             return ""
-        if monotonic() - line.waiting[0].since < LINE_S and line.input_bytes < limits.JOB_INPUT_BYTES:
-            return ""
-        return f"the job has {counted(len(line.waiting), 'submit')} waiting; send them more slowly"
+        if line.is_full:
+            return f"the job has {counted(len(line.waiting), 'submit')} waiting; send them more slowly"
+        unanswered = self._joined - self._answered
+        if line.unanswered >= SMALL_SHARE * unanswered / len(self._lines) and self._is_flooded(unanswered):
+            return f"the job's shard has {unanswered:,} submits waiting; send them more slowly"
+        return ""
 
     def join(self, job: J, call: Submit) -> asyncio.Future[Outcome]:
         if job not in self._lines:
             self._lines[job] = _Line(asyncio.create_task(self._serve(job)))
         line = self._lines[job]
         outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        line.waiting.append(_Waiting(call, outcome, monotonic()))
+        waiting = _Waiting(call, outcome, monotonic(), self._answered)
+        line.waiting.append(waiting)
         line.input_bytes += len(call.input)
+        line.unanswered += 1
+        self._joined += 1
+        self._arrivals.append(waiting)
+        outcome.add_done_callback(lambda _: self._note_answer(line))
         return outcome
+
+    def _note_answer(self, line: _Line) -> None:
+        line.unanswered -= 1
+        self._answered += 1
+        while self._arrivals and self._arrivals[0].outcome.done():
+            self._arrivals.popleft()
+
+    def _is_flooded(self, unanswered: int) -> bool:
+        """Whether they would take over LINE_S, at the pace of answers since the oldest of them came."""
+        if unanswered < BATCH_INPUTS or not self._arrivals:
+            return False
+        oldest = self._arrivals[0]
+        waited_s, answers = monotonic() - oldest.since, self._answered - oldest.answered_before
+        return waited_s >= JUDGED_S and unanswered * waited_s > LINE_S * answers
 
     async def _serve(self, job: J) -> None:
         try:
