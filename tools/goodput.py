@@ -10,6 +10,7 @@ submit, so its verdict on promise 3 is left out here. Late seals are counted fro
 
 import contextlib
 import csv
+import json
 import os
 import re
 import subprocess
@@ -64,6 +65,7 @@ def run_drill(kind: str, jobs: int, folder: Path) -> tuple[str, list[dict[str, s
     scenario.write_text(SCENARIO.format(jobs=jobs, fanout=FANOUT, every=every, **times))
     with printed.open("w") as output:
         command = [sys.executable, "-m", "tallyhouse", "drill", scenario, "--rounds", rounds]
+        command += ["--report", folder / "report.json"]
         drill = subprocess.Popen(command, stdout=output)
         while drill.poll() is None:
             keep_apart(psutil.Process(drill.pid))
@@ -74,6 +76,7 @@ def run_drill(kind: str, jobs: int, folder: Path) -> tuple[str, list[dict[str, s
 def measure(kind: str, jobs: int) -> dict[str, object]:
     with tempfile.TemporaryDirectory() as folder:
         printed, rows = run_drill(kind, jobs, Path(folder))
+        report = json.loads((Path(folder) / "report.json").read_text())
     sealed = [row for row in rows if row["status"] not in ("skipped", "missing")]
     timed = [
         row for row in sealed if 0 <= float(row["start_s"]) + float(row["answer_ms"]) / 1000 < DURATION_S
@@ -89,6 +92,8 @@ def measure(kind: str, jobs: int) -> dict[str, object]:
         "late_seals": len(late),
         "of_which_timed": sum(row in late for row in timed),
         "other_promises_broken": " ".join(re.findall(r"BROKEN ([^3])", printed)),
+        "live_unknown_share": report["live_unknown_share"],
+        "generator_lag_ms_p99": report["generator_lag_ms_p99"],
     }
 
 
