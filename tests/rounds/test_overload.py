@@ -27,6 +27,7 @@ class Cluster:
         self.control = Overload(Surroundings(lambda name: False), Random(seed), 0.0)
         self.control.suit(self.jobs)
         self.steps, self.queued = itertools.count(1), 0.0
+        self.stalled_s = None
         self.at_workers = deque([0] * round(WORK_S / STEP_S))
 
     def run(self, seconds):
@@ -37,8 +38,12 @@ class Cluster:
             done = min(self.queued, self.capacity * STEP_S)
             self.queued -= done
             self.control.decided(bytes(4 * round(done * FANOUT)))
-            worst_s = max(worst_s, self.queued / self.capacity)
-            self.control.follow(self.queued / self.capacity, step * STEP_S)
+            lag_s = self.queued / self.capacity
+            if self.stalled_s is not None:
+                self.stalled_s += STEP_S
+                lag_s = self.queued / 125 + self.stalled_s
+            worst_s = max(worst_s, lag_s)
+            self.control.follow(lag_s, step * STEP_S)
             due = range(step % period, len(self.jobs), period)
             opened = [job for job in due if not self.control.sheds(job, self.jobs[job])]
             for job in opened:
@@ -73,6 +78,40 @@ def test_periodic_jobs_past_capacity(offered, seed):
 @pytest.mark.parametrize("offered", [150, 200, 400, 800])
 def test_a_backlog_past_capacity(offered):
     assert_goodput_holds_and_lag_is_bounded(Cluster(100, submits=offered))
+
+
+def test_stalls_that_leave_time_to_catch_up_do_not_wear_the_rate_down():
+    """Each is lag, but the cluster is not doing all that it can, and its throughput is not its capacity."""
+    cluster, started = Cluster(100, [0] * 400), 0
+    cluster.run(15)
+    for _ in range(30):
+        cluster.capacity, cluster.stalled_s = 1e-9, 0.0
+        started += cluster.run(0.2)[0].total()
+        cluster.capacity, cluster.stalled_s = 125, None
+        started += cluster.run(0.8)[0].total()
+    assert started > 0.9 * 100 * 30
+
+
+@pytest.mark.parametrize("capacity", [130, 200])
+def test_a_cluster_that_gets_faster_finds_its_new_capacity_without_a_flood(capacity):
+    cluster = Cluster(100, [0] * 800)
+    cluster.run(15)
+    cluster.capacity = capacity
+    started, worst_s = cluster.run(10)
+    assert started.total() > 0.9 * capacity * 10
+    assert worst_s < 0.5
+
+
+def test_starts_are_deferred_while_it_is_unsure_and_for_a_third_of_their_deadline_at_most():
+    control, job = Overload(Surroundings(lambda name: False), Random(0), 0.0), spec(every=1.0)
+    control.suit([job])
+    control.follow(0.5, 0.2)
+    assert control.defers(job, late_s=0.1) and not control.defers(job, late_s=0.68)
+    control.follow(0.01, 0.22)
+    assert not control.defers(job, late_s=0.1) and not control.sheds(1, job)
+    for entry in range(1, 4):
+        control.follow(0.7, 0.22 + entry * 0.2)
+    assert control.is_on and not control.defers(job, late_s=0.1)
 
 
 def test_jobs_of_one_priority_skip_equal_shares():

@@ -297,6 +297,9 @@ class Leader:
 
     def _start_periodic(self, job: Job, entry: Entry) -> None:
         clock = entry.clock
+        if self.overload.defers(job.spec, clock - job.next_start):
+            self._schedule.review(job, not_before=clock + LEAD_BEAT_S)
+            return
         if self.sessions.expects_gateways(job.next_start, clock) or self._awaits_supply(job.spec, clock):
             self._schedule.review(job, not_before=clock + RETRY_START_S)
             return

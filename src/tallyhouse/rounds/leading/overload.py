@@ -3,11 +3,13 @@
 Capacity is not known beforehand. What is measured is **lag**: how long ago most gateways last had no work
 waiting, as the leader hears them, or else how much longer than usual its entries take to commit. Lag that is
 brief, or is a minority's, sheds nothing. Lag that lasts builds **pressure**, which turns the control on.
+Periodic starts are deferred meanwhile: they run if the lag passes, and can still be shed if it does not.
 
-It then sets a **start rate**, in seats a second, with each round counting ROUND_SEATS more. A cluster that
-lags is doing all that it can, so the rate at which results then come through is its capacity. The start rate
-is that, less a cut that works off the lag. While lag stays calm the rate climbs, ever faster, and the control
-is off again once it is more than is asked for.
+The control keeps a **start rate**, in seats a second, with each round counting ROUND_SEATS more. A cluster
+that stays behind is doing all that it can, so the rate at which results then come through is its capacity,
+and the start rate follows that. Otherwise it drifts so as to hold lag at a target. Two factors act on it at
+once and leave no trace: a **cut** for lag off its target, and a **climb** that grows ever faster while lag
+stays calm. Of a climb, the start rate keeps only what results have shown the cluster to carry.
 
 Priorities share the rate out from the highest down. Within one, submitted inputs wait, and periodic jobs get
 equal rates: one that asks for less skips nothing, and those that ask for the same skip as often.
@@ -28,26 +30,29 @@ from tallyhouse.rounds.leading.turns import Turns
 from tallyhouse.rounds.replicated.state import load_of
 
 # Lags.
-CALM_S = 0.045  # under this there is room to spare
-RESTLESS_S = 0.085  # under this a moment counts as partly calm, since a busy host is never wholly so
-TARGET_S = 0.14
-BEHIND_S = 0.18  # with more, the cluster is doing all that it can
-ONSET_S = 0.22  # more builds pressure, and makes submitted inputs wait though the control is off
+CALM_S = 0.05  # under this there is room to spare
+RESTLESS_S = 0.1  # under this a moment counts as partly calm, since a busy host is never wholly so
+TARGET_S = 0.18
+ONSET_S = 0.3  # more builds pressure, and makes submitted inputs wait though the control is off
 STOP_S = 0.75  # from here no round starts
 
 SLOWEST_COMMIT_S = 0.3  # that is put down to disks and distance, if none has been quicker
+COMMIT_WEIGHT = 2.0  # of a slow commit, since a round waits for more entries than gateways' steps
 SMOOTHING_S = 0.15  # of lag
-THROUGHPUT_S = 0.4  # over which results are counted
+THROUGHPUT_S = 0.6  # over which results are counted
 RATE_S = 1.0  # and starts
 LONGEST_STEP_S = 0.3  # that one reading may stand for, so that a single stall proves little
 SUSTAIN_S = 0.5  # of pressure, that turns the control on
+LONGEST_DEFERRAL_S = 0.7  # of a periodic start meanwhile
 
 # A round's results come a while after it starts, so a rate that moved faster would swing.
-DRIFT = 1.0  # e-foldings of the rate a second, for each second by which lag is off its target
-CLIMB = 4.0  # and for each second that it has been calm,
-CALM_FOR_S = 1.3  # beyond the first so many
+DRIFT = 0.5  # e-foldings of the rate a second, for each second by which lag is off its target
+BEHIND_FOR_S = 0.5  # over ONSET_S, after which the cluster is surely doing all that it can
+CLIMB_S = 1.9  # of calm, after which the climb is e-fold
+CLIMB_POWER = 3.0  # so that it is only 15% after a second, since noise can look calm for that long
+LONGEST_CLIMB_S = 3.2  # after which the control turns off
 
-LEAST_SHARE = 0.03  # of the rate that is asked for, which bounds the climb back to 3 s
+LEAST_SHARE = 0.1  # of the rate that is asked for, before the cut; it bounds the climb back to 2.5 s
 SPARE_SHARE = 1.5  # of it, at which the control turns off
 BURST_S = 0.1  # of their allowance, that submitted inputs may save up
 
@@ -56,8 +61,9 @@ class Overload:
     def __init__(self, surroundings: Surroundings, rng: random.Random, clock: float) -> None:
         self._kept, self._looked = surroundings, clock
         self.lag_s = TARGET_S if self.is_on else 0.0
-        self._quickest_commit_s, self._commit_lag_s = SLOWEST_COMMIT_S, 0.0
-        self._calm_s = 0.0  # for which lag has been calm
+        self._quickest_commit_s, self._commit_lag_s = math.inf, 0.0
+        self._calm_s = self._behind_s = 0.0  # for which lag has been calm, or over ONSET_S
+        self._is_in_doubt = False  # pressure is building
         self._throughput = _Throughput(surroundings.start_rate if self.is_on else 0.0)
         self._loads: dict[int, Counter[float]] = {}  # by priority: how many periodic jobs ask for each rate
         self._periodic: dict[int, float] = {}  # the rate that they ask for together,
@@ -93,7 +99,8 @@ class Overload:
 
     def committed(self, took_s: float) -> None:
         self._quickest_commit_s = min(self._quickest_commit_s, took_s)
-        self._commit_lag_s = took_s - self._quickest_commit_s
+        unexplained_s = max(0.0, self._quickest_commit_s - SLOWEST_COMMIT_S)
+        self._commit_lag_s = COMMIT_WEIGHT * (took_s - self._quickest_commit_s) + unexplained_s
 
     def follow(self, gateways_lag_s: float, clock: float) -> None:
         """Call it for each entry, before any round starts."""
@@ -108,6 +115,13 @@ class Overload:
             self._steer(step_s)
         else:
             self._build_pressure(min(lag_s, self.lag_s), step_s)
+
+    def defers(self, spec: JobSpec, late_s: float) -> bool:
+        """Whether a periodic start that is this late should wait to see if the lag lasts.
+
+        Its tasks would only wait at gateways instead, where they could no longer be shed.
+        """
+        return self._is_in_doubt and late_s < min(LONGEST_DEFERRAL_S, spec.deadline / 3)
 
     def sheds(self, job_id: int, spec: JobSpec) -> bool:
         """Whether a periodic job should skip the start that is due. Ask once for each."""
@@ -154,33 +168,41 @@ class Overload:
     def _build_pressure(self, lag_s: float, step_s: float) -> None:
         kept = self._kept
         kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -step_s / 2))
+        self._is_in_doubt = lag_s > ONSET_S and kept.pressure < SUSTAIN_S
         if kept.pressure >= SUSTAIN_S:
             kept.start_rate = max(self._least_rate, self._capacity)
 
     def _steer(self, step_s: float) -> None:
-        kept, rate = self._kept, self._kept.start_rate
+        kept, capacity = self._kept, self._capacity
         calmness = min(1.0, (RESTLESS_S - self.lag_s) / (RESTLESS_S - CALM_S))
-        self._calm_s = max(0.0, self._calm_s + calmness * step_s)
-        if self.lag_s > BEHIND_S:
-            self._calm_s = 0.0
-            rate += (self._capacity - rate) * min(1.0, step_s / THROUGHPUT_S)
+        self._calm_s = max(0.0, self._calm_s + calmness * step_s) if self.lag_s < TARGET_S else 0.0
+        self._behind_s = self._behind_s + step_s if self.lag_s > ONSET_S else 0.0
+        rate = kept.start_rate
+        if self._behind_s > BEHIND_FOR_S or (self._calm_s and capacity > rate):
+            rate += (capacity - rate) * min(1.0, step_s / THROUGHPUT_S)
         else:
-            climb = CLIMB * max(0.0, calmness) * max(0.0, self._calm_s - CALM_FOR_S)
-            rate *= math.exp((climb + DRIFT * (TARGET_S - self.lag_s)) * step_s)
+            rate *= math.exp(DRIFT * (TARGET_S - self.lag_s) * step_s)
         kept.start_rate = max(self._least_rate, rate)
         self._save_up(step_s)
-        if rate > SPARE_SHARE * self._asked and (not self._holds_inputs or self._calm_s > 4 * CALM_FOR_S):
-            kept.start_rate, self._calm_s = math.inf, 0.0
+        if self._has_room_to_spare:
+            kept.start_rate, self._calm_s, self._behind_s = math.inf, 0.0, 0.0
             kept.pressure = 0.9 * SUSTAIN_S  # so that it is soon on again if the climb went too far
             self._turns.clear()
             self._savings.clear()
 
+    @property
+    def _has_room_to_spare(self) -> bool:
+        if self._calm_s > LONGEST_CLIMB_S:
+            return True
+        return self._kept.start_rate > SPARE_SHARE * self._asked and not self._holds_inputs
+
     def _left_for(self, priority: int) -> float:
         """The rate that lag and higher priorities leave."""
-        cut = max(0.0, self.lag_s - TARGET_S) / (STOP_S - TARGET_S)
+        cut = (self.lag_s - TARGET_S) / (STOP_S - TARGET_S)
         rates = *self._periodic.items(), *self._submitted.items()
         taken = sum(rate for other, rate in rates if other > priority)
-        return max(0.0, self._kept.start_rate * (1 - cut) - taken)
+        climb = math.exp((self._calm_s / CLIMB_S) ** CLIMB_POWER)
+        return max(0.0, self._kept.start_rate * climb * (1 - cut) - taken)
 
     def _periodic_share(self, spec: JobSpec) -> float:
         """Periodic and submitted work each get half if they can use it."""
