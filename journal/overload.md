@@ -97,14 +97,80 @@ The 120,000 seats a second for each gateway is gone: it was wrong for relays, fo
 for a shard stays, as the most that one process can lead. Refusing new jobs while a shard sheds was not built, for the reason
 in [capacity](capacity.md).
 
+## A second controller
+
+The sections above describe the first controller. Figures from here on are single runs on a 32-core machine with no other work,
+often two or four drills at once. Runs of one setting differ by about 15% in goodput, so only large differences mean anything.
+
+**The model's bound had been loosened to hide a fault.** Each job's turns were spaced evenly, but from a random phase, so the
+starts of 400 jobs came in bursts and gaps. A gap looked calm and set off the climb. `turns.py` evens out the total.
+
+| In the model | 40 seeds at 4 times: under 0.5 s of lag, worst | At 8 times | Goodput with random stalls | Worst lag when capacity rises by 30% |
+| --- | --- | --- | --- | --- |
+| Before | 26, 1.49 s | 27, 2.47 s | 88% | 2.3 s |
+| Even turns alone | 40, 0.18 s | 40, 0.21 s | 89% | 2.2 s |
+| And the new steering | 40, 0.20 s | 40, 0.20 s | 96% | 0.35 s |
+
+**The rate ratcheted down.** In a trace of a starved cluster it fell from 13 rounds a second to 3 while every round completed.
+Each spike of lag pulled the rate to the throughput, which was only the rate after the last cut. It is now pulled only after half
+a second behind. The climb became a factor that is dropped when lag shows, and grows with the cube of the calm time. A first
+try with no proportional term below the target swung, and failed all 40 seeds. Doubling capacity at 8 times still overshoots to 0.9 s.
+
+**A higher target was a wrong guess.** I expected larger batches to pay. They made leaders' steps long enough for elections,
+and each election's resend was the real damage.
+
+| 800 periodic jobs on two cores, on a noisy host | Thousands of results a second | Late seals | Terms ended by silence, as replicas count them |
+| --- | --- | --- | --- |
+| Target 0.24 s | 192 | 236 | 21 |
+| And the leader tells followers how starved it is | 180 | 58 | 12 |
+| That, with commit time weighed 2.5 times, not 1.5 | 189 | 75 | 13 |
+| That, with a target of 0.16 s instead | 209 | 54 | 12 |
+
+At 1,100 jobs the first controller, with even turns, gave 244 and 15 late seals, and the new one at a target of 0.24 s gave 228 and 80.
+So the new steering has not been shown to raise real goodput by itself. The target is now 0.18 s.
+
+**Commit time counts double.** Behind relays, entries took 0.3 s for two seconds without setting the control off, while rounds went
+from 0.9 s to over their deadline: a round waits for about four entries. Starts are also deferred while pressure builds, which was not timed alone.
+
+| `starved.toml`, weight of commit time | Relayed: late seals, skipped | Direct |
+| --- | --- | --- |
+| 1 | 319, 7.1% | 0, 20.1% |
+| 1.5, on a noisy host | 123, 14.7% | 107, 19.0% |
+| 2.5, on a noisy host | 0, 14.3% | 39, 22.2% |
+| 2, with the target at 0.18 s (chosen) | 56, 16.8% | 7, 21.0% |
+
+Direct gateways that get 15% of the time lag by 0.5 s with almost no rounds open, so shedding cannot reach its target there. It
+skips nearly every start of those 15 s, which is 19% of the run. Lag alone cannot tell a floor from a backlog.
+
+| Final goodput, in thousands a second | 140 offered | 280 | 560 | 1,100 |
+| --- | --- | --- | --- | --- |
+| Periodic | 127 | 258 | 277 | 272 |
+| Submitted | 126 | 217 | 276 | 273 |
+
+`uneven.toml` skipped nothing and broke nothing in two runs.
+
+**Catching up.** A replica with an empty disk gained on the log at about 1 MiB a second, since the leader read one batch for each
+of its few steps. It now reads a window. At twice capacity the three shards voted again after 9, 11 and 12 s before, and 2, 6 and 6 s
+after, though with a shorter log. Nothing sheds work for a replica's sake yet.
+
+**A flood of submits** was judged one job at a time, so 300 short lines hid a long wait. All of a shard's lines now foretell it.
+Refusing resent calls left a tail, as they lost to new ones. A trace also showed a leader opening 200 rounds an entry while it had
+time to look at fewer, so 11,000 were open and 100 sealed a second. With looks left over it now opens about as many as it seals.
+
+| 4,000 submits a second: median and slowest accepted call | 1 job | 20 jobs | 300 jobs |
+| --- | --- | --- | --- |
+| Before | 1.0 s, 5.6 s | 0.5 s, 2.2 s | 13.4 s, 29.0 s |
+| The shard's lines together | 0.9 s, 4.6 s | 0.7 s, 5.0 s | 0.8 s, 4.4 s |
+| And the other two changes | 0.7 s, 1.8 and 2.1 s | 0.7 s, 1.6 s | 0.8 s, 3.3 and 4.9 s |
+
+The price is that 29% of the calls to 20 jobs are refused, where the queue once took nearly all.
+
 ## What is left
 
 - The first second is taken on trust. Rounds that open before lag shows are accepted work, and if they are several seconds'
   worth their seals can be late. Their late work then queues for up to its 32 s.
 - A gateway that holds 512 MiB of results still disconnects senders of large ones, who keep them and get promise 4's grace.
   To stop reading from them, the detector would have to leave unread workers unjudged.
-- `starved.toml --relay 400` has not passed at full size. Every such run was on a host so busy that the fleet lagged past its
-  bound. The best had 11 violations. Its late seals followed a stall of 0.7 s in two leaders, perhaps a snapshot or `malloc_trim`.
-  One run that put off snapshots while starved was no better (89, and 6.2 s to recover, on a busier host), so that was not kept.
-  Four of those runs also had one to four seals with a few live workers' seats silent outside the worst starvation. I did not find why.
+- `starved.toml` does not pass at full size. Besides late seals at the onset, a few seals have live workers' seats silent, and
+  the live count left out a starved gateway's workers for over a second in at least two of five direct runs. I did not find why.
 - Priority is weighed within a shard. Shards that share gateways cut by the same share, whatever their jobs.
