@@ -97,6 +97,8 @@ class JobRun:
         await clock.until(self._job.closes)
         self.history.closing = True
         with self.noting_errors():
+            if self._kind.every_s:  # or it would go on to run the inputs that its skipped starts left queued
+                await handle.pause()
             await handle.close()
 
     async def read(self, handle: aio.Job, reader: int, clock: Clock) -> None:
