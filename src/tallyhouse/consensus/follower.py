@@ -16,7 +16,7 @@ class Follower:
     def __init__(self, leader: str, term: int, log: Log) -> None:
         self.leader = leader
         self.heard_at = -math.inf
-        self.slack_s = 0.0  # as the leader last gave it
+        self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
         self.incoming: Incoming | None = None
         self._term = term
@@ -38,7 +38,7 @@ class Follower:
         log = self._log
         if message.contact_age < uptime_s:
             self._goal = min(self._goal, message.commit)
-        self._sent_at, self.slack_s = message.sent_at, message.slack_s
+        self._sent_at, self.slack_s, self.starved_s = message.sent_at, message.slack_s, message.starved_s
         self._rewind_to = None
         self._reply_due |= not message.entries  # entries are answered when they are synced
         if self.diverged:

@@ -152,7 +152,7 @@ class Member:
         self._patience.look(now)
         if now - self._stepped_at > self._tuning.stall_s + self._patience.slack_s:
             (self._leader or self._election).excuse_stall(now)
-        self._election.extra_s = self._patience.extra_s
+        self._share_patience()
         self._stepped_at = now
         extra_s = max(self._patience.extra_s, self._election.leeway_s(now))
         if self._leader and not self._leader.has_quorum(now, extra_s):
@@ -204,6 +204,13 @@ class Member:
     @property
     def _identity(self) -> int:
         return self._writer.state.identity
+
+    def _share_patience(self) -> None:
+        """Leading is the heavy work, so when cores are short only the leader may see itself stall."""
+        own_s = self._patience.extra_s
+        self._election.extra_s = max(own_s, self._follower.starved_s if self._follower else 0.0)
+        if self._leader:
+            self._leader.replication.starved_s = own_s
 
     def _is_voting(self) -> bool:
         return self._election.membership.holds(self._placement.me, self._identity)

@@ -35,6 +35,7 @@ class Append(_Message, frozen=True, tag="raft.append"):
     sent_at: float  # on the leader's clock, which is the only one to read it
     contact_age: float
     slack_s: float = 0.0  # how much later than usual the next beat may come
+    starved_s: float = 0.0  # and later still, as the leader keeps stalling: see patience.py
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):

@@ -33,7 +33,7 @@ class Peer:
 class Replication:
     def __init__(self, term: int, log: Log, machine: Machine, output: Output, tuning: Tuning) -> None:
         self.peers: dict[str, Peer] = {}
-        self.slack_s = 0.0
+        self.slack_s = self.starved_s = 0.0  # for followers to add to their timeouts
         self._term = term
         self._log = log
         self._machine = machine
@@ -112,9 +112,8 @@ class Replication:
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
         prev = max(peer.sent, log.base)
-        message = Append(
-            self._term, prev, log.term(prev), entries, log.commit, now, contact_age, self.slack_s
-        )
+        leniency = self.slack_s, self.starved_s
+        message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *leniency)
         self._output.sends.append((node, message))
         peer.sent += len(entries)
         beat_s = self._tuning.beat_s
