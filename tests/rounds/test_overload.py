@@ -113,6 +113,16 @@ def test_starts_are_deferred_while_it_is_unsure_and_for_a_third_of_their_deadlin
     assert control.is_on and not control.defers(job, late_s=0.1)
 
 
+@pytest.mark.parametrize(("has_more", "openings"), [(True, 38), (False, 200)])
+def test_a_leader_that_cannot_tend_its_rounds_opens_about_as_many_as_it_seals(has_more, openings):
+    control, opened = Overload(Surroundings(lambda name: False), Random(0), 0.0), 0
+    control.tended(30, has_more)
+    while opened < 200 and not control.holds_back(spec()):
+        control.started(spec(), FANOUT)
+        opened += 1
+    assert opened == openings
+
+
 def test_jobs_of_one_priority_skip_equal_shares():
     cluster = Cluster(100, [0] * 200)
     cluster.run(15)

@@ -180,6 +180,7 @@ class Leader:
         self.overload.follow(self.sessions.lag_s, clock)
         self.fleet.recount()
         tended = pending.tended = self._tending.tend(entry)
+        self.overload.tended(len(entry.seals), has_more=self.rounds.next_look == -math.inf)
         self._start_rounds(entry)
         self._take_commands(entry, pending)
         self._next_look = min(clock + LEAD_BEAT_S, self.sessions.takeover_ends or math.inf, self._next_timer)

@@ -54,6 +54,7 @@ LONGEST_CLIMB_S = 3.2  # after which the control turns off
 
 LEAST_SHARE = 0.1  # of the rate that is asked for, before the cut; it bounds the climb back to 2.5 s
 SPARE_SHARE = 1.5  # of it, at which the control turns off
+SPARE_OPENINGS = 8  # in one entry, so that a job with few rounds need not wait for others' seals
 BURST_S = 0.1  # of their allowance, that submitted inputs may save up
 
 
@@ -63,6 +64,7 @@ class Overload:
         self.lag_s = TARGET_S if self.is_on else 0.0
         self._quickest_commit_s, self._commit_lag_s = math.inf, 0.0
         self._calm_s = self._behind_s = 0.0  # for which lag has been calm, or over ONSET_S
+        self._openings = math.inf  # of submitted rounds, that this entry has room for
         self._is_in_doubt = False  # pressure is building
         self._throughput = _Throughput(surroundings.start_rate if self.is_on else 0.0)
         self._loads: dict[int, Counter[float]] = {}  # by priority: how many periodic jobs ask for each rate
@@ -89,6 +91,7 @@ class Overload:
         seats = spec.fanout + ROUND_SEATS
         self._throughput.expect(seats, min(spec.fanout, live) or spec.fanout)
         if spec.every is None:
+            self._openings -= 1
             self._submitted[spec.priority] += seats / RATE_S
             if self.is_on:
                 self._savings[spec.priority] -= seats
@@ -116,6 +119,10 @@ class Overload:
         else:
             self._build_pressure(min(lag_s, self.lag_s), step_s)
 
+    def tended(self, seals: int, has_more: bool) -> None:
+        """A leader with more open rounds to look at than one entry has time for must not add to them."""
+        self._openings = seals + SPARE_OPENINGS if has_more else math.inf
+
     def defers(self, spec: JobSpec, late_s: float) -> bool:
         """Whether a periodic start that is this late should wait to see if the lag lasts.
 
@@ -135,7 +142,7 @@ class Overload:
         is_held = self._savings.setdefault(spec.priority, 0.0) <= 0 if self.is_on else self.lag_s > ONSET_S
         if is_held:
             self._held_at = self._looked
-        return is_held
+        return is_held or self._openings <= 0
 
     def explain(self, spec: JobSpec) -> str:
         """What overload is doing to such a job, or ""."""
