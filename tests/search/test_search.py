@@ -27,6 +27,7 @@ HARD_CASES = {
     "a task is lost with a relay that was told to move": "relayed-dealing move-relay@0.04 kill-relay@0.04",
     "the only worker for a seat is between two links": "relayed-dealing pause-relay@0.02 move-relay@0.02",
     "a thawed relay joins a worker that has left it": "relayed-unlucky freeze-relay@0.5 kill-gateway-a@3.5",
+    "two nodes in turn hear a worker and cannot reach it": "dealing hold-to-worker@0.02 hold-to-worker@1.62",
 }
 
 

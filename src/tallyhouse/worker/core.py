@@ -158,16 +158,21 @@ class WorkerCore:
 
     def flush(self, now: float) -> bytes:
         """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome."""
+        parting = b""
         if now > self.wake_at + STALL_S:
             self._give_up_at = max(self._give_up_at, now + STALL_S)
-        elif now >= self._give_up_at:
-            self.hangup = Lost("the node went silent") if self.welcome else NoWelcome()
+        elif now >= self._give_up_at and self.welcome is None:
+            self.hangup = NoWelcome()
+        elif now >= self._give_up_at and not self.hangup:
+            self.hangup = Lost("the node went silent")
+            # If the node can still hear us, it learns that no task on its way here has ended this worker.
+            parting = frame(wire.DRAIN, wire.MOVING, self._done & 0xFFFF)
         if now >= self._move_at:
             self.hangup = Moved([RELAY])
         self.first_sent = []
         if self.welcome is None or self.hangup:
             self.wake_at = self._give_up_at
-            return b""
+            return parting
         self._told = self._done
         done = self._done & 0xFFFF
         data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)

@@ -99,6 +99,8 @@ class Worker(Link):
         core = self.core
         data = core.flush(now)
         if core.hangup:
+            if data:
+                self.write(data, now)
             self.hang_up(now)
             return
         if sent := core.first_sent:
