@@ -24,12 +24,13 @@ from tallyhouse.wire.calls import CreateJob, Submit
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.mesh import Report, Update, round_key
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import ERROR, Hello
+from tallyhouse.wire.worker import ABSTAINED, ERROR, Hello
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
 
 TICK_S = 0.005
 FAIL = ERROR, results.NO_WORD, b"it went wrong"
+ABSTAIN = ABSTAINED, results.NO_WORD, b"it cannot be answered"
 
 
 class Worker:
@@ -61,7 +62,7 @@ class Worker:
         self.frozen = True
 
     def answer(self, task=None):
-        result = FAIL if self.value is FAIL else results.of_value(self.value)
+        result = self.value if self.value is FAIL or self.value is ABSTAIN else results.of_value(self.value)
         self.core.finish(task or self.tasks[-1], result, self._bench.now)
 
     def send(self, data):

@@ -6,7 +6,7 @@ from msgspec.structs import astuple
 
 from tallyhouse.rounds.leading.attempts import Attempts
 from tallyhouse.rounds.replicated.state import SeatLog
-from tests.seats.bench import Bench, counts
+from tests.seats.bench import ABSTAIN, FAIL, Bench, counts
 from tests.seats.test_moves import waiting_for_one
 
 
@@ -96,3 +96,20 @@ def test_an_overdue_round_with_no_version_counts_the_workers_that_have_come():
         node.recover()
     bench.run(0.2)
     assert [counts(seal) for seal in bench.seals] == [{"waiting": 3}]
+
+
+def test_a_seat_that_is_abstained_from_in_a_later_attempt_has_failed_for_good_even_in_a_grace():
+    bench = Bench(fanout=2, floor=1.0)
+    bench.hire("a", work_s=0)
+    [first] = bench.hire("a", value=FAIL)
+    bench.submit()
+    [second] = bench.hire("b", value=ABSTAIN)
+    first.answer()
+    bench.run(0.5)
+    bench.elect()
+    bench.run(0.2)
+    second.answer()
+    bench.run(0.2)
+    assert [(seal.closed_by, counts(seal)) for seal in bench.seals] == [
+        ("exhausted", {"fresh": 1, "failed": 1})
+    ]

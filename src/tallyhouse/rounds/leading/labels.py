@@ -7,7 +7,7 @@ one can change a label.
 A seat takes the first label that fits:
 
     fresh       its result is in the round
-    failed      its result failed it, and it has not been offered again
+    failed      its result failed it for good, or it has not been offered again
     running     a gateway that is up to date says that a live worker holds it
     unknown     the cluster cannot tell whether a live worker holds it
     waiting     it needs a worker, and a live one with no seat in the round could take it
@@ -42,6 +42,7 @@ class Evidence(NamedTuple):
     candidates: int = 0  # live, matching, unbenched workers with no seat in the round
     absentees: int = 0  # at most so many more such workers may be reconnecting
     unclaimed: Bitmap = 0  # a lost gateway may have given it to a worker that has yet to come back with it
+    failed_for_good: Bitmap = 0  # in any attempt, and in a way that another worker would too
 
 
 class Labels(NamedTuple):
@@ -61,8 +62,8 @@ class Labels(NamedTuple):
 
 
 def label(evidence: Evidence) -> Labels:
-    failed_once = evidence.failed & ~evidence.retried
-    rest = evidence.seats & ~(evidence.fresh | failed_once)
+    given_up = evidence.failed & (evidence.failed_for_good | ~evidence.retried)
+    rest = evidence.seats & ~(evidence.fresh | given_up)
     running = rest & evidence.running
     rest &= ~running
 
@@ -82,7 +83,7 @@ def label(evidence: Evidence) -> Labels:
     unknown |= lowest(needs_worker & ~waiting, evidence.absentees)
     rest &= ~(waiting | unknown)
 
-    failed = (failed_once | rest & evidence.failed) & ~evidence.fresh
+    failed = (given_up | rest & evidence.failed) & ~evidence.fresh
     silent = rest & evidence.offered & ~failed
     return Labels(evidence.fresh, running, waiting, unknown, silent, failed, rest & ~(failed | silent))
 

@@ -244,6 +244,7 @@ class SeatTable:
         return Evidence(
             self.seats, self.fresh, self.failed, attempts.retried, running, doubted, union.queued, offered,
             attempts.taken, attempts.spent, unclaimed=in_doubt & ~(offered | attempts.unsent),
+            failed_for_good=self.failed_for_good,
         )  # fmt: skip
 
     def zones(self) -> dict[str, Bitmap]:
