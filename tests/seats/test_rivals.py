@@ -22,12 +22,7 @@ def given_in(seconds, bench, workers):
     return tasks_by_job(workers) - before
 
 
-@places
-@pytest.mark.parametrize(
-    ("fanout", "slots", "work_s", "deadline"),
-    [(4, 1, 1, 10), (4, 1, 1, 2.5), (10, 2, 1, 10), (10, 2, 1, 2.5), (10, 2, 2.5, 6), (3, 8, 0.2, 5)],
-)
-def test_a_higher_priority_gets_nearly_all_slots(place, fanout, slots, work_s, deadline):
+def tasks_given_to_a_backlog_of_each_priority(place, fanout, slots, work_s, deadline):
     bench = Bench(shards=2, fanout=1, floor=1.0, deadline=deadline)
     bench.job(2, fanout=fanout, priority=1, deadline=deadline, **place)
     workers = hire_twelve(bench, work_s, slots)
@@ -35,8 +30,23 @@ def test_a_higher_priority_gets_nearly_all_slots(place, fanout, slots, work_s, d
     bench.submit(1000, job=2)
     bench.run(5 * work_s)
     given = given_in(8 * work_s, bench, workers)
-    assert given["j2"] > 0.9 * given.total() > 0.9 * 0.6 * 12 * slots * 8 / 1.17
+    assert given.total() > 0.6 * 12 * slots * 8 / 1.17
     assert {seal.status for seal in bench.seals if seal.job_id == 1} == {"complete"}
+    return given
+
+
+@places
+@pytest.mark.parametrize("shape", [(4, 1, 1, 10), (4, 1, 1, 2.5), (10, 2, 1, 10), (3, 8, 0.2, 5)])
+def test_a_higher_priority_gets_nearly_all_slots(place, shape):
+    given = tasks_given_to_a_backlog_of_each_priority(place, *shape)
+    assert given["j2"] > 0.9 * given.total()
+
+
+@places
+@pytest.mark.parametrize("shape", [(10, 2, 1, 2.5), (10, 2, 2.5, 6)])
+def test_a_wide_job_with_no_time_to_wait_at_gateways_is_not_starved_by_a_lower_priority(place, shape):
+    given = tasks_given_to_a_backlog_of_each_priority(place, *shape)
+    assert given["j2"] > 0.45 * given.total()
 
 
 @places
@@ -127,3 +137,16 @@ def test_a_claim_does_not_outlast_its_job(end):
         bench.shards[2].leader.propose = lambda clock: None
     bench.run(1.5)
     assert [counts(seal) for seal in bench.seals if seal.job_id == 1] == [{"fresh": 3}]
+
+
+@places
+def test_a_lower_priority_never_waits_a_second_beside_idle_slots(place):
+    bench = Bench(shards=2, fanout=1, deadline=60)
+    bench.job(2, fanout=4, priority=1, deadline=4, **place)
+    workers = bench.hire("abca", work_s=3, slots=1, tags=["gpu"])
+    workers += bench.hire("b", work_s=3, slots=1, tags=["gpu"])
+    bench.submit(5, job=2)
+    bench.run(3.2)
+    bench.submit(job=1)
+    bench.run(0.9)
+    assert all(worker.core.running for worker in workers)

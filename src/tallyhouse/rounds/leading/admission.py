@@ -8,20 +8,20 @@ a round as soon as one of these holds:
 - Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
   keeps slots from idling between tasks.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
+- It can save free slots no longer, a lower priority would take them, and its own open rounds will free the
+  rest in time. Its seats then wait at gateways, which give each slot to the highest priority.
 
 A job with a panel starts when one of them holds for each of its tags. Only the first counts while a job in
 another line is ahead of it: see rivals.py.
 
 A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
-for it, for SAVE_S. While it has rounds open, they are saved from a lower priority for as long as its rounds
-take, so that the slots which those hold come free. Jobs that pass count among the others, so they cannot keep
-it waiting for ever.
+for it, for SAVE_S whatever its priority. Jobs that pass count among the others, so they cannot keep it
+waiting for ever.
 """
 
 import heapq
 import itertools
 import math
-import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -45,7 +45,6 @@ QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
 SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
 TURNOVER_S = 0.25  # over which turnover is measured
 SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
-SAVE_ROUNDS = 1.25  # times the head's usual round, for which it saves slots from a lower priority
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
 
 
@@ -93,12 +92,9 @@ class _Line:
         if self.turn(rank) < turn:
             self.clock_offsets[-rank.negated_priority] = turn - rank.start
 
-    def is_saving(self, head: Job, priority: int, clock: float) -> bool:
-        """Whether a job of this priority must leave the head the slots that it could use."""
-        save_s = SAVE_S
-        if priority < head.spec.priority and head.recent and head.opened > head.sealed:
-            save_s = max(save_s, SAVE_ROUNDS * statistics.median(took for _, took in head.recent))
-        return clock < self.saving_since + save_s
+    def is_saving(self, clock: float) -> bool:
+        """Whether other jobs must leave the head the slots that it could use."""
+        return clock < self.saving_since + SAVE_S
 
     def pop_head(self) -> None:
         heapq.heappop(self.jobs)
@@ -220,8 +216,8 @@ class Admission:
             is_short = _lacking(_needed(specs[tag], supply), demand, supply.room) > 0
             enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
             slots = rivals.ALL_SLOTS if is_short else enough
-            saves = (slots * line.is_saving(head, other, clock) for other in (priority, priority - 1))
-            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), *saves))
+            saves = slots if line.is_saving(clock) else 0
+            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), saves))
 
     def _rivals_of(self, job: Job, need: Need) -> list[Rival]:
         """`need` is that of some of its seats."""
@@ -257,7 +253,7 @@ class Admission:
             if self._places.get(job_id) != place:
                 continue
             job = self._jobs[job_id]
-            saved = wanted if line.is_saving(head, job.spec.priority, clock) else []
+            saved = wanted if line.is_saving(clock) else []
             if opening := self._pass(job, saved, clock):
                 opens.append(opening)
                 line.shares.served(rank)
@@ -295,7 +291,7 @@ class Admission:
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
                 if supply.claims and (ahead := self._ahead_of(job, part, line)):
                     may_open &= _has_slots_to_spare(specs[tag], supply, demand, ahead)
-                else:
+                elif not (line and self._takes_what_it_saved(job, part, demand, line, clock)):
                     may_open &= _may_open(job, specs[tag], supply, demand, line.flows[tag] if line else None)
             if may_open:
                 for demand, seats in wants:
@@ -305,6 +301,13 @@ class Admission:
                 self._overload.started(job.spec, live)
                 return Open(job.id, clock, live, need.version)
         return None
+
+    def _takes_what_it_saved(self, head: Job, need: Need, demand: Demand, line: _Line, clock: float) -> bool:
+        if line.is_saving(clock) or demand.blocked or demand.untried or not _frees_slots_in_time(head):
+            return False
+        in_line = (-rank.negated_priority for rank, _, _ in line.jobs)
+        elsewhere = (rival.claim.priority for rival in self._rivals_of(head, need))
+        return min(itertools.chain(in_line, elsewhere)) < head.spec.priority
 
 
 def _parts(need: Need) -> list[tuple[str, Need]]:
@@ -335,7 +338,7 @@ def _has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: li
     """Whether it can start without taking a slot from the rivals that are ahead of it."""
     needed = _needed(spec, supply)
     left_free = supply.room[-1] - demand.untried - needed
-    leaves_enough = left_free >= rivals.saved_from(spec.priority, ahead)
+    leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
     room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
     return not needed or _lacking(needed, demand, room) <= 0
 
@@ -362,3 +365,10 @@ def _share_workers(need: Need, other: Need) -> bool:
 
 def _has_spare_time(job: Job) -> bool:
     return bool(job.recent) and max(took for _, took in job.recent) <= SPARE_TIME_SHARE * job.spec.deadline
+
+
+def _frees_slots_in_time(job: Job) -> bool:
+    """Whether a round could wait for the slots of the job's open ones, which are at least SAVE_S old."""
+    if not job.recent or job.opened == job.sealed:
+        return False
+    return 2 * min(took for _, took in job.recent) - SAVE_S <= job.spec.deadline

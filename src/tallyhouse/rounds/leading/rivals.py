@@ -56,12 +56,6 @@ def ahead_of(rivals: Iterable[Rival], priority: int, turn: float, lead: float) -
     return [rival for rival in rivals if is_ahead(rival.claim)]
 
 
-def saved_from(priority: int, ahead: Iterable[Rival]) -> int:
-    """The free slots that a job of this priority must leave for them. They take those in turn."""
-    claims = (rival.claim for rival in ahead)
-    return max(claim.saves_from_lower if claim.priority > priority else claim.saves for claim in claims)
-
-
 def room_elsewhere(supply: Supply, ahead: Iterable[Rival]) -> list[int]:
     """The part of `Supply.room` on workers that none of them could use, or less if they overlap."""
     by_need: dict[Need, tuple[int, ...]] = {}
