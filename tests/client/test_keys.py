@@ -164,6 +164,7 @@ def test_submit_exits_3_and_names_the_short_keys_until_the_file_is_finished(shar
     (tmp_path / "in.csv").write_text("id,text\na,good\nb,bad\n")
     submit = "submit", job.name, tmp_path / "in.csv", "--key", "id", "--input", "text"
     with tallyhouse(*submit) as first:
+        assert "Read 2 records" in first.stderr.readline()
         assert "is waiting: its floor needs 3 live workers" in first.stderr.readline()
         crew.hire(abstain_while(refusing), 3)
         assert "1 complete, 1 short.\nShort: 'b'." in first.stderr.read()

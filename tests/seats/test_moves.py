@@ -204,6 +204,19 @@ def test_after_most_nodes_restart_workers_get_three_seconds_from_when_they_can_b
     assert_it_counts_the_slow_worker(bench, slow)
 
 
+def test_a_node_that_restarted_is_no_outage_though_a_new_leader_hears_it_before_an_older_one():
+    bench = Bench()
+    bench.run(0.2, leaders=False)
+    bench.nodes["a"].kill()
+    bench.restart("a")
+    bench.nodes["c"].lag()
+    bench.elect()
+    bench.run(0.1)
+    bench.nodes["c"].recover()
+    bench.run(0.2)
+    assert not bench.shards[1].leader.sessions.outlook.outage
+
+
 def test_only_the_deadline_cuts_a_grace_short_and_the_round_is_then_not_complete():
     bench, _ = waiting_for_one(deadline=2)
     for name in "ab":
