@@ -21,6 +21,7 @@ LIVE_S = 2.0  # promise 6: no worker is live for longer after its last frame
 GIVE_UP_S = 1.0  # a leader may deal seats to a gateway for this long after it fell silent
 ELECTION_S = 1.0
 PROMPT_S = 1.0  # a round that can open or close does so in this time, and a free worker gets a seat
+FLUSH_S = 0.05  # in which a worker writes what it has to say
 LATE_REFUSALS = "late_refused", "other_question"
 
 
@@ -96,6 +97,14 @@ def _coordinators_faults(seen, task, end):
     return {*(t.start for t in touching), *(at for at in seen.elections if start <= at <= end), *partings}
 
 
+def _second_seat_after_a_move(seen, task):
+    """A worker's new gateway may offer it a second seat. That is no attempt, as the worker cannot count."""
+    job, origin, worker = task.work.job, task.work.origin, task.work.worker
+    first_at = min(one.issued_at for one in seen.assignments[job, origin] if one.work.worker == worker)
+    has_moved = any(first_at <= visit.end <= task.issued_at for visit in seen.visits[worker])
+    return {task.issued_at} if task.second and has_moved else set()
+
+
 def _attempts(seen):
     """Each worker past the job's attempts must be explained by a fault of the coordinator's own."""
     for (job, number), assignments in seen.assignments.items():
@@ -106,7 +115,10 @@ def _attempts(seen):
             if len(tasks) <= attempts:
                 continue
             last_at = max(one.issued_at for one in tasks)
-            faults = [_coordinators_faults(seen, one, last_at) for one in tasks]
+            faults = [
+                _coordinators_faults(seen, one, last_at) | _second_seat_after_a_move(seen, one)
+                for one in tasks
+            ]
             explained = min(sum(map(bool, faults)), len(set().union(*faults))) if attempts > 1 else 0
             if len(tasks) > attempts + explained:
                 lines = [
@@ -312,8 +324,13 @@ class SealedRound:
         return self.open_seats & {
             one.work.seat
             for one in self.assignments
-            if one.dropped_at > self.at - LIVE_S and self._may_be_live(one.work.worker)
+            if self._told_of_drop_at(one) > self.at - LIVE_S and self._may_be_live(one.work.worker)
         }
+
+    def _told_of_drop_at(self, task):
+        """A worker's notice that it has given a task up waits behind any value that it is uploading."""
+        uploads, at = self.seen.uploads[task.work.worker], task.dropped_at
+        return max([at, *(span.end for span in uploads if span.start <= at + FLUSH_S)])
 
     def _surely_offered(self):
         """Seats whose tasks left well gateways long before, and were not handed back."""

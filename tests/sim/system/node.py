@@ -153,6 +153,9 @@ class Node(Machine):
             if not (process := self.running.pop((role, number), None)):
                 continue
             process.kill(resets)
+            for halt in self.world.seen.halts:  # a freeze does not outlast its process
+                if (halt.node, halt.part) == (self.name, (role, number)):
+                    halt.end = min(halt.end, self.world.clock.now)
             self._deaths[role, number] = Halt(self.name, (role, number), True, self.world.clock.now)
             self.world.seen.halts.append(self._deaths[role, number])
             if role == "replica":
