@@ -32,8 +32,11 @@ That is the price: a slot that comes free is now left for the job whose turn it 
 and then 99.9% of the calls.
 
 On the pure cores, the wide backlogs of [passing the head](passing-the-head.md) now get 100% of the tasks in every row that was tried, in one line, in
-two, or on two shards. The worst row had 49%. Slots are saved from a lower priority for as long as the head's usual round, while it has rounds open. So a narrow job of low priority
-can wait that long beside idle workers, once for each of the wide job's inputs. A job of the same priority still waits 0.75 s at most.
+two, or on two shards. The worst row had 49%. That was while slots were saved from a lower priority for 1.25 times the head's usual round.
+
+The simulator showed that this broke promise 3: an input waited 1.8 s beside idle slots. Saving for 0.75 s only, the higher priority got 47 to 72% in 9 of the
+18 rows of `tests/seats/test_rivals.py`. So a head that can save no longer now starts, and its seats wait at gateways, if its own open rounds will free
+the rest in time. That mended 5 rows. The other 4 get 48 to 64%: rounds of 10 on 12 workers, whose deadline is under twice their time. A longer deadline restores it.
 
 ## Wrong guesses
 

@@ -382,3 +382,26 @@ frozen from one that is starved, or a node that returns from one that lagged as 
 Only 3 seeds in 10 have a catalog, and so a live count. Giving every seed one, by an edit of `world.py`, found the last two faults of the count in 1,000 seeds.
 
 At 29d65d2, seed 110204 with `--mix outages` skipped starts for 1.8 s after an outage, in the pattern of the overload control's shedding. That was not mended.
+
+## A sweep of 14,000 seeds
+
+At e650b2a, 8 of 10,000 seeds failed, and 4 of 4,000 with `--mix outages`. None was a wrong status.
+
+| Finding | Seed | Cause | Change |
+| --- | --- | --- | --- |
+| A round stayed open | 4725; 103490, outages | A seat that was abstained from in a later attempt was unknown while any grace ran. | It has failed for good. |
+| The count was too low | 8890 | A worker was sent to a gateway that then stalled for 1.2 s. Its last gateway stopped counting it first. | Gateways go on naming such workers. While they are missing and a gateway is slow, the count is unknown. |
+| No count, 2.4 s after starvation | 5197 | A gateway says that it is starved for up to 1.7 s after its last stall. | It also says when that was. |
+| No count while a relay was frozen | 261 | A relay's empty standby link had seemed late a second after an earlier thaw. | An empty report's promise runs from its arrival. |
+| An input waited beside idle slots | 9239, 9810 | A higher priority saved them for too long. | See [claims](claims.md). |
+| A live worker's seat was silent | 7398 | The simulator's record: a freeze outlasted the kill of its process, so it saw an outage where there was none. | A kill ends the freeze. |
+
+Two checks were eased.
+
+| Check | Now allows | Seed | By which words |
+| --- | --- | --- | --- |
+| Running seats | A task that was handed back, while the notice waits behind an upload | 2542 | "A live worker has its task" is all that the cluster can know, and the seat is owed either way |
+| Attempts | A second seat for a worker that had moved since its first, unless the job has one attempt | 101840, outages | "The coordinator's faults never use up a seat's attempts" |
+
+Two were not traced, both with `--mix outages` and both after a frozen majority of which one node returned. In 100861, four starts were skipped 2.6 s later.
+In 102809, after two power cuts, three well nodes of five elected no leader for 6 s.

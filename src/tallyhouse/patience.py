@@ -17,6 +17,7 @@ class Patience:
     def __init__(self) -> None:
         self.extra_s = 0.0  # as of the last look
         self.slack_s = 0.0  # how much longer the loop means to sleep, while it has nothing to watch
+        self.stalled_at = -math.inf  # when the last stall ended
         self._looked = math.inf
 
     @property
@@ -27,6 +28,7 @@ class Patience:
         """Call it more often than STALL_S and the slack, for as long as the process runs."""
         gap_s, self._looked = max(0.0, now - self._looked), now
         if gap_s > STALL_S + self.slack_s:
+            self.stalled_at = now
             self.extra_s = min(MOST_S, self.extra_s + min(gap_s - self.slack_s, MOST_EACH_S))
         else:
             self.extra_s = max(0.0, self.extra_s - FADE * gap_s)

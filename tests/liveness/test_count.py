@@ -120,6 +120,22 @@ def test_a_count_that_falls_while_most_gateways_are_starved_is_unknown(replica):
     assert replica.run(1.2, {A: census([1, 2]), B: census([])})[-1] == 2
 
 
+def test_a_fall_is_not_put_down_to_starvation_that_is_over(replica):
+    replica.run(2, {gateway: replace(sent, is_starved=True) for gateway, sent in BOTH.items()})
+    fading = {A: census([1, 2], is_starved=True, calm_s=0.8), B: census([], is_starved=True, calm_s=0.8)}
+    assert replica.run(1.2, fading)[-1] == 2
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_count_without_a_worker_that_was_sent_away_is_unknown_while_a_gateway_is_slow(replica, is_slow):
+    replica.running = {"a", "b"}
+    replica.run(1, {A: census([1, 2, 3]), B: census([])})
+    others = {} if is_slow else {B: census([])}
+    replica.run(0.6, {A: census([1, 2, 3]), **others})
+    sent_away = census([1, 2], strayed=np.array([3], "<u8").tobytes())
+    assert replica.run(0.6, {A: sent_away, **others})[-1] == (None if is_slow else 2)
+
+
 def test_workers_that_were_listed_twice_as_they_moved_make_no_fall(replica):
     replica.run(1, {A: census([1, 2, 3, 4]), B: census([3, 4])})
     starved = {A: census([1, 2], is_starved=True), B: census([3, 4], is_starved=True)}

@@ -45,7 +45,8 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     double took = fmin(fmax(intake->now - head.stamp, 0), LONGEST_TRANSIT_S);
     link->transit = took < link->transit ? took : link->transit + (took - link->transit) * TRANSIT_GAIN;
     double sent = fmin(head.stamp, intake->now); /* or a little later */
-    link->promised = sent + link->transit + head.within;
+    /* An empty report has no news that could be old, and a thawed relay's first stamps are early. */
+    link->promised = (header.count ? sent + link->transit : intake->now) + head.within;
     link->busy = head.busy != 0;
     const WorkerState *states = (const WorkerState *)(payload + sizeof head);
     for (size_t number = 0; number < header.count; number++) {

@@ -172,6 +172,7 @@ class Gateway:
         counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
         census = self.roster.census(self.leases.in_transit(now) + self._paused(now), counters, now)
         census.unjudged = self.relays.unjudged(now).tobytes()
+        census.strayed = np.array(self.leases.strayed(now), "u8").tobytes()
         self.relays.describe(census, now)
         return census
 

@@ -166,6 +166,11 @@ class Leases:
         }
         return sorted(worker for worker in counted if not roster.live[roster.connection_of.get(worker, 0)])
 
+    def strayed(self, now: float) -> list[int]:
+        """Those that were lately in transit. A slow gateway may have them, and not have said so."""
+        absentees = self._absentees[Cause.EXCUSED]
+        return [each.worker for each in absentees if now - GATEWAY_SILENT_S < each.counted_until < now]
+
     def _date_closings(self, now: float) -> set[int]:
         """Returns the leases that have closed since the last review."""
         closed, self._just_closed = self._just_closed, []

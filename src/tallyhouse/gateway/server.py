@@ -64,6 +64,7 @@ class Server:
             now = monotonic()
             census = self.core.census(now)
             census.siblings, census.is_starved = self._config.gateways, self.mesh.patience.is_starved
+            census.calm_s = now - self.mesh.patience.stalled_at if census.is_starved else 0.0
             census.is_shut = bool(self.core.connections.shut)
             for (group, _), link in self.mesh.links.items():
                 if group == CATALOG:

@@ -4,7 +4,8 @@ A gateway that is dead or on a silent node is left out once its census is old, s
 way to others. One that is only **behind** keeps its workers, so while it holds any that no other gateway
 counts, the count is unknown. The same goes for a relay that is behind, whose gateway lists its workers as
 **unjudged**. A count that falls while most gateways are starved of CPU is unknown too, since workers that
-move between those are counted by neither for a while.
+move between those are counted by neither for a while. So is one that lacks workers which were sent away,
+while any gateway is slow.
 """
 
 import math
@@ -29,6 +30,7 @@ CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
 DESERTED_S = GATEWAY_SILENT_S + RECONNECT_S  # a gateway that has been silent this long has no workers left
+SLOW_S = 0.5  # a gateway whose census is this old may have taken workers that nobody counts any longer
 MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
 PEAK_S = 10.0  # for which a fall in the count is put down to starvation, while most gateways are starved
 DRIFT = 0.05  # how much faster than a gateway's this clock may run
@@ -140,7 +142,9 @@ class LiveCount:
             return Count(Live(count=None, age=0.0), set(censuses), heard)
         if self._has_fallen(merged.distinct, now):
             return Count(Live(count=None, age=0.0), set(censuses), heard)
-        if behind := self._behind(merged, running, now) | _unjudged(merged):
+        slow = self._may_have_strays(merged, now)  # another replica may hear their nodes, if this does not
+        behind = self._behind(merged, running, now) | _unjudged(merged)
+        if behind := behind | {gateway for gateway in slow if gateway[0] in running}:
             return Count(Live(count=None, age=0.0), set(censuses), heard | behind)
         live = Live(count=merged.distinct, age=now - merged.judged)
         if query.handler is not None or query.version is not None or query.tags:
@@ -152,7 +156,7 @@ class LiveCount:
         add_slots_and_relays(live, censuses.values(), merged.distinct, query)
         siblings = Counter(node for node, _ in fresh)
         whole = {node for (node, _), census in fresh.items() if siblings[node] >= census.siblings}
-        return Count(live, set(censuses), heard, nodes <= whole)
+        return Count(live, set(censuses) - slow, heard - slow, nodes <= whole and not slow)
 
     def by_node(self, now: float) -> dict[str, list[int]]:
         """Workers on each gateway, for the nodes that workers may be sent to or from.
@@ -167,7 +171,7 @@ class LiveCount:
 
     def _note_starvation(self, now: float) -> None:
         censuses = [heard.census for heard in self._heard.values()]
-        if 2 * sum(census.is_starved for census in censuses) > len(censuses):
+        if 2 * sum(census.is_starved and census.calm_s < RECONNECT_S for census in censuses) > len(censuses):
             self._starved_at = now
         if not self._listed or now - self._listed[-1][0] >= CENSUS_S:
             self._listed.append((now, _distinct(_sorted_ids(census.workers for census in censuses))))
@@ -190,6 +194,14 @@ class LiveCount:
             uncounted[gateway] = np.union1d(uncounted.get(gateway, held.workers), held.workers)
         missing = sum(len(ids) - int(among(ids, merged.ids).sum()) for ids in uncounted.values())
         return set(uncounted) if missing > MISSING_SHARE * merged.distinct else set()
+
+    def _may_have_strays(self, merged: _Merged, now: float) -> set[Gateway]:
+        """The slow gateways, if workers that were sent away are counted nowhere."""
+        strayed = _sorted_ids(heard.census.strayed for heard in self._heard.values())
+        if len(strayed) - int(among(strayed, merged.ids).sum()) <= MISSING_SHARE * merged.distinct:
+            return set()
+        prompt = {gateway for gateway, heard in self._heard.items() if now - heard.judged <= SLOW_S}
+        return {key for key, latest in self._latest.items() if now - latest.arrived < DESERTED_S} - prompt
 
     def _fresh(self, now: float) -> dict[Gateway, LiveWorkers]:
         return {key: heard.census for key, heard in self._heard.items() if now - heard.judged <= FRESH_S}

@@ -103,8 +103,7 @@ class Claim(Struct, array_like=True, frozen=True, gc=False):
     job: int = 0  # at the head of a line; 0 for seats that wait at the gateway, which have no turn
     turn: float = math.inf
     lead: float = 0.0  # by which its turn may be later than a rival's, before it waits for that
-    saves: int = 0  # free slots that it is saving up, from jobs of its own priority,
-    saves_from_lower: int = 0  # and from those of a lower one
+    saves: int = 0  # free slots that it is saving up
 
 
 class FillSeats(Struct, array_like=True, gc=False):
@@ -268,6 +267,8 @@ class LiveWorkers(Notice):
     relays: int = 0  # whose workers are here
     lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
     is_shut: bool = False  # it is sending its workers away, and takes no more
+    calm_s: float = 0.0  # since it last stalled
+    strayed: bytes = b""  # 64-bit ids of workers that it sent elsewhere, too long ago to count them itself
 
 
 class WorkerCounts(Notice):
