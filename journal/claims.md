@@ -38,6 +38,9 @@ The simulator showed that this broke promise 3: an input waited 1.8 s beside idl
 18 rows of `tests/seats/test_rivals.py`. So a head that can save no longer now starts, and its seats wait at gateways, if its own open rounds will free
 the rest in time. That mended 5 rows. The other 4 get 48 to 64%: rounds of 10 on 12 workers, whose deadline is under twice their time. A longer deadline restores it.
 
+Two heads in a row could still save for 0.75 s each (seed 9810). Against a lower priority in the same line, the time now runs from when a slot was first
+left free. Doing that for every job turned a ratio of weights of 0.2 into 0.32, so equal priorities and other lines can still wait for several heads.
+
 ## Wrong guesses
 
 - **That a rival need only be left as many free slots as its round has seats.** A wide round needs them on different workers, and got 70 to 84%.

@@ -403,5 +403,6 @@ Two checks were eased.
 | Running seats | A task that was handed back, while the notice waits behind an upload | 2542 | "A live worker has its task" is all that the cluster can know, and the seat is owed either way |
 | Attempts | A second seat for a worker that had moved since its first, unless the job has one attempt | 101840, outages | "The coordinator's faults never use up a seat's attempts" |
 
-Two were not traced, both with `--mix outages` and both after a frozen majority of which one node returned. In 100861, four starts were skipped 2.6 s later.
-In 102809, after two power cuts, three well nodes of five elected no leader for 6 s.
+Two were not mended, both with `--mix outages` and both after a frozen majority of which one node returned. In 100861, four starts were skipped 2.6 s later:
+the overload control had taken the time without a majority for lag.
+In 102809, after two power cuts, three well nodes of five elected no leader for 6 s. They may have been awaiting confirmation after the reboot, as promise 7 allows; that was not checked.

@@ -83,6 +83,7 @@ class _Line:
     claims: list[Claim] = field(default_factory=list)  # of its head
     is_contested: bool = False  # it has rivals
     saving_since: float = math.inf  # when the head first had to leave slots free
+    free_since: float = math.inf  # likewise for all heads in a row, while some slot was always free
     pass_at: float = 0.0  # when next to look for jobs that can pass it
 
     def turn(self, rank: Rank) -> float:
@@ -209,6 +210,9 @@ class Admission:
         parts = [(tag, part, self._fleet.total(part)) for tag, part in _parts(need)]
         if any(supply.free for *_, supply in parts):
             line.saving_since = min(line.saving_since, clock)
+            line.free_since = min(line.free_since, clock)
+        else:
+            line.free_since = math.inf
         line.is_contested = any(self._rivals_of(head, part) for _, part, _ in parts)
         line.claims = []
         for tag, part, supply in parts:
@@ -253,7 +257,8 @@ class Admission:
             if self._places.get(job_id) != place:
                 continue
             job = self._jobs[job_id]
-            saved = wanted if line.is_saving(clock) else []
+            is_overdue = job.spec.priority < head.spec.priority and clock >= line.free_since + SAVE_S
+            saved = wanted if line.is_saving(clock) and not is_overdue else []
             if opening := self._pass(job, saved, clock):
                 opens.append(opening)
                 line.shares.served(rank)
