@@ -13,6 +13,7 @@ import tallyhouse as th
 from tallyhouse.model.seal import digest_of
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
+from tallyhouse.replica.anchor import boot_id
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
@@ -52,6 +53,8 @@ def expected(sample):
 def upgraded(sample, tmp_path):
     """The sample's nodes, started by this release on ports that are free now."""
     root = shutil.copytree(sample / "cluster", tmp_path / "cluster")
+    for path in root.glob("*/data/clock-*"):  # on the boot that made the sample, its clocks would have run on
+        path.write_bytes(path.read_bytes().replace(boot_id().encode(), boot_id().encode()[::-1]))
     with contextlib.ExitStack() as stack:
         blocks = {name: stack.enter_context(contextlib.closing(free_block())) for name in "abc"}
         for path in root.rglob("*.toml"):
