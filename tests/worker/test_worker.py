@@ -174,11 +174,13 @@ def test_a_result_is_resent_after_a_reset_and_after_silence(gateway):
         gateway.send(tasks(1))
         assert gateway.row() == (1, values.INT, 5)
         assert gateway.accept().identity == b"me"
+        assert gateway.row()[:2] == (1, wire.HELD)
         assert gateway.row() == (1, values.INT, 5)
         gateway.beating = False
         with pytest.raises((EOFError, ConnectionError)):
             gateway.row()
         gateway.accept()
+        assert gateway.row()[:2] == (1, wire.HELD)
         assert gateway.row() == (1, values.INT, 5)
 
 
