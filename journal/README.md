@@ -42,6 +42,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
 | [Pulling offers](pulling-offers.md) | Seats wait at gateways, and an input starts when a quorum of slots is free. | Yes, and [claims](claims.md) closed its gap between shards |
+| [Providers](providers.md) | The leader throttles a job's starts from its workers' retries and failures. | Yes |
 | [Passing the head](passing-the-head.md) | The head of a line saves free slots for 0.75 s, and other jobs may then pass it. | Within one priority. [Claims](claims.md) save for longer against a lower one |
 | [Claims](claims.md) | A line's head leaves a claim at the gateways, so priorities and weights hold across shards. | Yes |
 | [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes |
@@ -80,6 +81,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Failover](failover.md) | Garbage is collected in small steps, and the election timeout stays at 130 ms. | Yes |
 | [Direct TLS](direct-tls.md) | Encrypting in bulk saves a tenth of a gateway. The aim was missed. | Yes |
 | [Relays](relay.md) | One link carries all of a machine's workers, and sends less than they would. | Yes, but [acknowledged tasks](facts-about-seats.md) replaced its guess at what had arrived |
+| [One node a round](one-node-a-round.md) | A relayed round goes to a few gateways on its leader's node, so a lost node delays only its own shards. | Yes |
 | [Small rounds](small-rounds.md) | One leader seals 1,000 to 1,800 rounds a second, against an aim of 4,000. | Still open |
 
 ## Operating

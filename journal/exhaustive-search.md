@@ -71,3 +71,9 @@ gave no failure: of 12,347 cases, 10,031 passed, 2,307 were moot and 9 were excu
   A new timer in the product may need a new gap here.
 - In the tests on real processes, slow voters first answered after the fault had ended. Three tests then passed on the faulty code, because the workers that came back first held the
   round open for the rest. The votes now come while the fault lasts.
+
+## The first full search
+
+All 82,187 cases of depth 2 ran on the code of e650b2a, and 7 dropped a seat. In the three that I replayed, a task was twice lost on its way to a live worker,
+and a node that could hear the worker but not reach it took the closed connection for a crash. That used up the seat's two attempts. A worker now says
+that it is leaving a silent node, and those three pass. The full search has not been repeated.
