@@ -34,7 +34,6 @@ class Settings(TypedDict, total=False):
     priority: int
     weight: float
     attempts: int
-    rate: float | None
 
 
 class Definition(Settings, total=False):

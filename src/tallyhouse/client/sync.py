@@ -20,7 +20,7 @@ from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import Capacity, Live, Status
-from tallyhouse.wire.calls import AskAgain, Call
+from tallyhouse.wire.calls import Call, Retry
 
 
 def connect(
@@ -118,7 +118,7 @@ class Job:
         *,
         key: str | None = None,
         after: int | None = None,
-        retry: AskAgain = False,
+        retry: Retry = False,
         replace: bool = False,
         version: str | None = None,
     ) -> "Round":
@@ -131,7 +131,7 @@ class Job:
         inputs: Keyed,
         *,
         window: int | None = None,
-        retry: AskAgain = True,
+        retry: Retry = True,
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
@@ -206,9 +206,6 @@ class Job:
 
     def resume(self, *, start_at: float | None = None) -> None:
         self._loop.run(self._job.resume(start_at=start_at))
-
-    def cancel(self, keys: Iterable[str] | None = None) -> None:
-        self._loop.run(self._job.cancel(keys))
 
     def close(self) -> None:
         self._loop.run(self._job.close())

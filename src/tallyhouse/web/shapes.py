@@ -11,7 +11,7 @@ from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import ClosedBy, Status, TagSeats
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import AskAgain, CancelledKeys
+from tallyhouse.wire.calls import Retry
 
 PAGE = 256
 
@@ -107,12 +107,6 @@ class JobChange(Strict):
     start_in: Delay | None = None
 
 
-class Cancel(Strict):
-    """With `keys`, only the inputs that have those."""
-
-    keys: CancelledKeys | None = None
-
-
 class NewRound(Strict):
     """The same key gives the same round for as long as the input, the version and the needs are the same.
 
@@ -124,7 +118,7 @@ class NewRound(Strict):
     input: Value
     key: str | None = None
     after: Count | None = None
-    retry: AskAgain = False
+    retry: Retry = False
     replace: bool = False
     needs_workers: bool = False
     version: Version = None
@@ -151,7 +145,6 @@ class Seal(Struct, kw_only=True):
     panel: Annotated[dict[str, TagSeats], Meta(description="Each tag's seats.")] | UnsetType = UNSET
     short_tags: Annotated[list[str], Meta(description="Of a panel: under their floors.")] | UnsetType = UNSET
     closed_by: ClosedBy
-    cancelled: Annotated[bool, Meta(description="Its input was withdrawn before it started.")]
     sealed_at: Annotated[float | None, Meta(description="Unix time, for people only.")]
     digest: str
 

@@ -133,7 +133,6 @@ def draft_seal(
         unknown=labels.unknown.bit_count(),
         retried=seats.retried.bit_count(),
         needs=spec.need.tags,
-        cancelled=round_.asked.is_withdrawn,
     )
 
 
