@@ -42,7 +42,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
 | [Pulling offers](pulling-offers.md) | Seats wait at gateways, and an input starts when a quorum of slots is free. | Yes, and [claims](claims.md) closed its gap between shards |
-| [Providers](providers.md) | The leader throttles a job's starts from its workers' retries and failures. | Built, and reverted until the tests pass with it |
+| [Providers](providers.md) | The leader throttles a job's starts from its workers' retries and failures. | Yes |
 | [Passing the head](passing-the-head.md) | The head of a line saves free slots for 0.75 s, and other jobs may then pass it. | Within one priority. [Claims](claims.md) save for longer against a lower one |
 | [Claims](claims.md) | A line's head leaves a claim at the gateways, so priorities and weights hold across shards. | Yes |
 | [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes |

@@ -1,8 +1,5 @@
 # Riding out a provider's trouble
 
-This was built in ed97e24, described in 74d6a0f, and then reverted. With it the test suite had five failures, which were not identified, and hung in a test of handlers' versions.
-Whether it caused those is not known.
-
 ## The problem
 
 Under a limit of 50 calls a second, 175 of 500 items got all five judges, after 19,889 refused calls. A 15 s outage left 1,802 of 2,000

@@ -40,7 +40,7 @@ CODES = re.findall(r"#define (\w+)", (SOURCE / "model/outcome.h").read_text())
 FACTS = {
     "wire/mesh.h": [
         *equal(values, "FLOAT INT BLOB", "KIND_"),
-        *equal(worker, "ERROR ABSTAINED HELD RELEASED", "KIND_"),
+        *equal(worker, "ERROR ABSTAINED HELD RELEASED RETRYING", "KIND_"),
         *laid_out("Result", mesh.RESULT, "origin worker word seat kind connection"),
     ],
     "wire/worker.h": [

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, VectorMean, Vote
     from tallyhouse.client.sync import Client, Job, Round, Seal, connect
     from tallyhouse.errors import (
+        Cancelled,
         Conflict,
         Expired,
         Invalid,
@@ -45,6 +46,7 @@ else:
 
 __all__ = [
     "Abstain",
+    "Cancelled",
     "Client",
     "Collect",
     "Conflict",

@@ -45,6 +45,10 @@ class JobClosed(Conflict):
     """The job opens no more rounds."""
 
 
+class Cancelled(TallyhouseError):
+    """Someone withdrew an input that `map` was waiting for."""
+
+
 class Expired(TallyhouseError):
     """The round, or its contributor list, is past the job's retention."""
 

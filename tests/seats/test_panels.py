@@ -134,8 +134,9 @@ def test_a_pool_that_fails_every_input_seals_at_once_and_is_not_benched():
     bench.hire("a", work_s=0, value=FAIL, tags=["y"])
     for _ in range(8):
         bench.submit()
-    outcomes = [(seal.closed_by, seal.short_tags, seal.failed) for seal in bench.seals]
-    assert outcomes == [("exhausted", ["y"], 1)] * 8
+    bench.run(1)  # the last two start as probes
+    outcomes = [(seal.closed_by, seal.short_tags, seal.failed, seal.elapsed < 0.1) for seal in bench.seals]
+    assert outcomes == [("exhausted", ["y"], 1, True)] * 8
 
 
 def test_a_worker_with_two_tags_counts_once():

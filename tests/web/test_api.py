@@ -70,6 +70,11 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     api("POST", ROUNDS, {"input": 0}, job=name)
     assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
     assert api("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=name)["rounds"] == [3]
+    api("POST", JOB + "/cancel", {"keys": ["none of these"]}, job=name)
+    assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
+    api("POST", JOB + "/cancel", {}, job=name)
+    assert api("GET", ROUND, job=name, round=3, wait=10)["cancelled"]
+    assert verify(api("GET", ROUND + "/export", job=name, round=3, contributors="false")) == ["digest"]
     described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
     assert api.answered == described
 

@@ -72,8 +72,7 @@ def test_a_drain_does_not_wait_for_a_retry_that_comes_after_it(gateway, tmp_path
         gateway.accept()
         order = {"runs": str(tmp_path / "runs"), "failures": 1, "after": 200}
         gateway.send(tasks(1, input=order, remaining_ms=300_000, expires_ms=300_000))
-        while not (tmp_path / "runs").exists():
-            gateway.frame()
+        assert gateway.row()[:2] == (1, wire.RETRYING)
         worker.drain()
         assert gateway.row() == (1, wire.RELEASED, 0)
 

@@ -32,6 +32,7 @@ _HELP = {
     "priority": "A job with a higher one gets free slots first.",
     "weight": "Jobs of one priority share busy workers in this proportion.",
     "attempts": "The most workers that one seat is offered to.",
+    "rate": "The most tasks that the job starts in a second, over the whole fleet.",
 }
 
 

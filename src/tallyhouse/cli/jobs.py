@@ -107,6 +107,7 @@ def _add_action(action: str, text: str) -> None:
 
 _add_action("pause", "Open no more rounds until `job resume`.")
 _add_action("resume", "Let a paused job open rounds again.")
+_add_action("cancel", "Withdraw the inputs that have not started. Their keys can be submitted again.")
 _add_action("close", "End a job for good, once its inputs have run. To drop queued ones, pause it first.")
 
 

@@ -2,11 +2,13 @@
 
 import shlex
 import sys
+import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import click
 from rich.console import Console
@@ -22,7 +24,9 @@ from tallyhouse.model.job import describe_version
 from tallyhouse.text import counted
 
 SOME_SHORT = 3  # the exit status
+INTERRUPTED = 130
 KEYS_SHOWN = 10
+IN_FLIGHT_S = 0.2  # for a batch that was on its way at Ctrl-C to reach the queue
 
 
 @dataclass
@@ -33,9 +37,16 @@ class _Tally:
     short_keys: list[str] = field(default_factory=list)
     short_versions: set[str | None] = field(default_factory=set)
     changed_keys: list[str] = field(default_factory=list)  # which have a round with another input
+    keys_in_hand: set[str] = field(default_factory=set)  # taken from the file, with no seal yet
+
+    def taking(self, pairs: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
+        for key, value in pairs:
+            self.keys_in_hand.add(key)
+            yield key, value
 
     def add(self, seal: Seal) -> None:
         self.statuses[seal.status] += 1
+        self.keys_in_hand.discard(str(seal.key))
         if seal.status == "short":
             self.short_keys.append(str(seal.key))
             self.short_versions.add(seal.version)
@@ -79,20 +90,26 @@ def submit(
     """Run a round for each record of a JSON, CSV, TSV or Parquet file, and print the seals in order.
 
     It waits while too few workers are live, and exits with status 3 if any round was short. Run it again to
-    finish a file: only new and short keys are asked. FILE may be - for standard input.
+    finish a file: only new and short keys are asked. Ctrl-C withdraws the inputs that have not started.
+    FILE may be - for standard input.
     """
     inputs, tally = read_inputs(file, **reading), _Tally()
     with connected(profile) as client:
         job = attach(client, name)
         seals = job.map(
-            ((each.key, each.value) for each in inputs),
+            tally.taking((each.key, each.value) for each in inputs),
             window=window,
             retry=not no_retry and ("thin" if retry == "thin" else True),
             replace=replace,
             version=version,
             on_conflict=lambda key, _: tally.changed_keys.append(key),
         )
-        _print(job, seals, len(inputs), as_json, tally)
+        try:
+            with closing(cast(Generator[Seal, None, None], seals)):
+                _print(job, seals, len(inputs), as_json, tally)
+        except KeyboardInterrupt:
+            _withdraw(job, tally)
+            raise SystemExit(INTERRUPTED) from None
     _summarize(name, tally)
     if tally.changed_keys:
         raise Conflict(
@@ -113,6 +130,21 @@ def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool, tally: _T
             echo(seal_line(seal, job, as_json))
             tally.add(seal)
             progress.update(task, advance=1, short=len(tally.short_keys))
+
+
+def _withdraw(job: Job, tally: _Tally) -> None:
+    """Only its own inputs, since other drivers may share the job."""
+    stop = shlex.join(["tallyhouse", "job", "cancel", job.name])
+    click.echo(f"\nWithdrawing the inputs that have not started. If this is cut short: {stop}", err=True)
+    job.cancel(tally.keys_in_hand)
+    time.sleep(IN_FLIGHT_S)
+    job.cancel(tally.keys_in_hand)
+    _summarize(job.name, tally)
+    click.echo(
+        f"Withdrawn. Rounds that had started still run, for up to {job.spec.deadline:g} s, and their grades "
+        "are kept. Run the same command to go on.",
+        err=True,
+    )
 
 
 def _summarize(job: str, tally: _Tally) -> None:

@@ -34,6 +34,7 @@ class Settings(TypedDict, total=False):
     priority: int
     weight: float
     attempts: int
+    rate: float | None
 
 
 class Definition(Settings, total=False):

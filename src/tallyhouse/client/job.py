@@ -30,6 +30,7 @@ from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.calls import (
+    AskAgain,
     ChangeJob,
     DescribeJob,
     DescribeRound,
@@ -39,7 +40,6 @@ from tallyhouse.wire.calls import (
     ReadDetail,
     ReadPage,
     ReadSeals,
-    Retry,
     Seals,
     Submit,
     new_request,
@@ -50,6 +50,7 @@ POLL_S = 20.0
 IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
 CLOCK_READS = 3
 DETAILS_AT_ONCE = 64
+BATCH_KEYS = 1000  # in one cancel
 
 
 class Changes:
@@ -86,7 +87,7 @@ class Job:
         *,
         key: str | None = None,
         after: int | None = None,
-        retry: Retry = False,
+        retry: AskAgain = False,
         replace: bool = False,
         version: str | None = None,
     ) -> "Round":
@@ -109,7 +110,7 @@ class Job:
         inputs: Keyed | AsyncIterable[tuple[str, Any]],
         *,
         window: int | None = None,
-        retry: Retry = True,
+        retry: AskAgain = True,
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
@@ -255,6 +256,22 @@ class Job:
             state="running", start_at=None if start_at is None else await self._on_clock(start_at)
         )
 
+    async def cancel(self, keys: Iterable[str] | None = None) -> None:
+        """Withdraw the inputs that have not started, or only those with these keys. Open rounds finish.
+
+        Their rounds seal as `cancelled`, and their keys can be submitted again.
+        """
+        if keys is None:
+            await self._change(cancel=True)
+            return
+        if isinstance(keys, str):
+            raise Invalid("keys must be a list of keys, not one key")
+        keys = list(keys)
+        for key in keys:
+            check_name("a key", key)
+        for at in range(0, len(keys), BATCH_KEYS):
+            await self._change(cancel=keys[at : at + BATCH_KEYS])
+
     async def close(self) -> None:
         """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
         await self._change(state="closed")
@@ -267,7 +284,7 @@ class Job:
     def _named(self) -> Named:
         return self._namings[-1]
 
-    def _mapper(self, window: Window, retry: Retry, replace: bool, version: str | None) -> Mapper:
+    def _mapper(self, window: Window, retry: AskAgain, replace: bool, version: str | None) -> Mapper:
         options = Options(self._named.at(version), check_retry(retry), bool(replace))
         return Mapper(self.id, self.name, window, options, self._forward, partial(self._next, timeout=None))
 
@@ -339,7 +356,7 @@ async def _each(inputs: Keyed) -> AsyncIterator[tuple[str, Any]]:
 
 
 def _checked(seal: "Seal", namings: list[Named]) -> "Seal":
-    if not any(named.gave(seal.record) for named in namings):
+    if not seal.cancelled and not any(named.gave(seal.record) for named in namings):
         raise Conflict(other_judges(seal.record))
     return seal
 

@@ -17,14 +17,14 @@ from tallyhouse.client.judges import Named
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window
-from tallyhouse.errors import Expired, Invalid, JobClosed, Overloaded, Unavailable
+from tallyhouse.errors import Cancelled, Expired, Invalid, JobClosed, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
+    AskAgain,
     FindVersions,
-    Retry,
     Submit,
     SubmitMany,
     Taken,
@@ -34,6 +34,7 @@ from tallyhouse.wire.calls import (
 
 PAGE = 256
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
+GROWTH_GAP_S = 0.1  # between doublings of the window, so that a provider's refusals come before a flood
 QUIET_S = 1.0  # a shorter wait is not worth a message
 REMIND_S = 60.0
 
@@ -42,11 +43,11 @@ log = logging.getLogger("tallyhouse")
 
 class Options(NamedTuple):
     named: Named
-    retry: Retry
+    retry: AskAgain
     replace: bool
 
 
-def check_retry(retry: Retry) -> Retry:
+def check_retry(retry: AskAgain) -> AskAgain:
     if isinstance(retry, str) and retry != "thin":
         raise Invalid(f"retry must be True, False or 'thin', not {retry!r:.80}")
     return retry if retry == "thin" else bool(retry)
@@ -74,6 +75,7 @@ class Mapper:
         self._awaited: dict[int, list[Item]] = {}  # by round
         self._reader: asyncio.Task[None] | None = None
         self._reading_from = 0
+        self._may_grow_at: float | None = None
         self._has_work = asyncio.Event()
         self._progressed = asyncio.Event()
         self._error: Exception | None = None
@@ -112,6 +114,8 @@ class Mapper:
                 await self._rest(None)
             if not self._trial.is_over:
                 await self._choose_judges()
+            if self._error:
+                return
             most = 0 if self._judges.version == UNDECIDED else 1 if refusal else BATCH_INPUTS
             batch = self._retries.take(most, BATCH_BYTES)
             refusal, changed = await self._exchange(batch)
@@ -172,15 +176,25 @@ class Mapper:
             return "", False  # a reader waits for its seals for as long as it takes
         if taken.lacks_workers:
             self._retries.saw_outage()
+        self._retries.note_pace(is_slowed=bool(taken.slowdown))
         refusal = self._record(batch, taken)
         if self._judges.version == UNDECIDED:
             refusal = taken.lacks_workers
         has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
-        self._notice.update(refusal or (taken.lacks_workers if has_unsealed else ""))
+        self._notice.update(refusal or (taken.lacks_workers if has_unsealed else "") or taken.slowdown)
         replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
-        grew = self._window.follow(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
+        grew = self._resize(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
         self._moved()
         return refusal, grew or (bool(batch) and not refusal)
+
+    def _resize(self, open_rounds: int, replaying: bool) -> bool:
+        """Returns whether the window grew, or may be about to."""
+        now = monotonic()
+        is_early = self._may_grow_at is None or now < self._may_grow_at
+        grew = self._window.follow(open_rounds, replaying, may_grow=not is_early)
+        if grew or self._may_grow_at is None:
+            self._may_grow_at = now + GROWTH_GAP_S
+        return grew or is_early
 
     def _call(self, item: Item) -> Submit:
         retry = self._options.retry
@@ -247,6 +261,8 @@ class Mapper:
             return
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
+                if seal.cancelled:
+                    raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
                 if not self._judges.gave(seal):  # they were chosen or changed while it was queued
                     self._retries.put_back([item])
                 elif self._retries.enabled and not item.asks and _was_interrupted(seal):

@@ -10,6 +10,9 @@ their workers are **suspects**. New inputs are held back, and the suspects are a
 groups, and then singly. A suspect that was the only one among the rounds that ran together keeps its short
 seal.
 
+A round that fell short while its job was slowed by its provider is asked again too, once the run has had a
+grade. Until then the handler itself may be broken.
+
 No input is asked more than `ASKS` times in one run.
 """
 
@@ -39,6 +42,7 @@ class Item:
     lost_workers: bool = False  # in an earlier round of this run
     asked_apart: bool = False
     outages_before: int = 0  # how many the run had seen when it was last sent
+    slowdowns_before: int = 0  # likewise
     is_held: bool = False  # its outcome may yet be dropped for another version's: see trial.py
     reused: bool = False  # its round was there before this run
 
@@ -65,7 +69,8 @@ class Retries:
         self._groups: deque[deque[Item]] = deque()  # of earlier suspects; the first is being sent
         self._apart = False  # the rounds that are running are one group's
         self._running = 0
-        self._outages = 0
+        self._outages = self._slowdowns = 0
+        self._is_slowed = self._has_grade = False
 
     @property
     def sendable(self) -> deque[Item]:
@@ -82,6 +87,10 @@ class Retries:
     def saw_outage(self) -> None:
         self._outages += 1
 
+    def note_pace(self, is_slowed: bool) -> None:
+        self._is_slowed = is_slowed
+        self._slowdowns += is_slowed
+
     def take(self, most: int, most_bytes: int) -> list[Item]:
         """The next batch. Each of its items must come back by `put_back`, `failed` or `sealed`."""
         sendable = self.sendable
@@ -91,7 +100,7 @@ class Retries:
             if batch and most_bytes < 0:
                 break
             batch.append(sendable.popleft())
-            batch[-1].outages_before = self._outages
+            batch[-1].outages_before, batch[-1].slowdowns_before = self._outages, self._slowdowns
         self._running += len(batch)
         return batch
 
@@ -107,11 +116,12 @@ class Retries:
     def sealed(self, item: Item, seal: SealRecord) -> None:
         item.seal, item.asks = seal, item.asks + 1
         self._running -= 1
+        self._has_grade |= seal.status != "short"
         if not self.enabled or item.asks >= ASKS or seal.status == "complete" or seal.closed_by == "decided":
             self._settle(item)
         elif seal.status == "short" and seal.silent and not _handlers_failed(seal):
             self._lost_workers(item, seal)
-        elif self._fleet_was_missing(item, seal):
+        elif self._fleet_was_missing(item, seal) or self._met_slowdown(item):
             self._unsent.append(item)
         else:
             self._settle(item)
@@ -146,6 +156,9 @@ class Retries:
 
     def _met_outage(self, item: Item, seal: SealRecord) -> bool:
         return self._outages > item.outages_before or seal.eligible < seal.floor
+
+    def _met_slowdown(self, item: Item) -> bool:
+        return self._has_grade and (self._is_slowed or self._slowdowns > item.slowdowns_before)
 
     def _split(self, suspects: list[Item]) -> None:
         size = 1 if any(item.asked_apart for item in suspects) else math.isqrt(len(suspects))

@@ -29,6 +29,7 @@ class BaseSeal:
         self.sealed_at: float | None = record.sealed_at
         self.panel: dict[str, TagSeats] | None = record.panel
         self.short_tags: list[str] = record.short_tags
+        self.cancelled: bool = record.cancelled
         self.digest: str = record.digest.hex()
         self.reused: bool | None = None  # from `map`: whether its round was there before the call
         self._spec = spec

@@ -20,7 +20,7 @@ from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.wire.api import Capacity, Live, Status
-from tallyhouse.wire.calls import Call, Retry
+from tallyhouse.wire.calls import AskAgain, Call
 
 
 def connect(
@@ -118,7 +118,7 @@ class Job:
         *,
         key: str | None = None,
         after: int | None = None,
-        retry: Retry = False,
+        retry: AskAgain = False,
         replace: bool = False,
         version: str | None = None,
     ) -> "Round":
@@ -131,7 +131,7 @@ class Job:
         inputs: Keyed,
         *,
         window: int | None = None,
-        retry: Retry = True,
+        retry: AskAgain = True,
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
@@ -206,6 +206,9 @@ class Job:
 
     def resume(self, *, start_at: float | None = None) -> None:
         self._loop.run(self._job.resume(start_at=start_at))
+
+    def cancel(self, keys: Iterable[str] | None = None) -> None:
+        self._loop.run(self._job.cancel(keys))
 
     def close(self) -> None:
         self._loop.run(self._job.close())

@@ -68,7 +68,7 @@ class Window:
                 self._input_bytes -= len(self._items[0].input)
                 yield self._items.popleft()
 
-    def follow(self, open_rounds: int, replaying: bool) -> bool:
+    def follow(self, open_rounds: int, replaying: bool, may_grow: bool = True) -> bool:
         """Resize, and return whether it grew.
 
         A shard opens rounds only as slots come free. So a window that keeps as many inputs queued as there
@@ -78,6 +78,7 @@ class Window:
             return False
         wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED)
         before = self._size
+        wanted = wanted if may_grow else min(wanted, before)
         self._size = max(wanted, READ_AHEAD if replaying else 0, before * 7 // 8)
         return self._size > before
 

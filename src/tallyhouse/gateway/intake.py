@@ -22,7 +22,7 @@ from tallyhouse.wire.frames import joined
 from tallyhouse.wire.mesh import RESULT, SHARD_BITS
 from tallyhouse.wire.relay import SENT
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import HELD
+from tallyhouse.wire.worker import HELD, RETRYING
 
 HELD_BYTES = 512 * limits.MIB  # of results that await outcomes
 SMALL_BYTES = 2048  # of frames that are taken even past that
@@ -73,7 +73,7 @@ class Intake:
             return reads
         columns = self._roster.done, self._roster.received, self._roster.leaving, self._roster.moving
         heard, sent, blobs, rests, faults = _intake.parse(
-            reads.table, reads.data, between_frames, most_bytes, _values, *columns
+            reads.table, reads.data, between_frames, most_bytes, _values, *columns, RETRYING
         )
         self.heard.append(np.frombuffer(heard, np.intp))
         self._route(sent, blobs, faults, len(reads.data), now)
@@ -112,6 +112,10 @@ class Intake:
     def _hand_on(self, address: int, note: int, rows: Column, blobs: list[bytes], now: float) -> None:
         attempt, shard = divmod(address, 1 << SHARD_BITS)
         inventories = self._connections.inventories
+        if note == RETRYING:
+            if shard:
+                self._session(shard).note_retries(rows, blobs)
+            return
         if note:
             inventories.count_rows(rows["connection"], now)
         if shard and note == HELD:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.msgpack import encode
 
+from tallyhouse import limits
 from tallyhouse.gateway.assignment import Assignment
 from tallyhouse.gateway.assignments import SeatAssignments
 from tallyhouse.gateway.dispatch import Dispatch
@@ -34,6 +35,7 @@ from tallyhouse.wire.mesh import (
     TICK_SLACK_S,
     Load,
     Report,
+    Retrying,
     Sealed,
     Service,
     Supply,
@@ -82,11 +84,13 @@ class ShardSession:
         self._zones: list[str] = []  # likewise
         self._cut_short = 0  # likewise
         self._returners: list[int] = []  # that the leader has yet to be told of
+        self._retrying: dict[int, tuple[int, bytes]] = {}  # likewise, by round: seats, and the last error
         self._reported = self._tidied = -math.inf
 
     @property
     def busy(self) -> bool:
-        return bool(self.id and (self.results.busy or (self.assignments.changed and self._rounds_left)))
+        has_rounds = self._retrying or (self.assignments.changed and self._rounds_left)
+        return bool(self.id and (self.results.busy or has_rounds))
 
     @property
     def report_by(self) -> float:
@@ -109,6 +113,15 @@ class ShardSession:
         self.results.joined(connections)
         if self.id is not None:
             self._returners += self._returned(connections)
+
+    def note_retries(self, rows: Column, errors: list[bytes]) -> None:
+        """RESULT rows of kind RETRYING."""
+        for key, seat, index in rows[["key", "seat", "word"]].tolist():
+            if key in self.assignments.open and (
+                key in self._retrying or len(self._retrying) < REPORT_ROUNDS
+            ):
+                seats, error = self._retrying.get(key, (0, b""))
+                self._retrying[key] = seats | 1 << seat, errors[index][-2 * limits.ERROR_BYTES :] or error
 
     def update(self, update: Update, now: float) -> None:
         """One from a deposed leader, or one that is repeated, is ignored."""
@@ -158,7 +171,8 @@ class ShardSession:
         self._rounds_left -= len(rounds)
         supply, dropped = self._supply_news(supplies)
         wanted_bytes = self.results.wanted_bytes
-        if not (is_due or batch or rounds or supply or dropped or wanted_bytes != self._wanted_bytes):
+        has_news = batch or rounds or supply or dropped or self._retrying
+        if not (is_due or has_news or wanted_bytes != self._wanted_bytes):
             return None
         self._wanted_bytes = wanted_bytes
         more = bool(self.assignments.changed)
@@ -187,6 +201,9 @@ class ShardSession:
             service=self._service if self._sent == 1 else None,
         )
         self._cut_short = standing.cut_short
+        if self._retrying:
+            retrying, self._retrying = self._retrying.items(), {}
+            report.retrying = [Retrying(key, bitmaps.pack(seats), error) for key, (seats, error) in retrying]
         if self._returners:
             report.returners, self._returners = np.array(self._returners, "<u8").tobytes(), []
         if batch is not None:

@@ -100,6 +100,8 @@ def explain(seal: SealRecord, spec: JobSpec) -> Explanation:
 
 def causes(seal: SealRecord, spec: JobSpec) -> list[str]:
     """The likeliest cause first: the input if it is suspect, and then the largest group of seats."""
+    if seal.cancelled:
+        return ["Its input was withdrawn by a cancel before it started. Submit it again to have it graded."]
     groups = sorted([*_owed(seal), *_out_of_the_base(seal, spec)], key=lambda group: -group[0])
     by_label = [f"{counted(seats, 'seat')} {text}" for seats, text in groups if seats]
     return [*short_tag_causes(seal), *_suspect_input(seal), *by_label]

@@ -17,7 +17,7 @@ from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, SealRecord, digest_of
 
 _COUNTS = "fresh", "late", "quorum", "floor", "fanout"
-_SINCE_FORMAT_2 = "waiting", "unknown", "version", "closed_by", "sealed_at"  # which older exports lack
+_NEWER = "waiting", "unknown", "version", "closed_by", "sealed_at", "cancelled"  # which older exports lack
 
 
 class Contribution(Struct):
@@ -44,7 +44,7 @@ def summary(seal: SealRecord, aggregate: Aggregate, value: Any = None) -> dict[s
         value = values.to_json(aggregate.read(seal.result, seal.names))
     shown = {"value": None, "unchecked_value": value} if seal.status == "short" else {"value": value}
     head = {name: getattr(seal, name) for name in ("job", "round", "key", "status")}
-    facts = {name: getattr(seal, name) for name in (*_COUNTS, *_SINCE_FORMAT_2)}
+    facts = {name: getattr(seal, name) for name in (*_COUNTS, *_NEWER)}
     if seal.panel:
         facts |= {"panel": msgspec.to_builtins(seal.panel), "short_tags": seal.short_tags}
     return {**head, **shown, **facts, "digest": seal.digest.hex()}
@@ -94,7 +94,7 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     _check_counts(seal)
     shown = summary(seal, aggregate)
     for name, value in shown.items():
-        if name in line or name not in _SINCE_FORMAT_2:
+        if name in line or name not in _NEWER:
             given, sealed = values.shown(line.get(name)), values.shown(value)
             _check(line.get(name) == value, f"`{name}` differs from the sealed record: {given}, not {sealed}")
     if contributors is None:

@@ -66,6 +66,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     weight: float = 1.0  # jobs of one priority share busy workers in this proportion
     attempts: int = 3  # the most workers that one seat is offered to
     panel: dict[str, int] | None = None  # seats for the workers with each tag, in the order of the tags
+    rate: float | None = None  # the most tasks that it starts in a second
 
     def __post_init__(self) -> None:
         if self.panel is not None:
@@ -82,6 +83,10 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 raise Invalid(f"{name} must be from {low:,.10g} to {high:,.10g}, not {value!r}")
         if self.every is not None and self.deadline > self.every * limits.OPEN_ROUNDS:
             raise Invalid(f"deadline may be at most {limits.OPEN_ROUNDS} times every")
+        if self.every is not None and self.rate is not None and self.fanout / self.every > self.rate:
+            raise Invalid(
+                f"fanout and every ask for {self.fanout / self.every:g} tasks a second, over the rate"
+            )
 
     def _take_panel(self, panel: dict[str, int]) -> None:
         if not panel:
@@ -169,6 +174,7 @@ _RANGES = (
     ("priority", -1000, 1000),
     ("weight", 0.001, 1000),
     ("attempts", 1, limits.ATTEMPTS),
+    ("rate", 0.001, 1e9),
     ("keep", 0.1, 36_500 * DAY),
     ("keep_contributors", 0.1, 36_500 * DAY),
 )
@@ -212,4 +218,4 @@ class JobInfo(Struct, kw_only=True):
     short: int  # rounds sealed under their floor
     partial: int
     recent: list[tuple[str, float]]  # status and seconds from start to seal, of the last few rounds
-    blocked: str  # why no round can open, or ""
+    blocked: str  # why its rounds cannot open, or open slowly; or ""

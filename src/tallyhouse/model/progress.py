@@ -20,7 +20,7 @@ class Progress(Struct, kw_only=True):
     deadline: float
     seats: dict[str, int]  # by label; they add up to the fan-out
     ahead: int = 0  # inputs before it in the queue
-    cause: str = ""  # why it is queued
+    cause: str = ""  # why it is queued, or how the job of an open round is slowed
     holds_up: int = 0  # open rounds that cannot seal before it, if it is its job's oldest
     behind: "Progress | None" = None  # the job's oldest unsealed round, if that is another
 
@@ -45,4 +45,5 @@ class Progress(Struct, kw_only=True):
         return [
             f"{name} is open, {self.elapsed:.1f} s into its deadline of {self.deadline:g} s.",
             f"Its seats: {', '.join(seats)}.",
+            *([f"Its job is held back: {self.cause}."] if self.cause else []),
         ]

@@ -74,6 +74,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     # A seal of format 2 ends here.
     needs: tuple[str, ...] | None = None  # the tags that its workers had to have, sorted
     panel: dict[str, TagSeats] | None = None
+    cancelled: bool = False  # its input was withdrawn before it started, so no seat was offered
 
     @property
     def short_tags(self) -> list[str]:
@@ -115,8 +116,10 @@ def digest_of(seal: SealRecord) -> bytes:
     stored = before + after
     if after == _FORMAT_1_DEFAULTS:
         stored = before
-    elif seal.panel is None:
+    elif seal.panel is None and not seal.cancelled:
         stored = stored[: _NEEDS_AT if seal.needs is None else _NEEDS_AT + 1]
+    elif not seal.cancelled:
+        stored = stored[:-1]
     return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
 
 

@@ -119,6 +119,8 @@ class Demand:
         """
         if job.state != "running" or spec.every is not None:
             return 0, clock
+        if self.leader.fleet.throttles.explain(job):  # more workers would not help
+            return 0, clock
         if job.queue:
             return len(job.queue) * spec.fanout, self._came_at(job, job.opened + 1)
         arrivals = self._arrivals.get(job.id)
@@ -162,6 +164,7 @@ class Demand:
             elapsed=clock - round_.started,
             deadline=round_.spec.deadline,
             seats={label: seats.bit_count() for label, seats in labels._asdict().items()},
+            cause=self.leader.fleet.throttles.slowdown(job),
         )
 
     def _why_queued(self, job: Job) -> str:
@@ -171,7 +174,8 @@ class Demand:
             return f"the job starts a round every {job.spec.every:g} s"
         if job.room <= 0:
             return "the job has as many rounds open as it may"
-        return self.leader.why_blocked(job) or f"it waits for free slots with {job.spec.worker_needs}"
+        blocked = self.leader.why_blocked(job) or self.leader.fleet.throttles.explain(job)
+        return blocked or f"it waits for free slots with {job.spec.worker_needs}"
 
 
 def _seats_without_workers(open_round: OpenRound) -> int:

@@ -56,7 +56,8 @@ class Intake:
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal(type(n).__name__, str(n)) for n in outcomes]
-        return Taken(answers, job.opened, job.sealed, self._lack_of_workers(job, call))
+        slowdown = self._leader().fleet.throttles.slowdown(job)
+        return Taken(answers, job.opened, job.sealed, self._lack_of_workers(job, call), slowdown)
 
     async def find(self, call: FindKey) -> int:
         await self._commit([None])

@@ -35,7 +35,11 @@ class Reads:
     def sealed(self, seals: list[SealRecord]) -> None:
         for seal in seals:
             self.wake(seal.job_id, [seal])
-            if seal.status == "short" and (job := self._shard.machine.jobs.get(seal.job_id)):
+            if (
+                seal.status == "short"
+                and not seal.cancelled
+                and (job := self._shard.machine.jobs.get(seal.job_id))
+            ):
                 self._note_short(job.id, job.short, seal.round)
         if not self._shard.leader:
             for job_id in list(self._waiting):
@@ -139,7 +143,7 @@ class Reads:
         end = records.seal_key(job_id, last + 1)
         while found := await self._archive.scan(records.seal_key(job_id, first), end, PAGE_SEALS, PAGE_BYTES):
             seals = [records.seal_decoder.decode(body) for _, body in found]
-            statuses |= {seal.round: seal.status for seal in seals}
+            statuses |= {seal.round: "cancelled" if seal.cancelled else seal.status for seal in seals}
             first = seals[-1].round + 1
         return statuses
 

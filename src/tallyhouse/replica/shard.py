@@ -201,6 +201,7 @@ class ShardApp(App):
         gauges: dict[str, float] = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
         if leader := self.service.leader:
             gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
+            gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
 
     async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
@@ -268,6 +269,8 @@ class ShardApp(App):
     def _info(self, job: Job) -> JobInfo:
         leader, jobs = self.service.leader, self.service.machine.jobs
         blocked = (leader.why_blocked(job) if leader else "") or jobs.standing_refusal(job)
+        if not blocked and leader and job.state == "running":
+            blocked = leader.fleet.throttles.explain(job)
         if not blocked and job.awaits_workers and job.has_input:
             blocked = "it was restored, and waits for enough workers to reach its floor"
         return job.info(self.replica.group, blocked)

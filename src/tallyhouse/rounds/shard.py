@@ -59,7 +59,7 @@ class Shard:
         self.seals += decoded.seals
         if self.leader:
             self.leader.applied(decoded, answers, self.clock.read(now))
-            for seal in decoded.seals:
+            for seal in (seal for seal in decoded.seals if not seal.cancelled):
                 self.counters[f"seals_{seal.status}"] += 1
                 self.counters["results_fresh"] += seal.fresh
                 self.counters["results_late"] += seal.late

@@ -36,6 +36,7 @@ def parse(data: bytearray, shape: type) -> Any:
         msgspec.json.encode(parsed)  # JSON's escapes can spell text that is not Unicode
         body: Any = msgspec.convert(parsed, shape)
         parts: list[Any] = body.rounds if isinstance(body, NewBatch) else [body]
+        parts = [part for part in parts if hasattr(part, "input")]
         inputs = [part.input if part.input is UNSET else values.from_json(part.input) for part in parts]
     except UnicodeEncodeError as error:
         raise Invalid(f"bad body: {values.text_fault(error)}") from None

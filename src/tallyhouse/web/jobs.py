@@ -82,6 +82,14 @@ async def change_job(x: Exchange, job: JobInfo) -> Any:
     return await x.ask(Forward(shard=job.shard, call=change))
 
 
+@on_job
+async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
+    """Withdraw the inputs that have not started. Their rounds seal as `cancelled`."""
+    keys = x.body.keys
+    change = ChangeJob(job=job.id, client=os.urandom(16), serial=1, cancel=True if keys is None else keys)
+    return await x.ask(Forward(shard=job.shard, call=change))
+
+
 async def delete_job(x: Exchange) -> JobInfo:
     """Drop the job and its history, and free its name. The reply is the job as it was."""
     job = await find(x)

@@ -47,6 +47,7 @@ HELP = {
     "shard_open_rounds": "Rounds that are open.",
     "shard_lag_seconds": "How far behind most gateways are, as the shard's leader hears them.",
     "shard_overloaded": "1 while the shard skips starts or holds inputs back because of that lag.",
+    "shard_slowed_jobs": "Jobs that have slowed down because their tasks ask to retry or fail.",
     "disk_free_bytes": "Free space under the replica's history.",
     "seals_total": "Rounds that this replica sealed as leader.",
     "overdue_seals_total": "Those sealed more than a second past their deadline.",
@@ -153,7 +154,7 @@ def _add_replicas(samples: Samples, status: Status) -> None:
         samples.add("shard_jobs", replica.jobs, group=group)
         samples.add("shard_seats_per_second", replica.load, group=group)
         samples.add("shard_open_rounds", counted["open_rounds"], group=group)
-        for name in "lag_seconds", "overloaded":
+        for name in "lag_seconds", "overloaded", "slowed_jobs":
             samples.add(f"shard_{name}", counted.get(name, 0), group=group)
         samples.add("disk_free_bytes", counted["disk_free_bytes"], group=group)
         for state in "complete", "partial", "short":

@@ -60,6 +60,7 @@ API = (
     Route("GET", JOB, "reader", jobs.get_job, JobInfo, s.JobQuery),
     Route("PATCH", JOB, "submitter", jobs.change_job, JobInfo, s.JobQuery, s.JobChange),
     Route("DELETE", JOB, "submitter", jobs.delete_job, JobInfo, s.JobQuery),
+    Route("POST", JOB + "/cancel", "submitter", jobs.cancel_inputs, JobInfo, s.JobQuery, s.Cancel),
     Route("POST", JOB + "/rounds", "submitter", seals.submit, s.Submitted, s.WaitQuery, s.NewRound),
     Route("POST", JOB + "/batch", "submitter", batches.submit_batch, Batch, s.JobQuery, NewBatch),
     Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),

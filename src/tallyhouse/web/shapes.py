@@ -11,7 +11,7 @@ from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import ClosedBy, Status, TagSeats
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import Retry
+from tallyhouse.wire.calls import AskAgain, CancelledKeys
 
 PAGE = 256
 
@@ -107,6 +107,12 @@ class JobChange(Strict):
     start_in: Delay | None = None
 
 
+class Cancel(Strict):
+    """With `keys`, only the inputs that have those."""
+
+    keys: CancelledKeys | None = None
+
+
 class NewRound(Strict):
     """The same key gives the same round for as long as the input, the version and the needs are the same.
 
@@ -118,7 +124,7 @@ class NewRound(Strict):
     input: Value
     key: str | None = None
     after: Count | None = None
-    retry: Retry = False
+    retry: AskAgain = False
     replace: bool = False
     needs_workers: bool = False
     version: Version = None
@@ -145,6 +151,7 @@ class Seal(Struct, kw_only=True):
     panel: Annotated[dict[str, TagSeats], Meta(description="Each tag's seats.")] | UnsetType = UNSET
     short_tags: Annotated[list[str], Meta(description="Of a panel: under their floors.")] | UnsetType = UNSET
     closed_by: ClosedBy
+    cancelled: Annotated[bool, Meta(description="Its input was withdrawn before it started.")]
     sealed_at: Annotated[float | None, Meta(description="Unix time, for people only.")]
     digest: str
 

@@ -16,7 +16,8 @@ from tallyhouse.model.seal import SealRecord
 BATCH_INPUTS = 256  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
 
-Retry = bool | Literal["thin"]
+AskAgain = bool | Literal["thin"]
+CancelledKeys = Annotated[list[str], Meta(max_length=limits.QUEUED_INPUTS)]
 
 
 class Call(Struct, tag=True, kw_only=True, forbid_unknown_fields=True):
@@ -54,7 +55,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     request: bytes  # unique, and the same in each retry
     key: str | None = None
     after: int | None = None  # for a new key: Conflict unless this is the job's highest round so far
-    retry: Retry = False  # ask again if that round was short or thin,
+    retry: AskAgain = False  # ask again if that round was short or thin,
     instead_of: int = 0  # or if it is this one
     replace: bool = False  # ask again instead of a Conflict
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
@@ -87,6 +88,7 @@ class Taken(Struct, array_like=True):
     opened: int
     sealed: int
     lacks_workers: str  # how the job's live workers fall short of its floor, or ""
+    slowdown: str = ""  # how its tasks' trouble holds it back
 
 
 class FindKey(Insisting, kw_only=True):
@@ -117,7 +119,7 @@ def new_request() -> bytes:
 
 
 class ChangeJob(JobCall, kw_only=True):
-    """JobInfo. Closing drops a paused or periodic job's queue. Deleting drops any queue, and history."""
+    """JobInfo. Closing drops a paused job's queue. Deleting drops any queue, and history."""
 
     client: bytes  # random for each client
     serial: int  # rises with each of its changes, so that a delayed retry cannot undo a later one
@@ -126,6 +128,7 @@ class ChangeJob(JobCall, kw_only=True):
     state: Literal["running", "paused", "closed", "deleted"] | None = None
     start_in: float | None = None  # seconds to the next periodic start
     start_at: float | None = None  # or its time on the shard's clock, which no delay on the way can shift
+    cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys
 
 
 class DescribeJob(JobCall, kw_only=True):

@@ -187,6 +187,14 @@ class RoundSeats(Struct, array_like=True, gc=False):
     seated_by_tag: dict[str, int] | None = None  # `seated`, once it knows that the round has a panel
 
 
+class Retrying(Struct, array_like=True, gc=False):
+    """Seats of one round whose tasks have just asked to retry. It is only a hint."""
+
+    key: int
+    seats: bytes
+    error: bytes  # the end of the latest one's text
+
+
 class Supply(Struct, array_like=True, frozen=True, gc=False):
     """A gateway's workers that meet one untimed need."""
 
@@ -246,6 +254,7 @@ class Report(Notice):
     zones: list[str] | None = None  # the names for those numbers, when they change
     service: Service | None = None  # the latest from any leader, in a session's first report
     load: Load = Load()
+    retrying: list[Retrying] = []
 
 
 class LiveWorkers(Notice):

@@ -16,7 +16,7 @@ from msgspec import Struct
 HELLO = 1  # Hello. Nothing else may be sent before WELCOME, and some frame must follow WELCOME at once.
 BEAT = 2  # RECEIVED, or empty. The gateway sends it too, empty.
 NUMBERS = 3  # rows of kind FLOAT, INT, HELD or RELEASED
-VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR or ABSTAINED, with one blob each
+VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR, ABSTAINED or RETRYING, a blob each
 DRAIN = 5  # offer me nothing more. Empty if I am leaving for good, and MOVING if I will connect elsewhere.
 # From a gateway.
 WELCOME = 16  # Welcome; sent again when the nodes change
@@ -37,6 +37,7 @@ ERROR = 4  # the blob is UTF-8 text
 ABSTAINED = 5  # the blob is UTF-8 text
 HELD = 6  # after a reconnect: I still have this seat. The word is the milliseconds to its deadline.
 RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
+RETRYING = 8  # my task will run again, after the error in the blob. It gets no outcome. See `Welcome`.
 DECLINED = 1  # the word of a RELEASED whose task was never started
 
 # A row is the task's ticket, unchanged, with a kind and a value after it.
@@ -64,6 +65,9 @@ class Welcome(Struct, kw_only=True):
     worker: int  # the id in contributor lists
     node: str
     nodes: dict[str, str]  # name to HOST:PORT; workers connect at PORT + WORKER_PORT
+    retrying: bool = (
+        True  # the node takes RETRYING rows. One that leaves this out does not, nor does a relay.
+    )
 
 
 class Reject(Struct, kw_only=True):

@@ -37,7 +37,15 @@ _CANCELLED = int(Code.CANCELLED)
 _beat = struct.Struct(HEADER.format + wire.RECEIVED.format[1:])
 _PLAIN_BEAT = _beat.pack(wire.RECEIVED.size, wire.BEAT, 0, 0)[:6]
 _offers = msgspec.msgpack.Decoder(list[wire.Offer])
-_welcome = msgspec.msgpack.Decoder(wire.Welcome)
+
+
+class _AnyWelcome(wire.Welcome, kw_only=True):
+    """As a node of any release may send it."""
+
+    retrying: bool = False
+
+
+_welcome = msgspec.msgpack.Decoder(_AnyWelcome)
 _reject = msgspec.msgpack.Decoder(wire.Reject)
 _names = msgspec.msgpack.Decoder(list[str])
 _outcomes = struct.Struct("<8s4sI").iter_unpack  # job and origin, seat, outcome
@@ -59,14 +67,16 @@ class WorkerCore:
 
     __slots__ = (
         "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at",
-        "_on_welcome", "_received", "_splitter", "_told", "draining", "first_sent", "hangup", "hello",
-        "hurried", "lingering", "running", "tasks", "wake_at", "welcome",
+        "_on_welcome", "_received", "_resting", "_retrying", "_splitter", "_told", "draining", "first_sent",
+        "hangup", "hello", "hurried", "is_relayed", "lingering", "running", "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
         self.hello = hello
         self.tasks: dict[bytes, Task] = {}  # running or unanswered, by job and origin: one seat a round
-        self.running = 0
+        self.running = 0  # but for those that rest
+        self._resting: set[Task] = set()  # until they run again, without a slot
+        self.is_relayed = False  # the host sets it for each connection
         self.lingering = 0  # slots held by the code of tasks that have ended
         self.draining = False
         self.first_sent: list[Task] = []  # the results that the last flush sent for the first time
@@ -84,6 +94,7 @@ class WorkerCore:
         self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
         self._received = 0  # see wire.RECEIVED
         self._controls: list[bytes] = []  # HELD and RELEASED rows
+        self._retrying: list[tuple[bytes, bytes]] = []  # RETRYING rows and their blobs
         self._fresh: list[Task] = []
         self._late: deque[Task] = deque()
 
@@ -124,6 +135,7 @@ class WorkerCore:
         """Record a task's one result. It is ignored if the task was stopped."""
         if task.row or task.outcome:
             return
+        self.wake(task)
         kind, word, task.blob = result
         task.row = pack_row(task.ticket, kind, word)
         self.running -= 1
@@ -176,6 +188,9 @@ class WorkerCore:
         self._told = self._done
         done = self._done & 0xFFFF
         data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)
+        if self._retrying:
+            data += results.retrying_frames(self._retrying, done)
+            self._retrying = []
         if self._fresh or self._late or self._controls:
             numbers, values = self._result_frames(done)
             data = numbers + data + values  # a task that is declined must not first pass for one that is held
@@ -201,6 +216,22 @@ class WorkerCore:
         self._drop(task, code)
         self._controls.append(pack_row(task.ticket, wire.RELEASED, NO_WORD))
         self._hurry(now)
+
+    def rest(self, task: Task, error: bytes, now: float) -> None:
+        """Free the slot of a task that keeps its seat, and will run again. The shard is told of it."""
+        self._resting.add(task)
+        self.running -= 1
+        self._done += 1
+        if self.welcome and self.welcome.retrying and not self.is_relayed:
+            self._retrying.append((pack_row(task.ticket, wire.RETRYING, NO_WORD), error))
+        self._hurry(now)
+
+    def wake(self, task: Task) -> None:
+        """If the task was resting, it needs a slot again."""
+        if task in self._resting:
+            self._resting.remove(task)
+            self.running += 1
+            self._done -= 1
 
     def keep_slot(self) -> None:
         """The task that just ended has code still running. Call this before the next flush."""
@@ -276,6 +307,7 @@ class WorkerCore:
                     self._hurry(now)
 
     def _drop(self, task: Task, outcome: int) -> None:
+        self.wake(task)
         del self.tasks[task.ticket[:8]]
         task.outcome = outcome
         self.running -= 1

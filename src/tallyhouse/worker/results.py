@@ -88,6 +88,11 @@ def values_frames(tasks: list[Task], done: int) -> bytes:
     )
 
 
+def retrying_frames(notes: list[tuple[bytes, bytes]], done: int) -> bytes:
+    """Each note is a RETRYING row and its blob."""
+    return b"".join(frame(wire.VALUES, _pack([row, [error]]), done) for row, error in notes)
+
+
 def size_bytes(task: Task) -> int:
     return ROW_BYTES if task.blob is None else ROW_BYTES + _BLOB_HEADER_BYTES + len(task.blob)
 

@@ -3,10 +3,11 @@
 A task takes a slot when its runner is started, and gives it back only when the runner says that its code
 has stopped. That can be long after the task ended, since a thread cannot be interrupted and a coroutine can
 put off its cancellation. Until then the node is told that the slot is busy, so it offers seats elsewhere.
-All of this runs on the hub's thread.
+A task that waits to run again after a `Retry` has no slot meanwhile. All of this runs on the hub's thread.
 """
 
 import asyncio
+import random
 from collections.abc import Callable
 from time import monotonic
 
@@ -17,9 +18,18 @@ from tallyhouse.worker.runners import Runner
 from tallyhouse.worker.task import Task
 
 LEAST_RETRY_S = 0.01  # so that `Retry(after=0)` cannot spin
+BACKOFF_S = 3.0  # the most that is added to the wait of a task that is refused again,
+BACKOFF_SHARE = 1 / 3  # and the most of its spare time
 STUCK_S = 2.0  # after a task has ended, when its code is worth a warning
 
 Runners = dict[tuple[str, str | None], Runner]  # by handler and version
+
+_random = random.SystemRandom()  # a handler may seed the shared one
+
+
+def _backoff_s(wait_s: float, retries: int, remaining_s: float) -> float:
+    """Tasks that were refused together would otherwise keep calling together."""
+    return _random.uniform(0, min(wait_s * 2 * retries, BACKOFF_S, (remaining_s - wait_s) * BACKOFF_SHARE))
 
 
 class Slots:
@@ -39,6 +49,7 @@ class Slots:
         self._running: dict[Task, Runner] = {}
         self._lingering: set[Task] = set()  # running, though the task has ended
         self._waiting: dict[Task, None] = {}  # for a slot, oldest first
+        self._retries: dict[Task, int] = {}  # how many each has had
         self._timers: dict[Task, asyncio.TimerHandle] = {}  # of tasks that are to start later
 
     def add(self, task: Task) -> None:
@@ -52,6 +63,7 @@ class Slots:
     def stop(self, task: Task) -> None:
         """Call this as soon as the core has dropped the task, before the next flush."""
         self._waiting.pop(task, None)
+        self._retries.pop(task, None)
         if timer := self._timers.pop(task, None):
             timer.cancel()
         if runner := self._running.get(task):
@@ -67,6 +79,7 @@ class Slots:
 
     def _start(self, task: Task) -> None:
         self._timers.pop(task, None)
+        self._core.wake(task)
         runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
@@ -101,11 +114,16 @@ class Slots:
         wait_s = max(after_s, LEAST_RETRY_S)
         if wait_s < task.remaining:
             task.forget_input()
-            self._start_later(task, wait_s)
+            before = self._retries.get(task, 0)
+            self._retries[task] = before + 1
+            self._start_later(task, wait_s + _backoff_s(wait_s, before, task.remaining))
+            self._core.rest(task, b"" if before else failure[2] or b"", monotonic())
+            self._changed()
         else:
             self._answer(task, failure)
 
     def _answer(self, task: Task, result: Result) -> None:
+        self._retries.pop(task, None)
         self._core.finish(task, result, monotonic())
         self._changed()
 

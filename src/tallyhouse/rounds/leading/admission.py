@@ -17,6 +17,8 @@ another line is ahead of it: see rivals.py.
 A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
 for it, for SAVE_S whatever its priority. Jobs that pass count among the others, so they cannot keep it
 waiting for ever.
+
+A job stands aside, and saves no slots, while its rate or its throttle holds it back: see throttles.py.
 """
 
 import heapq
@@ -25,11 +27,12 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 import numpy as np
 
 from tallyhouse.model.fairness import FairShares, Rank
-from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading import rivals
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.overload import Overload
@@ -114,7 +117,8 @@ class Admission:
         self._lines: dict[Need, _Line] = {}
         self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
         self._serials = itertools.count()
-        self._restored: set[int] = set()  # jobs that stand aside until their workers come
+        self._aside: set[int] = set()  # jobs that are out of line for now: see `_stands_aside`
+        self._cancelled: set[int] = set()  # jobs whose next inputs were withdrawn
         self._demand: dict[Need, Demand] = {}
         self._opened = 0
         self._opened_by_job: Counter[int] = Counter()
@@ -123,10 +127,17 @@ class Admission:
 
     @property
     def has_jobs(self) -> bool:
-        return bool(self._lines or self._restored)
+        return bool(self._lines or self._aside or self._cancelled)
 
     def review(self, job: Job) -> None:
         spec = job.spec
+        if spec.every is None and job.queue and job.queue[0].is_withdrawn:
+            self.withdraw(job.id)
+            if job.room > 0:
+                self._cancelled.add(job.id)
+            return
+        if job.id in self._aside:
+            return
         if job.id in self._places or spec.every is not None or not may_start(job) or job.room <= 0:
             return
         self._join(self._lines.setdefault(spec.need.untimed, _Line()), job)
@@ -134,7 +145,8 @@ class Admission:
     def withdraw(self, job_id: int) -> None:
         """For a job whose definition or state has changed. Review it afterwards."""
         self._places.pop(job_id, None)
-        self._restored.discard(job_id)
+        self._aside.discard(job_id)
+        self._cancelled.discard(job_id)
 
     def begin(self, demand: dict[Need, Demand]) -> None:
         self._demand, self._opened, self._opened_by_job = {}, 0, Counter()
@@ -146,9 +158,9 @@ class Admission:
             whole.blocked += part.blocked
 
     def open_queued(self, clock: float) -> list[Open]:
-        for job in [self._jobs[job_id] for job_id in self._restored]:
-            if not self._fleet.lacks_floor(job):
-                self._restored.remove(job.id)
+        for job in [self._jobs[job_id] for job_id in self._aside]:
+            if not self._stands_aside(job, clock):
+                self._aside.remove(job.id)
                 self.review(job)
         opens: list[Open] = []
         for need in list(self._lines):
@@ -162,6 +174,7 @@ class Admission:
                 self._lines[need] = line
             if self._opened >= ENTRY_OPENS:
                 break
+        opens += self._open_withdrawn(clock)
         claims = [claim for line in self._lines.values() for claim in line.claims]
         if self._announcer.is_due(claims, any(line.is_contested for line in self._lines.values()), clock):
             self._fleet.tell_gateways(claims)
@@ -172,9 +185,26 @@ class Admission:
         spec = job.spec
         if spec.every is not None or job.state != "running" or spec.need.untimed in self._lines:
             return None
-        if self._fleet.lacks_floor(job):
+        if job.id in self._aside or job.id in self._cancelled or self._stands_aside(job, clock):
             return None
-        return self._open(job, self._fleet.choices(job, spec), _Line(), clock)
+        if opening := self._open(job, self._fleet.choices(job, spec), _Line(), clock):
+            self._opened_by_job[job.id] += 1
+        return opening
+
+    def _stands_aside(self, job: Job, clock: float) -> bool:
+        """Whether it waits for something other than slots: its workers after a restore, or its pace."""
+        return self._fleet.lacks_floor(job) or self._fleet.throttles.holds(job, clock)
+
+    def _open_withdrawn(self, clock: float) -> list[Open]:
+        """Such rounds need no workers, so they open even in a paused job. It is reviewed again after."""
+        opens: list[Open] = []
+        while self._cancelled and len(opens) < ENTRY_OPENS:
+            job = self._jobs[self._cancelled.pop()]
+            withdrawn = itertools.takewhile(
+                attrgetter("is_withdrawn"), job.queue[: min(job.room, ENTRY_OPENS)]
+            )
+            opens += [Open(job.id, clock, 0, UNDECIDED) for _ in withdrawn]
+        return opens
 
     def _join(self, line: _Line, job: Job) -> None:
         spec = job.spec
@@ -190,10 +220,10 @@ class Admission:
                 line.pop_head()
                 continue
             job = self._jobs[job_id]
-            if self._fleet.lacks_floor(job):
+            if self._stands_aside(job, clock):
                 line.pop_head()
                 del self._places[job_id]
-                self._restored.add(job_id)
+                self._aside.add(job_id)
             elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
                 opens.append(opening)
                 line.pop_head()
@@ -278,7 +308,7 @@ class Admission:
     def _pass(self, job: Job, saved: list[Need], clock: float) -> Open | None:
         choices = self._fleet.choices(job, job.spec)
         choices = [need for need in choices if not any(_share_workers(need, other) for other in saved)]
-        if not choices or self._fleet.lacks_floor(job):
+        if not choices or self._stands_aside(job, clock):
             return None
         return self._open(job, choices, None, clock)
 
@@ -304,6 +334,7 @@ class Admission:
                 self._opened += 1
                 live = self._fleet.total(need).live
                 self._overload.started(job.spec, live)
+                self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)
                 return Open(job.id, clock, live, need.version)
         return None
 

@@ -9,6 +9,7 @@ from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.setbacks import Setbacks
+from tallyhouse.rounds.leading.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
@@ -23,6 +24,7 @@ class Fleet:
     def __init__(self, machine: Machine, sessions: Sessions, rng: random.Random) -> None:
         self._machine, self._sessions, self._rng = machine, sessions, rng
         self.setbacks = Setbacks(machine.jobs)
+        self.throttles = Throttles(machine, self.served)
         self._totals: dict[Need, Supply] = {}
         self._versions: dict[Need, list[Need]] | None = None
 

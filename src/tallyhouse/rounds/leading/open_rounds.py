@@ -19,7 +19,7 @@ from tallyhouse.rounds.leading.zones import answers_zones
 from tallyhouse.rounds.replicated import _sheet
 from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import Report, RoundSeats
+from tallyhouse.wire.mesh import Report, Retrying, RoundSeats
 
 STALE_TIMERS = 1000  # that may be kept, besides one for each open round
 
@@ -61,6 +61,9 @@ Seating = OpenRound | Part  # seats that all have one need
 class OpenRounds:
     def __init__(self) -> None:
         self.by_key: dict[int, OpenRound] = {}  # in the order of opening
+        # For throttles, which take them: submitted rounds with new results, and tasks' retries.
+        self.answered: list[OpenRound] = []
+        self.retrying: list[tuple[OpenRound, Retrying]] = []
         self._changed: dict[int, None] = {}  # since the last entry
         self._looks = Looks()  # those that are due a look
         self._unlogged: dict[int, None] = {}
@@ -68,7 +71,7 @@ class OpenRounds:
 
     @property
     def next_look(self) -> float:
-        if self._changed or self._looks:
+        if self._changed or self._looks or self.retrying:
             return -math.inf
         return self._timers[0][0] if self._timers else math.inf
 
@@ -141,6 +144,12 @@ class OpenRounds:
                 if frees_admission or needs_workers or (news.lost and open_round.is_near):
                     self._changed[report.key] = None
 
+    def hear_retries(self, reports: list[Retrying]) -> None:
+        for report in reports:
+            open_round = self.by_key.get(report.key)
+            if open_round and open_round.round.spec.every is None:
+                self.retrying.append((open_round, report))
+
     def lose(self, session: int, lost_at: float) -> None:
         for key, open_round in self.by_key.items():
             if open_round.seats.lose(session, lost_at):
@@ -159,6 +168,8 @@ class OpenRounds:
             if unsettled := table.unplaced(seats):
                 unplaced[key], self._unlogged[key] = unplaced.get(key, 0) | unsettled, None
             table.settle(outcome, seats)
+            if open_round.round.spec.every is None:
+                self.answered.append(open_round)
             if outcome == Code.SECOND_SEAT:
                 self._changed[key] = self._unlogged[key] = None
             if outcome >= FIRST_CODE:

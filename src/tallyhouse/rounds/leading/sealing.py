@@ -133,6 +133,7 @@ def draft_seal(
         unknown=labels.unknown.bit_count(),
         retried=seats.retried.bit_count(),
         needs=spec.need.tags,
+        cancelled=round_.asked.is_withdrawn,
     )
 
 

@@ -111,6 +111,7 @@ class Sessions:
         if report.service:
             self.outages.hear(report.service)
         self._rounds.hear(session.number, report.rounds, clock)
+        self._rounds.hear_retries(report.retrying)
         return True
 
     def excused(self, need: Need, grace_s: float) -> int:

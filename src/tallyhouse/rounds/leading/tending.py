@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
+from tallyhouse.model.seal import ClosedBy
 from tallyhouse.rounds.leading import sealing
 from tallyhouse.rounds.leading.admission import Demand
 from tallyhouse.rounds.leading.allowance import STEP_S, Allowance
@@ -17,16 +18,18 @@ from tallyhouse.rounds.leading.combining import Combined, combine
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.hurry import hurry
-from tallyhouse.rounds.leading.labels import Labels
+from tallyhouse.rounds.leading.labels import Evidence, Labels, label
 from tallyhouse.rounds.leading.offers import Offers, Orders, losses_to_spare
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
 from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.returners import Returners
 from tallyhouse.rounds.leading.sessions import TAKEOVER_STEP_S, Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.leading.verdicts import end_of_error
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import UNDECIDED
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import Sealed, job_of
 
@@ -80,6 +83,9 @@ class Tending:
 
     def start(self, open_round: OpenRound, clock: float) -> Orders:
         """A new round's seats are dealt at once. Its opening stands for that deal in the log."""
+        if open_round.round.asked.is_withdrawn:
+            self._rounds.touch([open_round.round.key])
+            return []
         open_round.returners_seen = self._returners.serial
         offers = self.offers_for(open_round)
         labels = offers.labels(open_round)
@@ -98,6 +104,7 @@ class Tending:
     def tend(self, entry: Entry) -> Tended:
         """Adds seals to the entry, and what the log must know of seats."""
         self._notice_new_workers()
+        self._tell_throttles(entry)
         tended, self._allowance = Tended(), Allowance(self._surroundings.stopwatch)
         stopwatch = self._surroundings.stopwatch
         stop_at = stopwatch() + ENTRY_LOOKING_S
@@ -119,6 +126,16 @@ class Tending:
             demand.blocked += blocked
         return demands
 
+    def _tell_throttles(self, entry: Entry) -> None:
+        rounds, throttles = self._rounds, self._fleet.throttles
+        for open_round, report in rounds.retrying:
+            seats = bitmaps.unpack(report.seats) & open_round.seats.seats
+            throttles.note_retries(open_round, seats, end_of_error(report.error), entry.clock)
+        for open_round in rounds.answered:
+            throttles.note_results(open_round, entry.errors.get(open_round.round.key, []), entry.clock)
+        rounds.retrying, rounds.answered = [], []
+        throttles.tidy(entry.clock)
+
     def _notice_new_workers(self) -> None:
         for need, keys in list(self._lacking.items()):
             able = self._fleet.total(need).able
@@ -133,6 +150,8 @@ class Tending:
         round_, offers, clock = open_round.round, self.offers_for(open_round), entry.clock
         if round_.key in self._sealing:
             return self._go_on_sealing(open_round, entry, tended)
+        if round_.asked.is_withdrawn:
+            return self._seal_withdrawn(open_round, entry, tended)
         is_in_time = clock < round_.due
         if open_round.need.version == UNDECIDED:
             self._offers.decide_version(open_round)
@@ -160,6 +179,19 @@ class Tending:
         self._follow(open_round, labels._replace(waiting=labels.waiting | tries), unmet, clock)
         return False
 
+    def _seal_withdrawn(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
+        """A cancelled input's round offers no seat. It opens only so that its number is never another's."""
+        if self._is_behind(open_round, tended) or not self._has_room(open_round, entry, tended):
+            return False
+        labels = label(Evidence(open_round.seats.seats))
+        self._draft(open_round, labels, entry, "exhausted")
+        return self._go_on_sealing(open_round, entry, tended)
+
+    def _is_behind(self, open_round: OpenRound, tended: Tended) -> bool:
+        """Whether it must wait for its job's previous round to seal."""
+        previous = open_round.round.key - 1
+        return previous in self._rounds.by_key and previous not in tended.sealed
+
     def _introduce(self, open_round: OpenRound) -> bool:
         """Tell gateways what they lack to count the round's candidates. Returns whether any was told."""
         was_asked = bool(open_round.panel) and self._panel_offers.ask_for_counts(open_round)
@@ -170,7 +202,7 @@ class Tending:
     ) -> bool:
         """Seats that are about to be tried again count as owed, unless the round can do without them."""
         round_, clock = open_round.round, entry.clock
-        if round_.key - 1 in self._rounds.by_key and round_.key - 1 not in tended.sealed:
+        if self._is_behind(open_round, tended):
             return False
         hoped = (
             labels._replace(waiting=labels.waiting | tries, failed=labels.failed & ~tries)
@@ -193,12 +225,16 @@ class Tending:
             return False
         if labels.waiting:
             labels = self.offers_for(open_round).sure_labels(open_round, self._returners.counted_twice(clock))
+        self._draft(open_round, labels, entry, cause)
+        return True
+
+    def _draft(self, open_round: OpenRound, labels: Labels, entry: Entry, cause: ClosedBy) -> None:
+        round_ = open_round.round
         draft = sealing.draft_seal(self._cluster, self._machine, open_round, labels, entry, cause)
         if open_round.panel:
             draft = replace(draft, panel=sealing.count_by_tag(open_round, labels, self._fleet))
         self._sealing[round_.key] = labels, combine(draft, self._machine, entry)
         self._ballots.pop(round_.key, None)
-        return True
 
     def _is_decided(self, open_round: OpenRound, labels: Labels, entry: Entry) -> bool | None:
         """Whether its job closes rounds so, and its votes are. None if the count needs another step."""

@@ -68,7 +68,7 @@ def _error_samples(machine: Machine, failures: list[tuple[int, int, bytes]]) -> 
         if len(held) >= ERROR_SAMPLES:
             continue
         if code in (Code.HANDLER_ERROR, Code.ABSTAINED):
-            text = _end_of_error(blob)
+            text = end_of_error(blob)
         else:
             text = f"{Code(code).reason}: the handler returned {round_.spec.aggregate.describe_refused(blob)}"
         if text not in held:
@@ -76,7 +76,7 @@ def _error_samples(machine: Machine, failures: list[tuple[int, int, bytes]]) -> 
     return errors
 
 
-def _end_of_error(blob: bytes) -> str:
+def end_of_error(blob: bytes) -> str:
     """A worker in another language may send any length, and may leave credentials in."""
     before = blob[-limits.ERROR_BYTES - LEADER_CONTEXT_CHARS : -limits.ERROR_BYTES].decode(errors="replace")
     return without_credentials(before + blob[-limits.ERROR_BYTES :].decode(errors="replace"), len(before))

@@ -3,7 +3,7 @@
 An entry of format 1 is applied under the limits of its time, so that its replay refuses the same commands.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -16,7 +16,7 @@ from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of
 from tallyhouse.rounds.replicated.records import label_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
-from tallyhouse.wire.mesh import job_of
+from tallyhouse.wire.mesh import job_of, round_key
 
 CLIENTS_REMEMBERED = 32
 FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
@@ -116,7 +116,8 @@ class Jobs(dict[int, Job]):
             _with_hash(round_.asked)
             self.held.add(job_of(round_.key), cost_of(round_.asked.input, round_.asked.label))
 
-    def change(self, call: ChangeJob, clock: float) -> Job:
+    def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
+        """`rounds` are those in memory."""
         job = self.find(call.job)
         if job.serials.get(call.client, -1) >= call.serial:
             return job
@@ -142,6 +143,8 @@ class Jobs(dict[int, Job]):
         if self.format > 2 and job.needs_in_format_2 is None and spec.needs != job.spec.needs:
             job.needs_in_format_2 = job.spec.need.tags
         job.spec = spec
+        if call.cancel:
+            self._withdraw(job, None if call.cancel is True else set(call.cancel), rounds)
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
             self._set_standing(job, None)
@@ -154,6 +157,23 @@ class Jobs(dict[int, Job]):
         if job.ended:
             self._drop_inputs(job)
         return job
+
+    def _withdraw(self, job: Job, keys: set[str] | None, rounds: Mapping[int, Round]) -> None:
+        """Each input keeps its round's number, which a caller may be waiting on. A key is left as it was."""
+        freed = set()
+        for place, queued in enumerate(job.queue):
+            if not queued.is_withdrawn and (keys is None or queued.key in keys):
+                label = queued.label if queued.key is None else b""
+                cost = cost_of(b"", label) - cost_of(queued.input, queued.label)
+                self._hold(job, -len(queued.input), cost)
+                job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
+                if not label:
+                    job.labels.pop(queued.label, None)
+                    freed.add(queued.label)
+        for number in range(job.retired + 1, job.opened + 1) if freed else ():
+            round_ = rounds.get(round_key(job.id, number))
+            if round_ and round_.asked.label in freed:
+                job.labels[round_.asked.label] = number, round_.asked.input_hash
 
     def _finishes_queue(self, job: Job) -> bool:
         """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""

@@ -118,8 +118,10 @@ class Machine:
         round_.sealed = True
         sheet.seal()
         round_.errors.clear()
-        round_.asked, round_.seats = Queued(b"", seal.key, label), b""
+        round_.asked, round_.seats = Queued(b"", seal.key, label, input_hash=round_.asked.input_hash), b""
         job.sealed = seal.round
+        if seal.cancelled:
+            return
         job.short += seal.status == "short"
         if self.jobs.format > 2 and seal.status != "short":
             job.last_version = seal.version
@@ -190,7 +192,7 @@ class Machine:
             if isinstance(command, CreateJob):
                 job = self.jobs.create(command, self.clock)
             else:
-                job = self.jobs.change(command, self.clock)
+                job = self.jobs.change(command, self.clock, self.rounds)
         except TallyhouseError as error:
             return error
         spec = job.spec

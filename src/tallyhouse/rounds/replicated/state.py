@@ -25,6 +25,7 @@ class Queued(Struct, array_like=True):
     input_hash: bytes = b""  # see model.question
     version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
     earlier: Earlier = []
+    is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
 
 
 class Job(Struct, array_like=True):

@@ -84,7 +84,8 @@ export function showJobs(ranked, picked) {
     const name = el("button", "name", job.name);
     name.dataset.job = name.title = job.name;
     name.ariaPressed = job.name === picked;
-    const state = job.blocked ? pill("blocked", "short") : el("span", "dim", job.state);
+    const state = job.blocked
+      ? el("span", "", pill("blocked", "short"), el("span", "dim why", job.blocked)) : el("span", "dim", job.state);
     state.title = job.blocked;
     const elapsed = job.recent.at(-1)?.[1];
     return [

@@ -1,0 +1,88 @@
+"""A job's pace under its provider's trouble, on the made-up clock."""
+
+from random import Random
+
+import pytest
+
+from tallyhouse import values
+from tallyhouse.aggregates import Sum
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.throttle import Throttle
+from tallyhouse.wire.calls import ChangeJob
+from tests.seats.bench import FAIL, Bench
+
+
+def why(bench):
+    shard = bench.shards[1]
+    return shard.leader.fleet.throttles.explain(shard.machine.jobs[1])
+
+
+def test_a_rate_spaces_rounds_out_while_another_job_runs_freely():
+    bench = Bench(rate=6)
+    bench.job(2)
+    bench.hire("abc", work_s=0)
+    bench.submit(20)
+    bench.submit(20, job=2)
+    bench.run(5)
+    assert sum(seal.job_id == 2 for seal in bench.seals) == 20
+    assert sum(seal.job_id == 1 for seal in bench.seals) == 11
+    assert why(bench) == "its rate is 6 tasks a second"
+
+
+def test_a_periodic_job_cannot_ask_for_more_than_its_rate():
+    with pytest.raises(Invalid, match="over the rate"):
+        JobSpec(handler="h", aggregate=Sum(), fanout=10, deadline=1, every=1, rate=9)
+
+
+def test_a_job_that_fails_throughout_probes_and_then_recovers():
+    bench = Bench()
+    workers = bench.hire("abc", work_s=0.02, value=FAIL, slots=2)
+    bench.submit(100)
+    bench.run(10)
+    assert len(bench.seals) < 25
+    assert why(bench).endswith("The latest said: it went wrong")
+    for worker in workers:
+        worker.value = 1
+    bench.run(10)
+    assert len(bench.seals) == 100 and why(bench) == ""
+
+
+def test_a_poison_input_does_not_slow_its_job():
+    bench = Bench()
+    workers = bench.hire("abc")
+    bench.submit(input="poison")
+    for worker in workers:
+        worker.core.rest(worker.tasks[-1], b"429", bench.now)
+    bench.submit(20)
+    assert [len(worker.tasks) for worker in workers] == [21] * 3 and why(bench) == ""
+
+
+def test_withdrawn_inputs_reach_no_worker_across_an_election():
+    bench = Bench()
+    workers = bench.hire("abc", work_s=1, slots=1)
+    bench.submit(10, input="withdrawn")
+    bench.shards[1].leader.command(ChangeJob(job=1, client=b"c", serial=1, cancel=True), id)
+    bench.run(0.01)
+    bench.elect()
+    bench.submit(input="later")
+    bench.run(5)
+    assert [seal.cancelled for seal in bench.seals] == [False, *[True] * 9, False]
+    assert [values.decode(task.offer.input) for task in workers[0].tasks] == ["withdrawn", "later"]
+    assert bench.shards[1].machine.jobs.held.total == 0
+
+
+@pytest.mark.parametrize("share", [0.1, 0.3])
+@pytest.mark.parametrize("seed", range(3))
+def test_refusals_that_speed_does_not_cause_cost_little_speed(share, seed):
+    random, starts = Random(seed), []
+    throttle = Throttle(5, 0, lambda since: sum(at > since for at in starts[-400:]))
+    for tick in range(6000):  # the fleet could start a round in each
+        clock = tick / 100
+        if not throttle.holds(clock):
+            starts.append(clock)
+            throttle.started(len(starts), 5, clock)
+            if refused := sum(1 << seat for seat in range(5) if random.random() < share):
+                throttle.note_trouble(len(starts), [31], refused, 0, clock)
+            throttle.note_answers(len(starts) - 3, [31], 31, clock)
+    assert len(starts) > 0.75 * 6000
