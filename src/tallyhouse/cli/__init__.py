@@ -14,6 +14,7 @@ COMMANDS = {
     "capacity": "admin:capacity",
     "demo": "drill:demo",
     "drill": "drill:drill",
+    "drill-part": "drill:drill_part",
     "explain": "seals:explain",
     "init": "nodes:init",
     "job": "jobs:job",
@@ -32,7 +33,9 @@ COMMANDS = {
 }
 
 # The install for workers and drivers lacks what these need.
-SERVER_COMMANDS = {"backup", "demo", "drill", "init", "node", "relay", "renew", "restore", "serve", "up"}
+SERVER_COMMANDS = {
+    "backup", "demo", "drill", "drill-part", "init", "node", "relay", "renew", "restore", "serve", "up",
+}  # fmt: skip
 SERVER_MODULE = "tallyhouse.wire._bulk"  # it is in C, which only the whole package builds
 
 # Importing NumPy otherwise starts a spinning thread for each core, and no command multiplies matrices.
