@@ -2,7 +2,7 @@
 
 The simulator and the one-machine drills fake power loss, partitions and slow disks. These runs used virtual
 machines whose unsynced writes really vanish, with TLS on and the drill auditing from other machines.
-[docs/scaling.md](../docs/scaling.md#the-machines) describes them. The load was 3,000 workers and 40 jobs of
+[docs/performance.md](../docs/performance.md#the-machines) describes them. The load was 3,000 workers and 40 jobs of
 fan-out 1,000 every 2 s, on three nodes that each led one shard. [The last section](#the-storm-on-three-machines) has the full storm.
 
 ## The faults

@@ -1,7 +1,7 @@
 # Scaling out
 
 The question was whether capacity grows with machines, up to ten times the customer's load. The machines are
-described in [docs/scaling.md](../docs/scaling.md#the-machines). All runs had TLS on.
+described in [docs/performance.md](../docs/performance.md#the-machines). All runs had TLS on.
 
 ## Every run
 

@@ -17,7 +17,7 @@ the contract rule it out.
 | Option | Why not |
 | --- | --- |
 | One coordinator and a warm standby | Two machines cannot tell a dead peer from a cut link, so either both seal or neither does. |
-| Stateless coordinators over Valkey or etcd | Each result becomes a request. The side-by-side figure is in [performance](../docs/performance.md). Neither survives a rolled-back disk. |
+| Stateless coordinators over Valkey or etcd | Each result becomes a request. The side-by-side figure is with [those of 0.1.0](figures-0.1.0.md#against-the-baseline-and-valkey). Neither survives a rolled-back disk. |
 | One Raft group for all jobs | Its leader is on every round's path, and an election stops every job. |
 | Every node a full peer, with workers connected to leaders | A worker is in 25 jobs, so it would need a connection to each leader, and each leader its own detector. |
 
