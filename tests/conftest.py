@@ -1,6 +1,8 @@
 import compileall
+import contextlib
 import gc
 import os
+import socket
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -8,6 +10,7 @@ from hypothesis import HealthCheck, settings
 import tallyhouse
 from tallyhouse.cli import ONE_BLAS_THREAD
 from tallyhouse.config.profile import VARIABLE
+from tallyhouse.model.view import PORTS, endpoint
 from tallyhouse.testing import tallyhouse_cluster  # noqa: F401
 
 settings.register_profile(
@@ -37,3 +40,15 @@ def no_default_profile(monkeypatch, tmp_path_factory):
 @pytest.fixture
 def cluster(request):
     return request.getfixturevalue("tallyhouse_cluster")
+
+
+@pytest.fixture
+def keep_ports():
+    """Takes each node's last port, so that no other test picks its block while its cluster is stopped."""
+
+    def keep(profile):
+        for address in profile.nodes.values():
+            stack.enter_context(socket.create_server(endpoint(address, PORTS - 1), reuse_port=True))
+
+    with contextlib.ExitStack() as stack:
+        yield keep

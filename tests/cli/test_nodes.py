@@ -40,7 +40,7 @@ def test_help_lists_every_command():
     assert all(f"  {name} " in output for name in COMMANDS)
 
 
-def test_up_is_the_default_cluster_until_interrupted_and_can_be_resumed(tmp_path):
+def test_up_is_the_default_cluster_until_interrupted_and_can_be_resumed(tmp_path, keep_ports):
     command, seen = [sys.executable, "-m", "tallyhouse", "up", str(tmp_path), "--shards", "1"], set()
     for number in signal.SIGINT, signal.SIGTERM:
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
@@ -48,6 +48,7 @@ def test_up_is_the_default_cluster_until_interrupted_and_can_be_resumed(tmp_path
                 assert "are up" in up.stdout.readline()
                 profile, family = load_profile(), psutil.Process(up.pid).children()
                 socket.create_connection(endpoint(profile.nodes["b"], 0)).close()
+                keep_ports(profile)
                 seen.add(profile.cluster)
             finally:
                 up.send_signal(number)

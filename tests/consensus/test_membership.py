@@ -1,13 +1,20 @@
+import pytest
+
+from tallyhouse.consensus.tuning import Tuning
 from tests.sim.group import Group
 
 
-def test_a_group_grows_moves_and_shrinks_without_a_pause():
-    group = Group(spares="xyz").start("abcxyz").settle()
+@pytest.mark.parametrize("seed", range(10))
+def test_a_group_grows_moves_and_shrinks_without_a_pause(seed):
+    group = Group(spares="xyz", seed=seed).start("abcxyz").settle()
     group.run(3)
     for nodes in ("abcxy", "xyz", "zab"):
         group.set_nodes(nodes)
         assert all(group.commits(0.07) for _ in range(30))
-        group.settle(0.1)
+        statuses = [group.replicas[name].status() for name in nodes]
+        assert all(status.voting and status.members == sorted(nodes) for status in statuses)
+        # An entry is proposed, the next one tells of its commit, and a follower applies it in its next batch.
+        group.settle(2 * group.period_s + Tuning().apply_gap_s)
         assert group.leader.name in nodes
 
 

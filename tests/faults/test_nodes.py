@@ -79,7 +79,7 @@ def test_all_nodes_move_and_another_cluster_takes_an_old_address(rig, tmp_path):
 
     rig.cluster.start(wait=False)
     rig.cluster.wait(timeout=10)
-    rig.until(lambda: "node b refused" in strangers.log("a").read_text())
+    rig.until(lambda: "no link to node b: it refuses node a" in strangers.log("a").read_text())
     for path in map(rig.cluster.profile, PROFILES):  # running workers read theirs again
         write_profile(path, replace(load_profile(path), nodes=new))
     rig.client = rig.stack.enter_context(rig.connect())

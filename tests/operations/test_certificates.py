@@ -13,6 +13,7 @@ from tallyhouse.config.files import write_file
 from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
 from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.config.tls import RECHECK_S
 from tallyhouse.node.local import LocalCluster
 from tests.config.test_tls import install, shake
 from tests.operations.helpers import fleet, job_of, run
@@ -76,6 +77,7 @@ def test_running_workers_outlive_a_change_of_ca_and_a_restart(tmp_path, monkeypa
         trust(authority(cluster).cert + new.cert)
         for name in cluster.names:
             install(cluster.config(name), certs.make_node_cert(new, name, "127.0.0.1"))
+        time.sleep(RECHECK_S)  # until then a node may show its old certificate
         trust(new.cert)
         for name in cluster.names:
             cluster.terminate(name)

@@ -52,8 +52,9 @@ def up():
             process.terminate()
 
 
-def test_git_stages_nothing_of_a_running_cluster_its_tokens_or_its_backups(staged, tmp_path):
+def test_git_stages_nothing_of_a_running_cluster_its_tokens_or_its_backups(staged, tmp_path, keep_ports):
     with up():
+        keep_ports(load_profile())
         run("token", "issue", "worker", "--out", "[judges] #1 .toml")
         run("backup", "nightly.thb")
         run("restore", "nightly.thb", "restored", NODE)

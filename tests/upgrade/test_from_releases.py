@@ -20,7 +20,7 @@ from tallyhouse.rounds.replicated.machine import Machine
 from tests.operations.helpers import restored, run
 from tests.promises.by_hand import ByHand
 from tests.upgrade import summary
-from tests.worker.hosts import serving
+from tests.worker.hosts import eventually, serving
 
 WAIT_S = 30
 
@@ -144,8 +144,10 @@ def check_old_keys_belong_to_their_version(client, expected):
     assert job.submit(asked, key="first", retry=True).round == job.seal(key="first").round == old["round"]
     job.update(version="a later one")
     assert job.submit(asked, key="first").round == len(expected["seals"]["pinned"]) + 1
+    eventually(lambda: job.info().opened == job.info().submitted, WAIT_S)  # or it takes the next setting
     job.update(version="1", needs=["a tag"])
     assert job.submit(asked, key="first").round == len(expected["seals"]["pinned"]) + 2
+    eventually(lambda: job.info().opened == job.info().submitted, WAIT_S)
     job.update(needs=[])
     assert job.submit(asked, key="first").round == old["round"]
 

@@ -37,7 +37,7 @@ def gone(pid):
 def plain(task):
     if task.input == "abstain":
         raise th.Abstain("not my field")
-    return [task.input, task.job, task.round, task.seat, task.seed, 1 < task.remaining <= 2]
+    return [task.input, task.job, task.round, task.seat, task.seed, task.remaining]
 
 
 async def awaited(task):
@@ -53,7 +53,10 @@ def test_every_kind_of_handler_sees_the_same_task(gateway, handler, isolate):
     worker.on_outcome(told.append)
     with serving(worker):
         gateway.accept()
-        assert values.decode(gateway.ask(3, b"x")[1]) == [b"x", "job", 3, 0, 731142923, True]
+        asked_at = time.monotonic()
+        *seen, remaining = values.decode(gateway.ask(3, b"x")[1])
+        assert seen == [b"x", "job", 3, 0, 731142923]
+        assert max(0, 2 - (time.monotonic() - asked_at)) <= remaining <= 2
         assert gateway.ask(4, "abstain") == (wire.ABSTAINED, b"not my field")
         eventually(lambda: len(told) == 2)
     assert told[0] == th.Outcome("job", 3, 0, "counted", 3)
