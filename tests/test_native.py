@@ -44,7 +44,7 @@ FACTS = {
         *laid_out("Result", mesh.RESULT, "origin worker word seat kind connection"),
     ],
     "wire/worker.h": [
-        *equal(worker, "BEAT NUMBERS VALUES DRAIN TASKS OUTCOMES FRAME_ROWS"),
+        *equal(worker, "BEAT NUMBERS VALUES DRAIN TASKS OUTCOMES FRAME_ROWS RETRYING_BYTES"),
         *laid_out("Header", packed(frames.HEADER), "size kind count"),
         f"sizeof(Ticket) == {worker.TICKET_BYTES} && sizeof(Row) == {worker.ROW_BYTES}",
     ],

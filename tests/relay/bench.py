@@ -28,6 +28,7 @@ class Node(Bench):
     def __init__(self):
         super().__init__(workers=0)
         self.links, self.unread, self.stalled = {}, defaultdict(bytes), False
+        self.retrying = []
 
     def turn(self, now):
         """Returns what it wrote, and the links that it closed."""
@@ -36,6 +37,7 @@ class Node(Bench):
         self.gateway.receive(Spans.of(reads.items()), now)
         for _, report in self.gateway.step(now):
             self.rows += [np.frombuffer(report.results, RESULT)] if report.results else []
+            self.retrying += report.retrying
             self.rounds |= {seats.key & 0xFFFF: seats for seats in report.rounds}
         self.gateway.send(now)
         writes, drops = self.gateway.take_writes()

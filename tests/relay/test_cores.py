@@ -7,6 +7,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, Unauthorized
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.worker import RETRYING_BYTES
 from tallyhouse.worker import results
 from tallyhouse.worker.dialer import Moved
 from tests.relay.bench import Machine
@@ -37,6 +38,21 @@ def test_an_input_crosses_the_link_once_and_every_result_gets_its_outcome():
     machine.run(0.2)
     assert [task.outcome for task in machine.outcomes] == [1] * 4
     assert machine.relay.workers.kept_bytes == 0
+
+
+@pytest.mark.parametrize("error", [b"", b"429", b"x" * 100_000 + b"429"], ids=len)
+def test_a_retry_reaches_the_shard_and_its_task_keeps_its_seat_through_a_switch(error):
+    machine = Machine()
+    tasks, old, new = machine.ask(1, 4), machine.active, machine.standby
+    machine.workers[1].rest(tasks[1], error, machine.now)
+    machine.run(0.2)
+    assert [report.error for report in old.retrying] == [error[-RETRYING_BYTES:]]
+    assert machine.relay.workers.bulky.taken_bytes == 0
+    old.stalled = True
+    machine.until(lambda: 1 in new.rounds and new.seats(1, "running") == EVERY_SEAT)
+    machine.workers[1].wake(tasks[1])
+    machine.finish(tasks)
+    assert seats_in(new) == EVERY_SEAT and not new.retrying
 
 
 def test_more_outcomes_than_a_box_holds_all_arrive():

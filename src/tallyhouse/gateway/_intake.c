@@ -5,13 +5,12 @@
 #include "tickets.h"
 
 /* These return what is wrong with a frame, and add nothing of such a frame. A blob row's word becomes its index. */
-static const char *take_rows(Buffer *sent, uint32_t connection, const char *data, size_t size, Py_ssize_t first_blob,
-                             int last_kind) {
+static const char *take_rows(Buffer *sent, uint32_t connection, const char *data, size_t size, Py_ssize_t first_blob) {
     const Row *rows = (const Row *)data;
     size_t count = size / sizeof(Row);
     if (size % sizeof(Row) || count > FRAME_ROWS) return "a frame must hold whole rows, and at most 4,096";
     for (size_t at = 0; at < count; at++)
-        if (rows[at].kind < KIND_FLOAT || rows[at].kind > last_kind || has_blob(rows[at].kind) != (first_blob >= 0))
+        if (rows[at].kind < KIND_FLOAT || rows[at].kind > KIND_RETRYING || has_blob(rows[at].kind) != (first_blob >= 0))
             return "a row's kind does not belong in its frame";
     for (size_t at = 0; at < count; at++) {
         Sent one = {rows[at], connection};
@@ -22,7 +21,7 @@ static const char *take_rows(Buffer *sent, uint32_t connection, const char *data
 }
 
 static const char *take_values(Buffer *sent, uint32_t connection, char *data, size_t size, PyObject *decode,
-                               PyObject *all, int last_kind) {
+                               PyObject *all) {
     OWNED view = PyMemoryView_FromMemory(data, size, PyBUF_READ);
     OWNED pair = view ? PyObject_CallOneArg(decode, view) : NULL;
     PyObject *rows, *blobs;
@@ -34,7 +33,7 @@ static const char *take_values(Buffer *sent, uint32_t connection, char *data, si
         return "a VALUES frame needs one blob for each row";
     Py_ssize_t first = PyList_GET_SIZE(all);
     if (PyList_SetSlice(all, first, first, blobs)) Py_FatalError("out of memory");
-    return take_rows(sent, connection, PyBytes_AS_STRING(rows), PyBytes_GET_SIZE(rows), first, last_kind);
+    return take_rows(sent, connection, PyBytes_AS_STRING(rows), PyBytes_GET_SIZE(rows), first);
 }
 
 static PyObject *parse(PyObject *module, PyObject *args) {
@@ -42,9 +41,8 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     BORROWED(leaving); BORROWED(moving);
     Py_ssize_t most_bytes;
     PyObject *decode;
-    int last_kind = KIND_RELEASED;
-    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*w*|i", &table, &data, &between_frames, &most_bytes, &decode, &done,
-                          &received, &leaving, &moving, &last_kind))
+    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*w*", &table, &data, &between_frames, &most_bytes, &decode, &done,
+                          &received, &leaving, &moving))
         return NULL;
     size_t connections = between_frames.len;
     REQUIRE(COUNT(done, uint16_t) == connections && COUNT(leaving, uint8_t) == connections && moving.len == leaving.len);
@@ -63,9 +61,9 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         while (AT(between_frames, uint8_t, span.connection) && !fault &&
                (payload = next_frame(data, &at, span.stop, most_bytes, &header))) {
             AT(done, uint16_t, span.connection) = header.count;
-            if (header.kind == NUMBERS) fault = take_rows(&sent, span.connection, payload, header.size, -1, last_kind);
+            if (header.kind == NUMBERS) fault = take_rows(&sent, span.connection, payload, header.size, -1);
             else if (header.kind == VALUES)
-                fault = take_values(&sent, span.connection, payload, header.size, decode, blobs, last_kind);
+                fault = take_values(&sent, span.connection, payload, header.size, decode, blobs);
             else if (header.kind == DRAIN) {
                 AT(leaving, uint8_t, span.connection) = 1;
                 AT(moving, uint8_t, span.connection) |= header.size > 0;

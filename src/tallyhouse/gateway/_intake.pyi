@@ -14,12 +14,10 @@ def parse(
     received: Column,
     leaving: Column,
     moving: Column,
-    last_kind: int = ...,
     /,
 ) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
     """Takes the whole frames that start each span, where `between_frames`.
 
-    A row of a kind past `last_kind`, which is RELEASED by default, is a fault.
     Sets `done`, `received` for a BEAT that has it, and `leaving` and `moving` for a DRAIN. Returns the
     connections heard, the rows and blobs for `route`, the table of what is left, and faults by connection.
     """
@@ -36,5 +34,5 @@ def route(
     """Checks tickets and counts `unanswered`. Returns RESULT rows and their blobs in groups.
 
     A group starts with its tickets' shard and attempt, as one number that is 0 for forged tickets. Then comes
-    HELD, RELEASED or 0 for results.
+    HELD, RELEASED, RETRYING or 0 for results.
     """

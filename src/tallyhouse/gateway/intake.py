@@ -73,7 +73,7 @@ class Intake:
             return reads
         columns = self._roster.done, self._roster.received, self._roster.leaving, self._roster.moving
         heard, sent, blobs, rests, faults = _intake.parse(
-            reads.table, reads.data, between_frames, most_bytes, _values, *columns, RETRYING
+            reads.table, reads.data, between_frames, most_bytes, _values, *columns
         )
         self.heard.append(np.frombuffer(heard, np.intp))
         self._route(sent, blobs, faults, len(reads.data), now)

@@ -13,7 +13,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.msgpack import encode
 
-from tallyhouse import limits
 from tallyhouse.gateway.assignment import Assignment
 from tallyhouse.gateway.assignments import SeatAssignments
 from tallyhouse.gateway.dispatch import Dispatch
@@ -42,6 +41,7 @@ from tallyhouse.wire.mesh import (
     Update,
     job_of,
 )
+from tallyhouse.wire.worker import RETRYING_BYTES
 
 REPORT_ROUNDS = 200  # described between two updates, so that no step of the leader has many more to read
 TIDY_S = 0.3
@@ -121,7 +121,7 @@ class ShardSession:
                 key in self._retrying or len(self._retrying) < REPORT_ROUNDS
             ):
                 seats, error = self._retrying.get(key, (0, b""))
-                self._retrying[key] = seats | 1 << seat, errors[index][-2 * limits.ERROR_BYTES :] or error
+                self._retrying[key] = seats | 1 << seat, errors[index][-RETRYING_BYTES:] or error
 
     def update(self, update: Update, now: float) -> None:
         """One from a deposed leader, or one that is repeated, is ignored."""

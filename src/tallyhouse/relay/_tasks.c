@@ -131,6 +131,11 @@ static PyObject *take_rows(PyObject *module, PyObject *args) {
             if (!item || PyBytes_AsStringAndSize(item, &blob, &blob_bytes)) return NULL;
             one.row.word = blob_bytes;
         }
+        if (one.row.kind == KIND_RETRYING) { /* only a hint, so it is not kept for the next link */
+            one.row.word = Py_MIN(blob_bytes, RETRYING_BYTES);
+            if (worker->welcomed) add_row(&frames, &rows, &blobs, one, blob + blob_bytes - one.row.word, one.row.word);
+            continue;
+        }
         if (blob_bytes > BULKY_BYTES && worker->welcomed) {
             if (set_aside(bulky, tasks, worker, one, blob, now * 1000)) return NULL;
             continue;

@@ -22,6 +22,7 @@ def take_rows(
 
     Bulky results are returned apart, each as its worker, what is kept, and whether it is past its deadline.
     A task's first result takes the place of its HELD. RELEASED forgets a task that has no result.
+    RETRYING is passed on with the end of its error, and is not kept.
     """
 
 def take_answers(payload: bytes, workers: Column, tasks: Kept, boxes: Column, /) -> tuple[bytes, bytes]:

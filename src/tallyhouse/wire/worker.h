@@ -4,6 +4,7 @@
 #include "../native.h"
 
 #define FRAME_ROWS 4096
+#define RETRYING_BYTES 4000
 #define SHARD_BITS 10 /* of a ticket's `shard`. The rest is its attempt. */
 
 enum { BEAT = 2, NUMBERS, VALUES, DRAIN, TASKS = 18, OUTCOMES };

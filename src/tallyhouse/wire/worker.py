@@ -30,6 +30,7 @@ MOVING = b"\x01"
 RECEIVED = struct.Struct("<H")  # `Hello.busy` and the tasks that have come since, modulo 65,536
 
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
+RETRYING_BYTES = 4000  # at the end of a RETRYING row's blob, that are passed on
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
 
 # Row kinds beyond the values' FLOAT, INT and BLOB.
@@ -65,9 +66,7 @@ class Welcome(Struct, kw_only=True):
     worker: int  # the id in contributor lists
     node: str
     nodes: dict[str, str]  # name to HOST:PORT; workers connect at PORT + WORKER_PORT
-    retrying: bool = (
-        True  # the node takes RETRYING rows. One that leaves this out does not, nor does a relay.
-    )
+    retrying: bool = True  # the node and its relays take RETRYING rows. One that leaves this out does not.
 
 
 class Reject(Struct, kw_only=True):

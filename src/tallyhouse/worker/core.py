@@ -222,7 +222,7 @@ class WorkerCore:
         self._resting.add(task)
         self.running -= 1
         self._done += 1
-        if self.welcome and self.welcome.retrying and not self.is_relayed:
+        if self.welcome and self.welcome.retrying:
             self._retrying.append((pack_row(task.ticket, wire.RETRYING, NO_WORD), error))
         self._hurry(now)
 
