@@ -4,6 +4,7 @@ import contextlib
 import re
 import shutil
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -49,12 +50,21 @@ def expected(sample):
     return told
 
 
-@pytest.fixture
-def upgraded(sample, tmp_path):
+def set_boot(path, has_rebooted):
+    """Make a replica's clock file that of another boot, or of this one a moment ago."""
+    version, *fields = path.read_text().split()
+    if version == "2":  # the first names no boot
+        _, clock, _, lead = fields[:4]
+        boot, offset = boot_id()[::-1] if has_rebooted else boot_id(), float(clock) - time.monotonic()
+        path.write_text("2" + f" {boot} {clock} {offset} {lead}" * 2)
+
+
+@pytest.fixture(params=["rebooted", "same boot"])
+def upgraded(sample, tmp_path, request):
     """The sample's nodes, started by this release on ports that are free now."""
     root = shutil.copytree(sample / "cluster", tmp_path / "cluster")
-    for path in root.glob("*/data/clock-*"):  # on the boot that made the sample, its clocks would have run on
-        path.write_bytes(path.read_bytes().replace(boot_id().encode(), boot_id().encode()[::-1]))
+    for path in root.glob("*/data/clock-*"):
+        set_boot(path, request.param == "rebooted")
     with contextlib.ExitStack() as stack:
         blocks = {name: stack.enter_context(contextlib.closing(free_block())) for name in "abc"}
         for path in root.rglob("*.toml"):

@@ -40,6 +40,14 @@ def lacking_by_tag(spec, fresh_seats):
     return sum(max(0, share(spec.floor, len(seats)) - len(seats & fresh_seats)) for seats in tags)
 
 
+def unsettled_by(trouble, deadline_s):
+    """When a minority's fault may leave workers unjudged: a loss does so only as it begins and ends."""
+    if trouble.harm == "lag" or trouble.overload or trouble.cut:
+        return [(trouble.start, trouble.end)]
+    judged_at = min(trouble.end, trouble.start + LIVE_S + grace_s(deadline_s) * (trouble.harm == "loss"))
+    return [(trouble.start, judged_at), (min(trouble.undone_at, trouble.end), trouble.end)]
+
+
 def honest_status(seen):
     evidence = Evidence(seen)
     fleet = Fleet(seen, evidence)
@@ -357,8 +365,9 @@ class SealedRound:
         """A fault, an election or a reconnection was so recent that its grace had not long run out."""
         seen, since = self.seen, self.at - grace_s(self.seal.deadline) - LIVE_S
         visits = [visit for visits in seen.visits.values() for visit in visits]
+        upsets = [span for t in seen.trouble + seen.relay_trouble for span in unsettled_by(t, 0.0)]
         return (
-            bool(seen.troubles(since, self.at) or seen.relay_troubles(since, self.at))
+            any(start <= self.at and end >= since for start, end in upsets)
             or any(since <= at <= self.at for at in seen.elections)
             or not seen.calm(self.at - MOST_GRACE_S - ELECTION_S, self.at)
             or any(

@@ -12,6 +12,7 @@ from tests.sim.system.check_status import (
     lacking_by_tag,
     lead_of,
     share,
+    unsettled_by,
     waits_for_winner,
 )
 from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
@@ -76,14 +77,8 @@ def _read_in_time(seen, seal, reads):
 
 
 def _may_have_stood_still(seen, start, end):
-    """Machines that were off can tell for how long only by wall clocks, or from one that stayed well."""
-    reboots = [(at, node) for at, node in seen.reboots if start - DOWN_S <= at <= end]
-    rebooted = {node for _, node in reboots}
-    if not seen.is_majority(rebooted):
-        return False
-    return (
-        not set(seen.nodes) - rebooted - seen.troubled(reboots[0][0], end) - seen.cut_off(reboots[0][0], end)
-    )
+    """When every machine was off, only wall clocks can tell for how long."""
+    return {node for at, node in seen.reboots if start - DOWN_S <= at <= end} == set(seen.nodes)
 
 
 def _closes_when_it_can(seen, plan, seal):
@@ -162,12 +157,12 @@ def _other_reasons_to_wait(seen, plan):
     reasons = [(span.start, span.end) for span in plan.pauses]
     reasons += [(at, at + ELECTION_S) for at in seen.elections]
     reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
-    reasons += [(trouble.start, trouble.end) for trouble in seen.relay_trouble]
+    reasons += [span for trouble in seen.relay_trouble for span in unsettled_by(trouble, plan.spec.deadline)]
     for trouble in seen.trouble:
-        is_outage = not seen.calm(trouble.start, trouble.end)
-        reasons.append(
-            (trouble.start, trouble.end + is_outage * (RECOVERY_S if trouble.overload else MOST_GRACE_S))
-        )
+        if seen.calm(trouble.start, trouble.end):
+            reasons += unsettled_by(trouble, plan.spec.deadline)
+        else:
+            reasons.append((trouble.start, trouble.end + (RECOVERY_S if trouble.overload else MOST_GRACE_S)))
     return reasons
 
 
@@ -205,7 +200,8 @@ def _has_a_gateway_behind(seen, at):
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
         freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
-        if not is_silent and _is_behind(freezes, at, CATCH_UP_S + LEAVERS_S):
+        is_deserted = any(start + MOST_GRACE_S < at < end for start, end in intervals.union(freezes))
+        if not (is_silent or is_deserted) and _is_behind(freezes, at, CATCH_UP_S + LEAVERS_S):
             return True
     return False
 

@@ -90,6 +90,8 @@ class Node(Machine):
             status, log = host.status(), host.member._log
             if not status.voting or status.alarm or log.synced < log.membership_index or not status.leader:
                 return False
+            if log.membership.unanimous:  # its peers have yet to confirm a recovery, which needs them all
+                return False
             if host.now - host.caught_up_at > BATCH_S or (
                 group != CATALOG and not self.apps[group].archive.whole
             ):

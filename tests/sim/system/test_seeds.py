@@ -67,7 +67,7 @@ def test_no_promise_breaks(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(8), 953, 961, *(pytest.param(n, marks=pytest.mark.slow) for n in range(8, 100))]
+    "seed", [*range(8), 953, 961, 102809, *(pytest.param(n, marks=pytest.mark.slow) for n in range(8, 100))]
 )
 def test_no_promise_breaks_through_outages(seed):
     simulate(seed, mix="outages")
