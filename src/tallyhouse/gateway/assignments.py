@@ -47,6 +47,10 @@ class SeatAssignments:
         self._gathered: dict[int, list[tuple[Column, Column]]] = {}  # rows and their leases, by attempt
         self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self._rounds or self._gathered)
+
     def restart(self, open_rounds: list[int]) -> None:
         """A new session is told of every round."""
         for key in sorted(self.open.difference(open_rounds)):

@@ -24,6 +24,7 @@ from tallyhouse.gateway.standbys import Standbys
 from tallyhouse.gateway.supply import Supplies, count_supply
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
+from tallyhouse.periods import EARLY_S
 from tallyhouse.timers import GATEWAY_BEAT_S, GATEWAY_SILENT_S
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
@@ -75,6 +76,10 @@ class Gateway:
         self.standbys = Standbys(node, relays, rng)
         joins = Joins(relays, roster, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
+        self._awake: dict[
+            int, ShardSession
+        ] = {}  # those that are not dormant, which are all that a step sees
+        self._rouse_at = math.inf  # when the first of the others is due to report
         self._dispatch = Dispatch(roster, self.leases, self.outbox)
         self._intake = Intake(
             roster, self.connections, self.outbox, relays, joins, tickets, self.session, self._greet
@@ -91,7 +96,7 @@ class Gateway:
         """Each step should handle a batch. They are as far apart as the shards afford, and on their ticks."""
         if self._intake.is_mid_frame:  # a whole machine waits behind it
             return last
-        sessions = self.sessions.values()
+        sessions = (self._awake or self.sessions).values()
         pace = min((session.pace for session in sessions if session.assignments.open), default=0.0)
         gather = max(pace * 0.6, min(JUDGE_S, 1e-6 * len(self.roster.hellos)))
         tick = min((each.tick for each in sessions if each.id and each.tick is not None), default=math.inf)
@@ -100,12 +105,13 @@ class Gateway:
     @property
     def wake_at(self) -> float:
         """When to step next if nothing arrives. A time past means as soon as is convenient."""
-        if self.leases.needs_review or any(session.busy for session in self.sessions.values()):
+        if self.leases.needs_review or any(session.busy for session in self._awake.values()):
             return -math.inf
-        reports = (session.report_by for session in self.sessions.values())
+        reports = (session.report_by for session in self._awake.values())
         return min(
             self._dispatch.wake_at,
             self.relays.due_at,
+            self._rouse_at,
             self._judged + STALL_S * 0.7 + self.slack_s,
             *reports,
         )
@@ -118,7 +124,8 @@ class Gateway:
     def session(self, shard: int) -> ShardSession:
         if shard not in self.sessions:
             self.sessions[shard] = ShardSession(shard, self.roster, self.leases, self.outbox, self._dispatch)
-        return self.sessions[shard]
+        session = self._awake[shard] = self.sessions[shard]
+        return session
 
     def receive(self, reads: Spans, now: float) -> None:
         """Bytes from workers, with each connection at most once.
@@ -147,6 +154,8 @@ class Gateway:
         if has_stalled or self.connections.shut:
             self._opened = now
         self._stepped = now
+        if now >= self._rouse_at - EARLY_S:
+            self._awake, self._rouse_at = dict(self.sessions), math.inf
         has_news = self._hear(now) or self._intake.has_relayed_news
         # After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's.
         hellos, self._intake.hellos = self._intake.hellos, []
@@ -161,6 +170,8 @@ class Gateway:
         self._upkeep(now)
         self._dispatch.run(self.relays.backlogged(backlogged), now)
         self.outbox.flush(self._rhythm(now), now)
+        for shard in [shard for shard, session in self._awake.items() if session.is_dormant]:
+            self._rouse_at = min(self._rouse_at, self._awake.pop(shard).report_by)
 
     def take_writes(self) -> tuple[list[Spans], list[int]]:
         """What to write, and then which connections to close. Call it before any number is used again."""
@@ -186,9 +197,8 @@ class Gateway:
         return paused
 
     def _rhythm(self, now: float) -> Rhythm:
-        busy = (
-            [each for each in self.sessions.values() if each.assignments.open] if self.relays.hellos else []
-        )
+        sessions = self._awake.values() if self.relays.hellos else ()
+        busy = [each for each in sessions if each.assignments.open and not each.is_bystander]
         if paces := [each.pace for each in busy if now - each.last_tick > TICKING_S]:
             return Rhythm(gather_s=min(paces))
         return Rhythm(max(each.last_tick for each in busy) - TICK_SLACK_S, TICK_S) if busy else Rhythm()
@@ -229,7 +239,7 @@ class Gateway:
         """
         regained, lost, leases = self._changes
         is_due = now - self._noted >= min(GATHER_S, GATHER_WORKER_S * len(self.roster.hellos))
-        for session in self.sessions.values():
+        for session in self._awake.values():
             session.assignments.note_time(now)
             if is_due and leases:
                 session.assignments.note_leases(leases)
@@ -244,7 +254,7 @@ class Gateway:
             leases.clear()
 
     def _report(self, now: float) -> list[tuple[int, Report]]:
-        ready = [(shard, session) for shard, session in self.sessions.items() if session.may_report(now)]
+        ready = [(shard, session) for shard, session in self._awake.items() if session.may_report(now)]
         is_overgrown = len(self._changes.leases) > CONNECTIONS  # as they would be with no leader to report to
         if ready or is_overgrown:
             self._note_changes(now)
@@ -284,5 +294,5 @@ class Gateway:
             self.connections.upkeep(now)
             self._dispatch.tidy(now)
             self._intake.held_bytes = sum(session.results.blob_bytes for session in self.sessions.values())
-        for session in self.sessions.values():
+        for session in self._awake.values():
             session.upkeep(now)

@@ -69,6 +69,7 @@ class ShardSession:
         self.pace = 0.0
         self.tick: float | None = None  # the leader wants nothing until then, on our clock
         self.last_tick = -math.inf  # that the leader named
+        self.is_bystander = False  # see rounds/leading/bystanders.py
         self.clock = ShardClock(0.0)
         self.assignments = SeatAssignments(shard, roster, leases)
         self.results = ResultQueue(roster, outbox, self.assignments)
@@ -93,13 +94,18 @@ class ShardSession:
         return bool(self.id and (self.results.busy or has_rounds))
 
     @property
+    def is_dormant(self) -> bool:
+        """Whether it needs no step until its next report is due, or something comes for it."""
+        return self.is_bystander and self.assignments.is_empty and not self.busy
+
+    @property
     def report_by(self) -> float:
         """The leader must hear from us by then. A gateway that is behind always finds the next tick ahead."""
         if self.id is None:
             return math.inf
         if self.tick is not None:
             return min(self.tick - TICK_SLACK_S, self._reported + 2 * LEAD_BEAT_S)
-        if self.assignments.open or self._reported == -math.inf:
+        if (self.assignments.open and not self.is_bystander) or self._reported == -math.inf:
             return self._reported + LEAD_BEAT_S
         return next_multiple(IDLE_BEAT_S, self._reported)
 
@@ -107,6 +113,8 @@ class ShardSession:
         """A large gateway's supply changes in every step, so that alone is not worth a report each time."""
         if self.id is None or self.tick is not None:
             return now >= self.report_by
+        if self.is_bystander:
+            return self.busy or now >= self.report_by - EARLY_S
         return self.busy or now >= self._reported + min(NEWS_S, NEWS_WORKER_S * len(self._roster.hellos))
 
     def joined(self, connections: Column) -> None:
@@ -135,7 +143,10 @@ class ShardSession:
         self._applied, self.pace, self._rounds_left = update.serial, update.pace, REPORT_ROUNDS
         self._service = max(self._service, update.service)
         self.clock.heard(update.session[0], update.clock, now)
-        self.tick = None if update.tick is None else min(update.tick - self.clock.offset, now + LEAD_BEAT_S)
+        if self.is_bystander and not update.stand_by:
+            self._reported = -math.inf  # the leader is waiting to hear
+        self.is_bystander, tick = update.stand_by, None if update.stand_by else update.tick
+        self.tick = None if tick is None else min(tick - self.clock.offset, now + LEAD_BEAT_S)
         if self.tick is not None:
             self.last_tick = self.tick
         if update.needs is not None:

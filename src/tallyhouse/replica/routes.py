@@ -109,7 +109,7 @@ class Routes:
             probing, heard = route.probing, self._heard(name)
             forwarded = route.via is not self._direct.get(name)
             extra_s = leader.sessions[name].extra_patience_s + self._replica.mesh.patience.extra_s
-            quiet_s = usual_s + extra_s
+            quiet_s = usual_s + extra_s + leader.sessions[name].leeway_s
             if probing and self._follow_answers(name, probing, heard, extra_s):
                 continue
             if (

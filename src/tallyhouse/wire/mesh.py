@@ -151,6 +151,7 @@ class Update(Notice):
     grant: tuple[int, int] | None = None  # bytes of bulky results that the next report may carry: fresh, late
     service: Service = Service()
     claims: list[Claim] | None = None  # of all the shard's lines, in place of the last
+    stand_by: bool = False  # report only seats and results at once: see rounds/leading/bystanders.py
 
 
 class Progress(Struct, array_like=True, gc=False):

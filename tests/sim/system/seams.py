@@ -20,6 +20,7 @@ from tallyhouse.replica import anchor
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
+from tallyhouse.rounds.leading import bystanders, gateways
 from tallyhouse.rounds.leading.pace import PACE_S, Pacer
 from tallyhouse.wire import link
 from tallyhouse.wire.mesh import job_of
@@ -254,8 +255,11 @@ async def _as_named(host):
 
 
 @contextmanager
-def simulated(ticking=False):
-    """While this lasts, the product's shells run only inside a Process. `ticking` makes shards act busy."""
+def simulated(ticking=False, large=False):
+    """While this lasts, the product's shells run only inside a Process.
+
+    `ticking` makes shards act busy, and `large` makes them quick to treat gateways as bystanders.
+    """
     serials = itertools.count()
 
     def serial(thing):  # in place of its address, which differs from run to run
@@ -289,6 +293,9 @@ def simulated(ticking=False):
     ]
     if ticking:
         changes.append((Pacer, "pace", _busy_pace))
+    if large:
+        changes += [(bystanders, "SMALL_CLUSTER", 0), (bystanders, "RECALL_S", 0.1)]
+        changes += [(bystanders, "REVIEW_S", 0.02), (gateways, "STAKE_S", 0.1)]
     for name, module in sys.modules.items():
         if name.startswith(SHELLS):
             changes += [(module, *change) for change in _stand_ins(module)]

@@ -138,7 +138,7 @@ def simulate(seed, verbose=False, only=(), workload=None, mix=None, trace=None):
     `only` names kinds of fault, and `mix` one of faults.MIXES. `trace` is a job's id and a round's number.
     """
     with (
-        simulated(ticking=seed % 4 == 3),
+        simulated(ticking=seed % 4 == 3, large=seed % 3 == 2),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
         world = World(seed, Path(folder), verbose, workload)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
-from tallyhouse.wire.mesh import LEAD_BEAT_S, Load, Report, Supply, Update
+from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Load, Report, Supply, Update
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
@@ -15,7 +15,8 @@ PART_SEATS = 350  # of one round that one gateway is dealt, unless all have more
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 NO_SUPPLY, NO_LOAD = Supply(), Load()
 STAKE_S = 3.0  # which is longer than a gateway keeps waiting results without sending them again
-NEWS_S = 0.1  # for which news of other gateways' rounds gathers
+NEWS_S = 0.1  # for which news of other gateways' rounds gathers,
+BYSTANDER_NEWS_S = IDLE_BEAT_S - LEAD_BEAT_S  # and for a bystander, which then needs no other heartbeat
 LAG_HALF_LIFE_S = 1.0
 FARTHEST_S = 0.25  # a round trip to a gateway
 INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,
@@ -47,6 +48,9 @@ class Session:
     excused_since: float = -math.inf
     load: Load = NO_LOAD
     has_stake_until: float = -math.inf  # it has lately had seats or results
+    is_bystander: bool = False  # see bystanders.py
+    leeway_s: float = 0.0  # by which its next report may be later, since it was a bystander when last heard
+    recalled_in: int = 0  # the serial of the update that ended that
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
@@ -76,6 +80,14 @@ class Session:
             self.update = Update(self.id, self.updates + 1)
         return self.update
 
+    def stand_by(self) -> None:
+        self.is_bystander, self.leeway_s = True, IDLE_BEAT_S
+
+    def recall(self) -> None:
+        if self.is_bystander:
+            self.is_bystander, self.recalled_in = False, self.next_update.serial
+            self.updated_at = -math.inf
+
     def has_update(self, clock: float) -> bool:
         """A gateway with no stake in the shard's rounds is told of them only now and then."""
         if (update := self.update) is None:
@@ -85,10 +97,14 @@ class Session:
         )
         if is_urgent or update.claims is not None:
             return True
-        return clock < self.has_stake_until or clock >= self.updated_at + NEWS_S
+        gather_s = BYSTANDER_NEWS_S if self.is_bystander else NEWS_S
+        return clock < self.has_stake_until or clock >= self.updated_at + gather_s
 
     def take_update(self, clock: float) -> Update:
+        if self.next_update.fills:
+            self.recall()
         update, self.update = self.next_update, None
+        update.stand_by = self.is_bystander
         update.clock, self.updates, self.updated_at = clock, update.serial, clock
         return update
 
@@ -101,6 +117,9 @@ class Session:
         self.load = report.load
         if report.results or report.rounds:
             self.has_stake_until = clock + STAKE_S
+            self.recall()
+        if not self.is_bystander and report.applied >= self.recalled_in:
+            self.leeway_s = 0.0
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
         self.fresh_bytes, self.late_bytes = report.wanted_bytes
@@ -117,7 +136,7 @@ class Session:
 
     def lag_s(self, clock: float) -> float:
         """Its age is taken here, so this includes the time for which reports waited for the leader."""
-        return clock - self.caught_up_at - self.distance_s
+        return max(self.heard, clock - self.leeway_s) - self.caught_up_at - self.distance_s
 
     def forget_lag(self, elapsed_s: float) -> None:
         kept = 0.5 ** (elapsed_s / LAG_HALF_LIFE_S)

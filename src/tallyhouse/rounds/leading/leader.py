@@ -33,7 +33,7 @@ from tallyhouse.rounds.replicated.machine import Answer, Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.timers import RECONNECT_S
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Update, job_of
+from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Sealed, Update, job_of
 
 RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 IDLE_UPDATE_S = 2.0
@@ -144,9 +144,13 @@ class Leader:
         """
         if self._has_slow_seals:  # counted from now, as applying them took a while
             self._has_slow_seals, self._paused_until = False, clock + HANDING_OUT_S
-        self._grants.give(self.sessions, sum(len(report.blobs) for _, report, _ in self._reports), clock)
+        sessions = list(self.sessions)
+        if self._admission.has_jobs or self.sessions.takeover_ends or clock < self._supply_due:
+            self.sessions.bystanders.recall(clock)
+        self.sessions.bystanders.review(sessions, clock)
+        self._grants.give(sessions, sum(len(report.blobs) for _, report, _ in self._reports), clock)
         stale_at = clock - (IDLE_BEAT_S if self.rounds.by_key or self._admission.has_jobs else IDLE_UPDATE_S)
-        due = [each for each in self.sessions if each.has_update(clock) or each.updated_at < stale_at]
+        due = [each for each in sessions if each.has_update(clock) or each.updated_at < stale_at]
         updates = [(session.name, session.take_update(clock)) for session in due]
         pace = self._pacer.pace(clock) if updates else 0.0
         for _, update in updates:
@@ -209,9 +213,7 @@ class Leader:
         news = [*opened, *pending.tended.orders]  # late work waits for a round, and for its version
         self._follow_jobs(entry, {job_of(key) for key in (*news, *pending.tended.sealed)}, clock)
         if news or pending.tended.sealed:
-            for session in self.sessions:
-                session.next_update.opened += news
-                session.next_update.sealed += pending.tended.sealed.values()
+            self._announce(news, pending.tended.sealed)
         self._next_look = min(self._next_look, self._next_timer)
         if self._reports or self._commands or (self._admission.has_jobs and (entry.opens or entry.commands)):
             self._next_look = 0.0
@@ -221,6 +223,14 @@ class Leader:
     @property
     def _next_timer(self) -> float:
         return min(self.rounds.next_look, self._schedule.next_at)
+
+    def _announce(self, opened: list[int], sealed: dict[int, Sealed]) -> None:
+        """A bystander has no seats to cancel, so it is told only which rounds have sealed."""
+        in_brief = list(map(Sealed, sealed))
+        for session in self.sessions:
+            update = session.next_update
+            update.opened += opened
+            update.sealed += in_brief if session.is_bystander else sealed.values()
 
     def _follow_openings(self, clock: float) -> list[int]:
         """Deals the seats of the rounds that the entry opened, and returns their keys."""

@@ -30,8 +30,9 @@ class Outlook(NamedTuple):
     lost_at: float = -math.inf  # when workers last lost a gateway, as far as this leader can tell
     outage: bool = False  # any worker may still be on its way back
     taking_over: bool = False  # some gateway has yet to tell this leader of its seats
+    has_bystanders: bool = False  # whose workers it hears of late
 
     def expects_workers(self, deadline: float) -> bool:
         """Whether workers may exist that no gateway is reporting."""
         in_grace = self.greeted < self.lost_at + grace_s(deadline)
-        return in_grace or self.outage or self.taking_over or bool(self.lagging)
+        return in_grace or self.outage or self.taking_over or self.has_bystanders or bool(self.lagging)

@@ -10,6 +10,7 @@ import statistics
 from collections.abc import Iterable, Iterator
 
 from tallyhouse.model.job import Need
+from tallyhouse.rounds.leading.bystanders import Bystanders
 from tallyhouse.rounds.leading.gateways import Name, Session
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.outages import Outages
@@ -44,6 +45,7 @@ class Sessions:
         self.outlook = Outlook(-math.inf, -math.inf, taking_over=True)  # as of the last `judge`
         self.lag_s = 0.0  # by which most gateways are behind, as of then too
         self.outages = Outages(is_founding)
+        self.bystanders = Bystanders(rounds, clock)
         self._term, self._rounds, self._surroundings = term, rounds, surroundings
         self._named: dict[Name, Session] = {}
         self._started = 0
@@ -86,7 +88,7 @@ class Sessions:
     def detach(self, name: Name, clock: float) -> None:
         """A dying process takes a moment to close its links. It was lost by the time it missed a report."""
         if (session := self._named.pop(name, None)) and not session.lost:
-            missed_at = max(session.heard + LEAD_BEAT_S, clock - CLOSING_S)
+            missed_at = max(session.heard + session.leeway_s + LEAD_BEAT_S, clock - CLOSING_S)
             self._end(session, min(clock, missed_at) if self._is_busy(session.heard) else clock)
 
     def hear(self, session: Session, report: Report, clock: float) -> bool:
@@ -100,7 +102,7 @@ class Sessions:
         if report.serial > session.reports + 1 or report.out_of_step:
             self.attach([session.name], clock)
             return False
-        if self._is_busy(session.heard):
+        if self._is_busy(session.heard) and not session.leeway_s:
             session.worst_gap_s = max(session.worst_gap_s, min(clock - session.heard, MOST_GAP_S))
         session.hear(report, clock)
         session.is_stale = -math.inf < report.known_at < clock - LAG_S
@@ -144,11 +146,11 @@ class Sessions:
         patience = self._patience if is_busy else max(self._patience, IDLE_SILENT_S)
         for session in self:
             session.heard = min(clock, session.heard + stalled)
-            session.is_prompt = clock - max(session.heard, self._busy_since) < PROMPT_S
+            session.is_prompt = clock - max(session.heard + session.leeway_s, self._busy_since) < PROMPT_S
             if clock - session.heard >= MOST_PATIENCE_S:
                 self._end(session, clock)
             elif self._is_gone(session, clock, patience):  # and was, by the time that it missed two reports
-                self._end(session, max(session.heard, clock - GONE_S) + 2 * LEAD_BEAT_S)
+                self._end(session, max(session.heard + session.leeway_s, clock - GONE_S) + 2 * LEAD_BEAT_S)
         if self.takeover_ends is not None:
             self._take_over(self.takeover_ends + stalled, clock)
         horizon = min((session.known_at for session in self), default=-math.inf)
@@ -163,6 +165,7 @@ class Sessions:
             lost_at=self._lost_at,
             outage=greeted < outage_ends or any(s.was_lost and not s.has_told_all for s in self),
             taking_over=self.takeover_ends is not None,
+            has_bystanders=any(session.leeway_s for session in self),
         )
 
     def _is_busy(self, since: float) -> bool:
@@ -209,7 +212,7 @@ class Sessions:
 
     def _is_gone(self, session: Session, clock: float, patience: float) -> bool:
         """Whether it has gone with its whole node. Any other silent gateway may be busy, or cut off."""
-        silent_s = clock - session.heard
+        silent_s = clock - session.heard - session.leeway_s
         return silent_s >= patience + session.extra_patience_s and self._surroundings.is_gone(session.name)
 
     def _end(self, session: Session, lost_at: float) -> None:

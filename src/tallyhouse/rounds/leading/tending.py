@@ -290,6 +290,8 @@ class Tending:
             self._note_wants(open_round, open_round, labels.waiting, lacking)
         is_on_its_way = clock < open_round.round.started and not labels.waiting & ~seats.queued
         doubt_matters = labels.unknown and (open_round.is_near or labels.unknown & ~seats.attempts.taken)
+        if doubt_matters or lacking or seats.blocked:
+            self._sessions.bystanders.recall(clock)
         if (labels.waiting and not is_on_its_way) or doubt_matters or seats.blocked:
             look_at = min(look_at, clock + RELOOK_S * (1 + len(self._rounds.by_key) / RELOOK_ROUNDS))
         elif labels.waiting:

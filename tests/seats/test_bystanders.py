@@ -1,0 +1,108 @@
+"""Gateways with no stake in a shard report rarely, and no label is the worse for it."""
+
+import pytest
+
+from tallyhouse.rounds.leading import bystanders
+from tests.seats.bench import TICK_S, Bench, counts
+
+
+@pytest.fixture(autouse=True)
+def large_cluster(monkeypatch):
+    monkeypatch.setattr(bystanders, "SMALL_CLUSTER", 2)
+
+
+def session(bench, node):
+    return bench.shards[1].leader.sessions[0, node]
+
+
+def standing_by(bench):
+    return "".join(node for node in bench.nodes if session(bench, node).is_bystander)
+
+
+def until(bench, condition, most_s):
+    ends = bench.now + most_s
+    while not condition():
+        assert bench.now < ends
+        bench.run(TICK_S)
+
+
+def after_a_report(bench, node):
+    before = session(bench, node).reports
+    until(bench, lambda: session(bench, node).reports > before, 0.25)
+
+
+def round_on_a(**spec):
+    bench = Bench(**spec)
+    workers = bench.hire("aaa")
+    bench.run(0.3)
+    bench.submit()
+    bench.run(1)
+    assert standing_by(bench) == "bc" and bench.labels() == {"running": 3}
+    return bench, workers
+
+
+def test_only_gateways_with_seats_report_often():
+    bench, _ = round_on_a(deadline=20)
+    bench.run(4)
+    before = {node: session(bench, node).reports for node in "ab"}
+    bench.run(2)
+    assert session(bench, "a").reports - before["a"] > 40
+    assert 9 <= session(bench, "b").reports - before["b"] <= 11
+    assert bench.labels() == {"running": 3}
+
+
+def test_a_small_cluster_has_none(monkeypatch):
+    monkeypatch.setattr(bystanders, "SMALL_CLUSTER", 3)
+    assert standing_by(Bench()) == ""
+
+
+def test_a_worker_that_moves_to_a_bystander_is_heard_at_once():
+    bench, workers = round_on_a()
+    after_a_report(bench, "b")
+    workers[0].connect("b")
+    for worker in workers:
+        worker.answer()
+    until(bench, lambda: bench.seals, 0.1)
+    assert counts(bench.seals[0]) == {"fresh": 3} and standing_by(bench) == "c"
+
+
+def test_a_seat_stays_owed_while_its_worker_may_be_at_a_bystander_that_lags():
+    bench, (mover, *others) = round_on_a(floor=0.3)
+    bench.nodes["b"].lag()
+    mover.connect("b")
+    for worker in others:
+        worker.answer()
+    bench.run(1.1)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.nodes["b"].recover()
+    bench.run(0.1)
+    assert bench.labels() == {"fresh": 2, "running": 1}
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.05, 0.1, 0.15])
+def test_a_death_closes_its_round_as_soon_as_with_no_bystanders(monkeypatch, phase_s):
+    def seal():
+        bench, (victim, *others) = round_on_a(floor=0.3)
+        monkeypatch.setattr(bystanders, "SMALL_CLUSTER", small)
+        bench.run(phase_s)
+        victim.freeze()
+        for worker in others:
+            worker.answer()
+        until(bench, lambda: bench.seals, 3)
+        assert counts(bench.seals[0]) == {"fresh": 2, "silent": 1}
+        return bench.seals[0].elapsed
+
+    small = 2
+    with_bystanders = seal()
+    small = 3
+    assert with_bystanders <= seal() + 0.03
+
+
+def test_a_round_waits_for_workers_that_a_bystander_has_yet_to_report():
+    bench = Bench()
+    after_a_report(bench, "b")
+    bench.hire("bbb", work_s=0.1)
+    assert standing_by(bench) == "abc" and not session(bench, "b").has_workers
+    bench.submit()
+    until(bench, lambda: bench.seals, 0.5)
+    assert counts(bench.seals[0]) == {"fresh": 3}
