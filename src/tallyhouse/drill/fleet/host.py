@@ -49,6 +49,7 @@ class Host:
         self._schedule(start.zero)
         while self._stage != "idle":
             loop.turn()
+        self._desert(monotonic())
         self._save()
 
     def _report(self, _: None, now: float) -> None:
@@ -110,6 +111,12 @@ class Host:
             self._loop.at(now + 0.1, self._wind_down)
         else:
             self._stage = "idle"
+
+    def _desert(self, now: float) -> None:
+        """Its workers send nothing more. An overloaded cluster may still be starting queued inputs."""
+        for number, worker in self._workers.items():
+            if not worker.dead:
+                self._site.spell(number, records.GONE, now, inf)
 
     def _save(self) -> None:
         site, folder, index = self._site, self._post.folder, self._post.index
