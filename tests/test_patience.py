@@ -19,3 +19,16 @@ def test_a_cpu_quota_earns_the_most_within_a_second_and_it_is_gone_within_three(
     quota = [0.085, 0.015] * 10 + [0.085]
     assert after(*quota).extra_s == MOST_S
     assert after(*quota, *[0.05] * 60).extra_s == 0
+
+
+def asked_after(stalls):
+    patience, now = Patience(), 0.0
+    for gap_s in (0.0, *stalls):
+        patience.look(now := now + gap_s)
+    return patience.asked_s
+
+
+def test_others_are_asked_to_wait_only_for_repeated_stalls_and_in_proportion_to_them():
+    assert asked_after([2.0]) == asked_after([0.1, 0.1]) == 0
+    assert 0.1 < asked_after([0.1] * 20) < 0.21
+    assert asked_after([0.5] * 20) == 0.8

@@ -11,6 +11,7 @@ STALL_S = 0.08  # between two looks of a loop that means to look more often
 MOST_EACH_S = 0.15  # that one stall earns,
 MOST_S = 0.8  # and all together
 FADE = 0.3  # seconds lost each second
+STALLS_ASKED = 2  # times its longest recent stall, that it asks others to wait
 
 
 class Patience:
@@ -18,17 +19,25 @@ class Patience:
         self.extra_s = 0.0  # as of the last look
         self.slack_s = 0.0  # how much longer the loop means to sleep, while it has nothing to watch
         self.stalled_at = -math.inf  # when the last stall ended
+        self._longest_s = 0.0  # of the stalls that earned `extra_s`
         self._looked = math.inf
 
     @property
     def is_starved(self) -> bool:
         return self.extra_s > 2 * MOST_EACH_S
 
+    @property
+    def asked_s(self) -> float:
+        """How much longer others should wait for this process. They need only outlast its stalls."""
+        return min(self.extra_s, STALLS_ASKED * self._longest_s) if self.is_starved else 0.0
+
     def look(self, now: float) -> None:
         """Call it more often than STALL_S and the slack, for as long as the process runs."""
         gap_s, self._looked = max(0.0, now - self._looked), now
         if gap_s > STALL_S + self.slack_s:
             self.stalled_at = now
+            self._longest_s = max(self._longest_s, gap_s - self.slack_s)
             self.extra_s = min(MOST_S, self.extra_s + min(gap_s - self.slack_s, MOST_EACH_S))
         else:
             self.extra_s = max(0.0, self.extra_s - FADE * gap_s)
+            self._longest_s = min(self._longest_s, self.extra_s)

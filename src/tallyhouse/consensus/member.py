@@ -210,7 +210,7 @@ class Member:
         own_s = self._patience.extra_s
         self._election.extra_s = max(own_s, self._follower.starved_s if self._follower else 0.0)
         if self._leader:
-            self._leader.replication.starved_s = own_s
+            self._leader.replication.starved_s = self._patience.asked_s
 
     def _is_voting(self) -> bool:
         return self._election.membership.holds(self._placement.me, self._identity)
