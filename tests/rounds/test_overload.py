@@ -197,3 +197,16 @@ def test_a_disk_that_is_always_slow_sheds_nothing():
         control.committed(0.45)
         control.follow(0.0, entry * 0.45)
     assert not control.is_on
+
+
+@pytest.mark.parametrize(("unled_s", "is_on"), [(1.0, True), (4.0, False)])
+def test_shedding_outlasts_an_election_but_not_an_outage(unled_s, is_on):
+    kept = Surroundings(lambda name: False, start_rate=1000, pressure=0.7)
+    assert Overload(kept, Random(0), 0.0, unled_s).is_on == is_on
+
+
+def test_stalls_on_either_side_of_an_outage_do_not_add_up():
+    kept = Surroundings(lambda name: False, pressure=0.45)
+    control = Overload(kept, Random(0), 0.0, unled_s=1.0)
+    control.follow(0.7, 0.7)
+    assert not control.is_on

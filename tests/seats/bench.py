@@ -213,6 +213,7 @@ class Bench:
 
     def _new_shard(self):
         surroundings = Surroundings(lambda name: self.nodes[name[1]].gone, nodes=len(self.nodes))
+        self.surroundings = surroundings
         shard = Shard("test", ShardClock(0.0), surroundings, Random(0))
         for name in self.nodes:
             shard.attach((0, name), self.now)

@@ -119,3 +119,40 @@ def test_lasting_lag_skips_starts_and_holds_inputs_through_an_election_and_then_
     assert before == {job: skipped(bench, job) for job in (2, 3)}
     assert [counts(seal) for seal in bench.seals if seal.job_id == 1] == [{"fresh": 3}]
     assert not any(seal.silent for seal in bench.seals)
+
+
+def test_a_gateway_that_serves_its_workers_between_rare_reports_keeps_their_seats_in_the_base():
+    bench, slow = waiting_for_one(deadline=4)
+    bench.nodes["a"].lag()
+    for _ in range(3):
+        bench.run(1.25)
+        bench.shards[1].hear_slow((0, "a"), bench.now)
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+    bench.nodes["a"].recover()
+    slow.answer()
+    bench.run(0.24)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+
+
+def test_a_gateway_that_said_it_was_slow_and_then_froze_is_given_up():
+    bench, _ = waiting_for_one(deadline=10)
+    bench.shards[1].hear_slow((0, "a"), bench.now)
+    bench.nodes["a"].freeze()
+    bench.run(1.5 + 3 + 0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
+
+
+def test_the_silence_of_most_nodes_is_not_taken_for_overload():
+    bench = Bench()
+    bench.hire("abc", work_s=0.4)
+    periodic_jobs(bench, [2, 3])
+    bench.run(1)
+    since = bench.now
+    bench.surroundings.silent_s = lambda node: bench.now - since if bench.nodes[node].frozen else 0.0
+    for name in "bc":
+        bench.nodes[name].freeze()
+    bench.run(1.2)
+    for name in "bc":
+        bench.nodes[name].recover()
+    bench.run(2)
+    assert not skipped(bench, 2) + skipped(bench, 3)

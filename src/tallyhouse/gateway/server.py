@@ -1,6 +1,7 @@
 """A gateway's process: its worker sockets and its links to replicas, around the pure core."""
 
 import asyncio
+import math
 import random
 from time import monotonic
 from typing import Any
@@ -16,9 +17,10 @@ from tallyhouse.gateway.rebalancer import EMPTY_S
 from tallyhouse.gateway.results import ResultQueue
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
+from tallyhouse.patience import STALL_S
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Update, WorkerCounts
+from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Slow, Update, WorkerCounts
 from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
@@ -39,6 +41,7 @@ class Server:
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks in a row
+        self._ran_at = math.inf  # as of the last write to workers
         self._wake = asyncio.Event()
         self._view(self.mesh.view)
 
@@ -107,9 +110,19 @@ class Server:
         for shard, report in core.step(now):
             self._links[shard].send(report)
         core.send(monotonic(), sockets.backlogged)
+        self._admit_stall()
         self._write()
+        self._admit_stall()
         self.mesh.patience.slack_s = core.slack_s
         return now, len(reads)
+
+    def _admit_stall(self) -> None:
+        """Workers stay while they are written to, so leaders must not have heard from us much earlier."""
+        ran_at, self._ran_at = self._ran_at, monotonic()
+        if self._ran_at - ran_at > STALL_S + self.mesh.patience.slack_s:
+            for (group, _), link in self.mesh.links.items():
+                if group != CATALOG:
+                    link.send(Slow())
 
     def _write(self) -> None:
         sockets = self.sockets

@@ -24,6 +24,7 @@ from tallyhouse.wire.mesh import (
     Probe,
     Reach,
     Report,
+    Slow,
     Update,
     ViaFollower,
 )
@@ -57,7 +58,7 @@ class _Route:
 class Routes:
     """The shard is told of each gateway that some replica is linked to, and again when its route changes."""
 
-    notices = Report | Probe | Deaf | Reach | ViaFollower
+    notices = Report | Probe | Deaf | Slow | Reach | ViaFollower
 
     def __init__(self, replica: Replica, shard: Shard) -> None:
         self._replica, self._shard = replica, shard
@@ -81,7 +82,7 @@ class Routes:
         elif self._reach.pop(link, None) is not None:
             self._mend()
 
-    def notice(self, link: Link, message: Report | Probe | Deaf | Reach | ViaFollower) -> None:
+    def notice(self, link: Link, message: Report | Probe | Deaf | Slow | Reach | ViaFollower) -> None:
         leader = self._shard.leader
         if isinstance(message, Report | Probe):
             term = message.term if isinstance(message, Probe) else message.session[0]
@@ -89,6 +90,8 @@ class Routes:
                 self._hear(_name(link), link, message)
             else:
                 self._forwarder.to_leader(_name(link), term, message)
+        elif isinstance(message, Slow):
+            self._shard.hear_slow(_name(link), monotonic())
         elif isinstance(message, Reach):
             self._reach[link] = message.gateways
             self._mend()

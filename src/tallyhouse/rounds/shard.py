@@ -44,6 +44,10 @@ class Shard:
         if self.leader:
             self.leader.sessions.detach(name, self.clock.read(now))
 
+    def hear_slow(self, name: Name, now: float) -> None:
+        if self.leader and name in self._gateways:
+            self.leader.sessions.hear_slow(name, self.clock.read(now))
+
     def report(self, name: Name, report: Report, now: float) -> bool:
         """Returns whether a step is needed sooner than was last asked for."""
         if self.leader is None:

@@ -299,6 +299,10 @@ class Deaf(Notice):
     """From a gateway to a leader that it has stopped hearing."""
 
 
+class Slow(Notice):
+    """From a gateway to each shard's replicas: it has stalled, and is still serving its workers."""
+
+
 class Reach(Notice):
     """From a shard's replica to the others: the gateways linked to it, whenever that changes."""
 

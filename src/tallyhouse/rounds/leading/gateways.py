@@ -29,6 +29,7 @@ class Session:
     id: tuple[int, int]
     heard: float
     known_at: float  # it has told the leader all that it knew then
+    slow_at: float = -math.inf  # when it last said that it is slow, and still serving its workers
     caught_up_at: float = 0.0  # no work was then waiting in it
     distance_s: float = FARTHEST_S  # the least age of any report, which shedding work would not lessen
     worst_gap_s: float = 0.0  # of its recent silences, while it had reason to speak

@@ -77,7 +77,7 @@ class Leader:
             cluster, machine, self.rounds, self.sessions, self.fleet, offers, surroundings
         )
         self._schedule = Schedule(machine.jobs)
-        self.overload = Overload(surroundings, rng, clock)
+        self.overload = Overload(surroundings, rng, clock, unled_s=clock - machine.clock)
         self._admission = Admission(machine.jobs, self.fleet, self.overload, self._must_wait)
         self._pacer = Pacer(machine, surroundings, clock)
         self._grants = Grants()

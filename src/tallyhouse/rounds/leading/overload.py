@@ -43,6 +43,7 @@ THROUGHPUT_S = 0.6  # over which results are counted
 RATE_S = 1.0  # and starts
 LONGEST_STEP_S = 0.3  # that one reading may stand for, so that a single stall proves little
 SUSTAIN_S = 0.5  # of pressure, that turns the control on
+RELIEF = 0.5  # of pressure, for each second without lag
 LONGEST_DEFERRAL_S = 0.7  # of a periodic start meanwhile
 
 # A round's results come a while after it starts, so a rate that moved faster would swing.
@@ -59,8 +60,15 @@ BURST_S = 0.1  # of their allowance, that submitted inputs may save up
 
 
 class Overload:
-    def __init__(self, surroundings: Surroundings, rng: random.Random, clock: float) -> None:
+    def __init__(
+        self, surroundings: Surroundings, rng: random.Random, clock: float, unled_s: float = 0.0
+    ) -> None:
+        """`unled_s` is the time since the last leader's last entry, in which its measurements have aged."""
         self._kept, self._looked = surroundings, clock
+        if unled_s > LONGEST_CLIMB_S:
+            surroundings.start_rate = math.inf
+        if not self.is_on:
+            surroundings.pressure = max(0.0, surroundings.pressure - RELIEF * unled_s)
         self.lag_s = TARGET_S if self.is_on else 0.0
         self._quickest_commit_s, self._commit_lag_s = math.inf, 0.0
         self._calm_s = self._behind_s = 0.0  # for which lag has been calm, or over ONSET_S
@@ -174,7 +182,7 @@ class Overload:
 
     def _build_pressure(self, lag_s: float, step_s: float) -> None:
         kept = self._kept
-        kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -step_s / 2))
+        kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -RELIEF * step_s))
         self._is_in_doubt = lag_s > ONSET_S and kept.pressure < SUSTAIN_S
         if kept.pressure >= SUSTAIN_S:
             kept.start_rate = max(self._least_rate, self._capacity)

@@ -3,6 +3,7 @@
 Slow is not dead. A gateway that is behind is **lagging**: its seats are unknown, and it holds back the
 horizon. It is **lost** only when its link has closed, its whole node is silent to a majority, or it has been
 silent for so long that its workers have left it. Its seats then stay unknown for a grace (see outlook.py).
+A starved gateway can keep its workers through longer gaps between its reports, so it says that it is slow.
 """
 
 import math
@@ -74,7 +75,8 @@ class Sessions:
             start = Update(session_id, start=list(self._rounds.by_key), needs=self.needs)
             session = Session(name, session_id, heard=clock, known_at=clock, caught_up_at=clock, update=start)
             old = self._named.get(name)
-            if old and clock - old.heard < MOST_PATIENCE_S:
+            if old and _may_have_workers(old, clock):
+                session.slow_at = old.slow_at
                 session.caught_up_at, session.distance_s = old.caught_up_at, old.distance_s
                 session.worst_gap_s, session.worst_lag_s = old.worst_gap_s, old.worst_lag_s
                 session.was_lost = old.lost or (old.was_lost and not old.has_told_all)
@@ -116,6 +118,12 @@ class Sessions:
         self._rounds.hear_retries(report.retrying)
         return True
 
+    def hear_slow(self, name: Name, clock: float) -> None:
+        session = self._named[name]
+        session.slow_at = clock
+        if session.lost:
+            self.attach([name], clock)
+
     def excused(self, need: Need, grace_s: float) -> int:
         """At most so many such workers are on their way back from a gateway's or a relay's trouble."""
         recent = (session for session in self if self.outlook.greeted < session.excused_since + grace_s)
@@ -146,8 +154,9 @@ class Sessions:
         patience = self._patience if is_busy else max(self._patience, IDLE_SILENT_S)
         for session in self:
             session.heard = min(clock, session.heard + stalled)
+            session.slow_at = min(clock, session.slow_at + stalled)
             session.is_prompt = clock - max(session.heard + session.leeway_s, self._busy_since) < PROMPT_S
-            if clock - session.heard >= MOST_PATIENCE_S:
+            if not _may_have_workers(session, clock):
                 self._end(session, clock)
             elif self._is_gone(session, clock, patience):  # and was, by the time that it missed two reports
                 self._end(session, max(session.heard + session.leeway_s, clock - GONE_S) + 2 * LEAD_BEAT_S)
@@ -178,7 +187,8 @@ class Sessions:
         if not lags:
             self.lag_s = 0.0
             return
-        self.lag_s = statistics.median_low(lags.values())
+        present = [lag_s for session, lag_s in lags.items() if not self._is_away(session, lag_s)]
+        self.lag_s = statistics.median_low(present + [0.0] * (len(lags) - len(present)))
         for session, lag_s in lags.items():
             session.forget_lag(elapsed_s)
             session.worst_lag_s = max(session.worst_lag_s, min(lag_s, MOST_PATIENCE_S))
@@ -186,6 +196,10 @@ class Sessions:
         trusted_s = max(TRUSTED_LAG_S, TRUSTED_TIMES * usual_s)
         for session in lags:
             session.trust = min(1.0, max(0.0, 2 - session.worst_lag_s / trusted_s))
+
+    def _is_away(self, session: Session, lag_s: float) -> bool:
+        """Whether its whole node has been silent for about as long as it lags. Shedding would not help."""
+        return lag_s > GONE_S and self._surroundings.silent_s(session.name[1]) > max(GONE_S, lag_s / 2)
 
     def _may_hold_up(self, due: float, clock: float) -> bool:
         return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
@@ -221,3 +235,8 @@ class Sessions:
         session.lost = True
         self._rounds.renew_graces(self.outlook.greeted, lost_at)
         self._rounds.lose(session.number, lost_at)
+
+
+def _may_have_workers(session: Session, clock: float) -> bool:
+    """Whether its gateway has run so lately that they need not have left it."""
+    return clock - max(session.heard, session.slow_at) < MOST_PATIENCE_S
