@@ -48,8 +48,20 @@ left free. Doing that for every job turned a ratio of weights of 0.2 into 0.32, 
 - **That each job may run ahead by a tenth of a second of the fleet, at its own weight.** The lighter job's allowance is then the larger, and over 6 s
   the ratio was 2.68. Two jobs now allow each other the smaller one.
 
-## What remains
+## One slow call
 
-One slow call still idles the fleet if inputs are large. A job may hold 64 MiB of inputs, rounds seal in order, and an answered round keeps its input
-until its seal, because a backup asks open rounds again. Dropping such an input would lose it from backups. It has to be moved to history, and read from
-there by a backup.
+One slow call idled the fleet if inputs were large. A job may hold 64 MiB of inputs, rounds seal in order, and an answered round kept its input
+until its seal, because a backup asks open rounds again. With 100 KB inputs and one call of 40 s, 319 of 320 slots waited for it.
+
+| Option | Why not |
+| --- | --- |
+| Drop an answered round's input | A backup would lose it |
+| Raise the limit | It bounds snapshots, and any limit fills behind a long enough call |
+| Move every input to history when its round opens | It doubles the writes of every job, and a second try would wait for the disk |
+| **Move it once no seat can be dealt again, if the job has used a quarter of its room** | Built. A backup reads such inputs from history. |
+
+The record expires a minute after the latest deadline of the job's open rounds. Deleting it at the seal would have left it for ever on a replica that missed the order.
+A round with a silent seat, or a failed one that may be tried again, keeps its input.
+
+The cluster was only half of it. `map` keeps each input until its seal, in case it must ask again, and it stopped at 64 MiB too. It now counts only inputs that
+have yet to start toward that, and holds 1 GiB at most.

@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 import os
 import shutil
@@ -11,6 +12,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse import values
 from tallyhouse.backup import file, take
 from tallyhouse.backup.restore import survey
 from tallyhouse.config.profile import load_profile
@@ -110,6 +112,38 @@ def test_open_rounds_are_asked_again_and_a_restored_node_can_be_rebuilt(cluster,
             new.restart("x")
             eventually(lambda: {node["state"] for node in status_of(new)["nodes"]} == {"serving"}, 30)
             assert slow.submit(3, key="k3").result(10).round == 3
+
+
+def test_answered_rounds_behind_a_slow_one_make_room_and_are_backed_up_whole(cluster, tmp_path):
+    inputs = {f"k{n}": f"{n} " + "x" * 900_000 for n in range(90)}  # more than a job may hold
+    answered, seals = set(), []
+
+    async def size(task):
+        while task.key == "k0" and not is_released.is_set():
+            await asyncio.sleep(0.01)
+        answered.add(task.key)
+        return len(task.input)
+
+    is_released, worker = threading.Event(), th.Worker(cluster.profile("worker"), slots=8)
+    worker.handler("size")(size)
+    serving = threading.Thread(target=asyncio.run, args=[worker.serve()], daemon=True)
+    serving.start()
+    with th.connect() as client:
+        client.wait_for_workers(1, timeout=20)
+        job = client.job("large", handler="size", aggregate=th.Sum(), fanout=1, deadline=120)
+        driver = threading.Thread(target=lambda: seals.extend(job.map(inputs)))
+        driver.start()
+        try:
+            eventually(lambda: len(answered) == len(inputs) - 1, 60)
+            run("backup", tmp_path / "backup")
+        finally:
+            is_released.set()
+            driver.join()
+            worker.drain()
+            serving.join()
+    assert {seal.key: seal.value for seal in seals} == {key: len(text) for key, text in inputs.items()}
+    [(_, kept)] = survey(tmp_path / "backup").jobs
+    assert {asked.key: values.decode(asked.input) for asked in kept.queue} == inputs
 
 
 def test_the_open_rounds_of_a_closed_job_are_asked_again(cluster, tmp_path):

@@ -12,6 +12,7 @@ from tallyhouse.model.question import hash_of_input
 
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
+MOST_BYTES = 1024 * limits.MIB  # of inputs. Each is kept until its seal, in case it must be asked again.
 READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for
 
 Keyed = Mapping[str, Any] | Iterable[tuple[str, Any]]
@@ -32,6 +33,7 @@ class Window:
         self._size = size or FIRST_SIZE
         self._items: deque[Item] = deque()
         self._input_bytes = 0
+        self._open_rounds = 0
         self._ended = False
 
     @property
@@ -39,8 +41,14 @@ class Window:
         """Whether the caller can neither take a seal nor add an input."""
         if not self._items or _is_due(self._items[0]):
             return False
-        too_large = self._follows_fleet and self._input_bytes >= limits.JOB_INPUT_BYTES
+        too_large = self._follows_fleet and self._is_too_large
         return self._ended or too_large or len(self._items) >= self._size
+
+    @property
+    def _is_too_large(self) -> bool:
+        """Inputs whose rounds have opened may be waiting only for a slow one, so they count for less."""
+        unopened_share = 1 - self._open_rounds / max(1, len(self._items))
+        return self._input_bytes * unopened_share >= limits.JOB_INPUT_BYTES or self._input_bytes >= MOST_BYTES
 
     def add(self, pair: tuple[str, Any]) -> Item:
         if not isinstance(pair, tuple | list) or len(pair) != 2:
@@ -77,7 +85,7 @@ class Window:
         if not self._follows_fleet:
             return False
         wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED)
-        before = self._size
+        before, self._open_rounds = self._size, open_rounds
         wanted = wanted if may_grow else min(wanted, before)
         self._size = max(wanted, READ_AHEAD if replaying else 0, before * 7 // 8)
         return self._size > before

@@ -9,7 +9,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated.entry import FORMAT
-from tallyhouse.rounds.replicated.records import job_of
+from tallyhouse.rounds.replicated.records import input_key, is_input, job_of
 from tallyhouse.rounds.replicated.rewind import rewound, unsealed
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_work import LAST_SEQ
@@ -37,9 +37,20 @@ class Exports:
             raise Unavailable("this replica is behind")
         if isinstance(call, ExportHistory):
             return await self._history(call)
-        return self._jobs(call) if isinstance(call, ExportJobs) else self._inputs(call)
+        return self._jobs(call) if isinstance(call, ExportJobs) else await self._inputs(call)
 
-    def _inputs(self, call: ExportInputs) -> InputPage:
+    async def _inputs(self, call: ExportInputs) -> InputPage:
+        page, rounds = self._inputs_in_memory(call), self._shard.machine.open
+        shelved = [key for key in page.inputs if key in rounds and rounds[key].shelved_bytes]
+        stored = await self._archive.get([input_key(*divmod(key, 1 << 32)) for key in shelved], True)
+        for key, data in zip(shelved, stored, strict=True):
+            if data is None:
+                raise Unavailable("an overdue round has yet to seal")
+            page.inputs[key] = data
+        return page
+
+    def _inputs_in_memory(self, call: ExportInputs) -> InputPage:
+        """Shelved inputs are empty, and the page has room for them."""
         machine, inputs, size = self._shard.machine, {}, 0
         for job_id in sorted(job_id for job_id in machine.jobs if round_key(job_id + 1, 0) > call.after):
             job = machine.jobs[job_id]
@@ -49,7 +60,7 @@ class Exports:
             for key, asked in enumerate(queue, first):
                 if call.after < key <= until:
                     inputs[key] = asked.input
-                    size += len(asked.input)
+                    size += len(asked.input) + (machine.open[key].shelved_bytes if key in machine.open else 0)
                     if size > PAGE_BYTES or len(inputs) == PAGE_INPUTS:
                         return InputPage(shard=call.shard, inputs=inputs, last=key, until=until, done=False)
         return InputPage(shard=call.shard, inputs=inputs, last=call.after, until=call.until, done=True)
@@ -84,7 +95,7 @@ class Exports:
         if last == call.after and not done:
             raise Unavailable(f"this replica of shard {call.shard} lacks part of its history")
         rows = [row for row in reply.rows if row.seq <= last and not self._is_deleted(row)]
-        records = [Record(row.seq, row.key, row.body, row.expires) for row in rows]
+        records = [Record(row.seq, row.key, row.body, row.expires) for row in rows if not is_input(row.key)]
         return HistoryPage(shard=call.shard, records=records, last=last, done=done)
 
     def _is_deleted(self, record: Record) -> bool:

@@ -188,7 +188,7 @@ class Leader:
         self._start_rounds(entry)
         self._take_commands(entry, pending)
         self._next_look = min(clock + LEAD_BEAT_S, self.sessions.takeover_ends or math.inf, self._next_timer)
-        has_news = pending.outcomes or pending.replies or tended.orders
+        has_news = pending.outcomes or pending.replies or tended.orders or entry.shelved
         if not (has_news or entry.seals or entry.opens or entry.skips or self._has_chores(clock)):
             self._pacer.found_nothing(clock)
             return None

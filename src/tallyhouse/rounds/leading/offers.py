@@ -241,6 +241,15 @@ def losses_to_spare(open_round: Seating, labels: Labels) -> int:
     return spare
 
 
+def is_answered(open_round: Seating) -> bool:
+    """Whether none of its seats can ever be dealt again, by this leader or a later one."""
+    spec, table = open_round.round.spec, open_round.seats
+    settled = table.fresh | table.failed_for_good
+    if (table.fresh & table.seats).bit_count() >= spec.quorum_count(spec.fanout):
+        settled |= table.failed & ~table.attempts.retried
+    return not table.seats & ~settled
+
+
 def _slack(spec: JobSpec) -> int:
     return spec.fanout - spec.quorum_count(spec.fanout)
 

@@ -24,6 +24,7 @@ class PartTable:
     def __init__(self, table: SeatTable, seats: Bitmap, seated: dict[int, int]) -> None:
         """`seated` counts the tag's workers that have had any seat, for the sessions that have said."""
         self.seats, self.attempts, self.failed_for_good = seats, table.attempts, table.failed_for_good
+        self.fresh, self.failed = table.fresh & seats, table.failed & seats
         self.blocked = table.blocked & seats
         self.shares = {each: self._narrow(share, seated.get(each)) for each, share in table.shares.items()}
         self._table = table

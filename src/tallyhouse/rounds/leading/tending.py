@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.hurry import hurry
 from tallyhouse.rounds.leading.labels import Evidence, Labels, label
-from tallyhouse.rounds.leading.offers import Offers, Orders, losses_to_spare
+from tallyhouse.rounds.leading.offers import Offers, Orders, is_answered, losses_to_spare
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
 from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.returners import Returners
@@ -115,6 +115,7 @@ class Tending:
                 self._rounds.look_now(key + 1)  # the job's next round may have been waiting only for this one
             if looks >= ENTRY_LOOKS and stopwatch() >= stop_at:
                 break
+        entry.shelved = [key for key in entry.shelved if key not in tended.sealed]
         return tended
 
     def demand(self) -> dict[Need, Demand]:
@@ -174,10 +175,19 @@ class Tending:
                 tended.orders[round_.key] = orders
             elif open_round.seats.blocked and clock >= round_.started:
                 offers.withdraw(open_round, clock)
+        self._shelve(open_round, entry)
         if clock >= open_round.slow_at:
             hurry(open_round, self._sessions)
         self._follow(open_round, labels._replace(waiting=labels.waiting | tries), unmet, clock)
         return False
+
+    def _shelve(self, open_round: OpenRound, entry: Entry) -> None:
+        """Frees the room that its input takes, if no worker can need that again."""
+        round_ = open_round.round
+        if self._machine.jobs.held.is_worth_shelving(job_of(round_.key), round_.asked.input):
+            parts: Sequence[Seating] = open_round.parts or (open_round,)
+            if round_.spec.every is None and all(map(is_answered, parts)) and round_.key not in entry.shelved:
+                entry.shelved.append(round_.key)
 
     def _seal_withdrawn(self, open_round: OpenRound, entry: Entry, tended: Tended) -> bool:
         """A cancelled input's round offers no seat. It opens only so that its number is never another's."""

@@ -53,3 +53,4 @@ class Entry(Struct, array_like=True):
     opens: list[Open] = []
     commands: list[Command] = []
     outage: float = 0.0  # seconds for which the clock stood still, which only periodic schedules count
+    shelved: list[int] = []  # open rounds whose inputs move to history: see inputs.py

@@ -5,6 +5,9 @@ there is a bound for each job, which fits in one page of a backup, and one for t
 
 Jobs with backlogs share the first half of the shard's bound. Past that, a job may hold only a small part of
 what is still free. So backlogs are refused while there is still room for a job that holds little.
+
+Rounds seal in order, so answered rounds can pile up behind a slow one. Only a backup still needs their
+inputs. A job that is short of room **shelves** those: they move to history, and no longer count.
 """
 
 from collections import Counter
@@ -15,6 +18,9 @@ from tallyhouse.rounds.replicated.state import Job
 RECORD_BYTES = 512  # besides the input and its label, of what is kept for each
 LABEL_COPIES = 3
 SMALL_SHARE = 64  # the part of the free bytes that one job may hold on a crowded shard
+SHELVE_BYTES = 2048  # smaller inputs stay, since a job's open rounds run out before its room does
+SHELVE_SHARE = 0.25  # of its room, past which a job shelves
+SHELF_S = 60.0  # for which history keeps an input, past the time by which its round should have sealed
 
 
 def cost_of(data: bytes | None, label: bytes = b"") -> int:
@@ -45,6 +51,9 @@ class HeldInputs:
             f"job {job.name!r} holds {held:,} bytes of inputs, and may hold {limit:,}{crowded}; "
             "wait for some of its rounds to seal"
         )
+
+    def is_worth_shelving(self, job_id: int, data: bytes) -> bool:
+        return len(data) >= SHELVE_BYTES and self._by_job[job_id] > SHELVE_SHARE * self._limit(self.total)
 
     @staticmethod
     def _limit(total: int) -> int:

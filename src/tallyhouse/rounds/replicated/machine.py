@@ -4,6 +4,7 @@ import heapq
 import math
 
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError
@@ -12,6 +13,7 @@ from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.model.seal import VALUES_APART, Detail, SealRecord
 from tallyhouse.rounds.replicated import _sheet, pages, records
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Open, Skip
+from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
@@ -61,6 +63,8 @@ class Machine:
         answers = [self._command(command) for command in entry.commands]
         if entry.outage:
             self._pass_outage(entry.outage)
+        if entry.shelved:
+            self._shelve(entry.shelved)
         while self.retiring and self.retiring[0][0] < self.clock:
             self._retire(heapq.heappop(self.retiring)[1])
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
@@ -127,6 +131,19 @@ class Machine:
             job.last_version = seal.version
         job.partial += seal.status == "partial"
         job.recent = [*job.recent[1 - RECENT_ROUNDS :], (seal.status, seal.elapsed)]
+
+    def _shelve(self, keys: list[int]) -> None:
+        """A round seals by the latest deadline of its job's open rounds."""
+        dues = dict.fromkeys(map(job_of, keys), self.clock)
+        for key, round_ in self.open.items():
+            if job_of(key) in dues:
+                dues[job_of(key)] = max(dues[job_of(key)], round_.due)
+        for key in keys:
+            round_, job_id = self.open[key], job_of(key)
+            data = round_.asked.input
+            self._store(records.input_key(job_id, round_.number), data, dues[job_id] + SHELF_S)
+            self.jobs.held.add(job_id, -len(data))
+            round_.asked, round_.shelved_bytes = replace(round_.asked, input=b""), len(data)
 
     def _pass_outage(self, seconds: float) -> None:
         """Each schedule keeps its phase, and the leader then skips the starts that it finds in the past."""

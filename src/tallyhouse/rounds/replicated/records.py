@@ -64,6 +64,10 @@ def ledger_key(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"l", number)
 
 
+def input_key(job: int, number: int) -> bytes:
+    return _KEY.pack(job, b"i", number)
+
+
 def pages_prefix(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"p", number)
 
@@ -95,6 +99,10 @@ def is_name(key: bytes) -> bool:
 
 def is_seal(key: bytes) -> bool:
     return key[4:5] == b"s" and job_of(key) is not None
+
+
+def is_input(key: bytes) -> bool:
+    return key[4:5] == b"i" and job_of(key) is not None
 
 
 def round_of(record: Record) -> int | None:

@@ -138,6 +138,7 @@ class Round(Struct, array_like=True):
     version: str | None = ANY_VERSION  # of its workers; None is that of a handler that states no version
     stood_still: float = 0.0  # the shard's clock had, for this long in all, when it opened
     pages: int = 0  # of its values that are in history already
+    shelved_bytes: int = 0  # of its input, once that has moved to history
 
     @property
     def number(self) -> int:
