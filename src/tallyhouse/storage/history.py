@@ -49,16 +49,21 @@ class History:
     def add(self, records: list[Record], may_shed: bool = False) -> None:
         """Only a failing disk may shed records for lack of memory: a burst would do so on every replica."""
         with self._lock:
-            queued = []
-            for record in records:
-                self.head = max(self.head, record.seq)
-                if may_shed and self.pending_bytes >= MAX_PENDING_BYTES:
-                    self._shed = spans.union(self._shed, _spans_of([record]))
-                else:
-                    queued.append(record)
-                    self.pending_bytes += _size_bytes(record)
+            self.head = max([self.head, *(record.seq for record in records)])
+            queued = self._shed_past_limit(records) if may_shed else records
+            self.pending_bytes += _size_bytes(queued)
             self._pending += queued
             self._queued = spans.union(self._queued, _spans_of(queued))
+
+    def _shed_past_limit(self, records: list[Record]) -> list[Record]:
+        """Returns the first ones, for which there is memory."""
+        held = self.pending_bytes
+        for at, record in enumerate(records):
+            if held >= MAX_PENDING_BYTES:
+                self._shed = spans.union(self._shed, _spans_of(records[at:]))
+                return records[:at]
+            held += _size_bytes([record])
+        return records
 
     def skip_to(self, seq: int) -> None:
         with self._lock:
@@ -227,7 +232,7 @@ class History:
         file.state.head = self.head
         file.commit()
         with self._lock:
-            self.pending_bytes -= sum(map(_size_bytes, self._pending[: self._applied]))
+            self.pending_bytes -= _size_bytes(self._pending[: self._applied])
             del self._pending[: self._applied]
             self._queued = _spans_of(self._pending)
             self._stored, self._applied = file.state.held, 0
@@ -255,8 +260,13 @@ def _bytes_in(folder: Path) -> int:
 
 
 def _spans_of(records: list[Record]) -> Spans:
-    return spans.union([(record.seq, record.seq + 1) for record in records])
+    seqs = [record.seq for record in records]
+    if seqs and seqs == list(range(seqs[0], seqs[0] + len(seqs))):  # as the state machine makes them
+        return ((seqs[0], seqs[-1] + 1),)
+    return spans.union([(seq, seq + 1) for seq in seqs])
 
 
-def _size_bytes(record: Record) -> int:
-    return len(record.key) + len(record.body) + RECORD_OVERHEAD_BYTES
+def _size_bytes(records: list[Record]) -> int:
+    return sum([len(record.key) + len(record.body) for record in records]) + RECORD_OVERHEAD_BYTES * len(
+        records
+    )

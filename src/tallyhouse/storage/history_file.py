@@ -22,7 +22,7 @@ from tallyhouse.wire.history import DROP, Row, Spans
 
 VERSION = 1
 PAGE_ROWS = 256
-BATCH_ROWS = 32  # in one statement, since each hands the interpreter to another thread and back
+BATCH_ROWS = 240  # in one statement, since each hands the interpreter to another thread and back
 
 _CHECKPOINTS = "wal_autocheckpoint = 4096"
 _FULL_VACUUM = 1  # as SQLite reports the setting below, which gives the file its pointer maps
@@ -164,8 +164,12 @@ class HistoryFile:
 
     def get(self, key: bytes) -> Row | None:
         seq = self.find(key)
-        row = None if seq is None else self.load(seq)
-        if row and row.key != key:
+        return None if seq is None else self.load_for(key, seq)
+
+    def load_for(self, key: bytes, seq: int) -> Row:
+        """The row that the indexes give for this key."""
+        row = self.load(seq)
+        if row.key != key:
             raise Damaged("a key leads to another's row")
         return row
 

@@ -31,11 +31,12 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
     """Rows for as many of the first keys as fit in a reply, with their drop orders, and those keys."""
     rows, keys = [], []
     room_bytes = min(call.max_bytes, MAX_REPLY_BYTES)
+    found = file.find_all(call.keys[:PAGE_ROWS])
     for key in call.keys[:PAGE_ROWS]:
         keys.append(key)
-        if row := file.get(key):
-            rows.append(row)
-            room_bytes -= len(row.body)
+        if key in found:
+            rows.append(file.load_for(key, found[key]))
+            room_bytes -= len(rows[-1].body)
             if room_bytes < 0:
                 break
     return rows + orders(file, keys), keys
@@ -44,7 +45,7 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
 def orders(file: HistoryFile, keys: list[bytes]) -> list[Row]:
     """The drop orders that bear on these keys."""
     wanted = {DROP + key[:length] for key in keys for length in file.state.order_lengths}
-    return list(filter(None, map(file.get, sorted(wanted))))
+    return [file.load_for(key, seq) for key, seq in sorted(file.find_all(list(wanted)).items())]
 
 
 def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]]:
