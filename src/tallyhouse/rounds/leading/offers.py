@@ -63,6 +63,8 @@ class Offers:
 
     def labels(self, open_round: Seating, doubtful: int = 0) -> Labels:
         """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
+        if open_round.seats.fresh == open_round.seats.seats:
+            return Labels(open_round.seats.fresh, 0, 0, 0, 0, 0, 0)
         evidence = open_round.seats.evidence(self.sessions.outlook)
         if evidence.queued or evidence.seats & ~(evidence.taken | evidence.running | evidence.fresh):
             candidates, absentees = self._unseated(open_round)

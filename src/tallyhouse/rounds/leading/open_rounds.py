@@ -138,10 +138,10 @@ class OpenRounds:
                     open_round.panel.seated[session] = report.seated_by_tag
                 if news.is_for_log:
                     self._unlogged[report.key] = None
-                open_round.note_losses(news.lost)
-                frees_admission = news.confirms_deal and open_round.round.spec.every is None
+                if news.lost:
+                    open_round.note_losses(news.lost)
                 needs_workers = news.of_queue or open_round.lacks or open_round.seats.retried
-                if frees_admission or needs_workers or (news.lost and open_round.is_near):
+                if needs_workers or (news.lost and open_round.is_near):
                     self._changed[report.key] = None
 
     def hear_retries(self, reports: list[Retrying]) -> None:

@@ -61,7 +61,6 @@ class News(NamedTuple):
     """What follows from a gateway's report."""
 
     is_for_log: bool
-    confirms_deal: bool  # the gateway has tried seats that it was dealt
     of_queue: bool  # seats wait there for busy workers or did until now, or some will need other workers
     lost: Bitmap  # unanswered seats that it no longer owes
 
@@ -163,7 +162,6 @@ class SeatTable:
 
     def hear(self, session: int, report: RoundSeats, clock: float) -> News:
         share, attempts = self._share(session), self.attempts
-        was_unconfirmed = bool(share.unconfirmed)
         had_queue = share.waiting or share.withdrawing or share.strangers
         ran_before, given_up_before = share.running, attempts.dropped | attempts.handed_back
         share.running, share.waiting = unpack(report.running), unpack(report.waiting)
@@ -189,7 +187,7 @@ class SeatTable:
         if suspected := lost & ran_before & ~(absent | self.failed | given_up):
             self._verdicts.add(suspected, clock - HORIZON_SLACK_S + pause_grace_s(self._deadline))
         frees_seats = lost & ~attempts.reached or given_up != given_up_before
-        return News(is_for_log, was_unconfirmed, bool(had_queue or share.waiting or frees_seats), lost)
+        return News(is_for_log, bool(had_queue or share.waiting or frees_seats), lost)
 
     def renew_graces(self, greeted: float, since: float) -> None:
         """Workers that were back, and had yet to say what they held, may have lost their way again."""

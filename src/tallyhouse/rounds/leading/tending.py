@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from tallyhouse.rounds.leading.offers import Offers, Orders, is_answered, losses
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
 from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.returners import Returners
+from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.sessions import TAKEOVER_STEP_S, Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.leading.verdicts import end_of_error
@@ -51,6 +53,16 @@ class Tended:
     result_bytes: int = 0
 
 
+class _Waiting(NamedTuple):
+    """A round's seats of one need that were waiting for slots at its last look."""
+
+    need: Need
+    table: SeatTable
+    undealt: int
+    untried: Bitmap  # dealt. Gateways place most of these at once, which calls for no look.
+    blocked: int
+
+
 class Tending:
     def __init__(
         self,
@@ -65,7 +77,7 @@ class Tending:
         self._cluster, self._machine, self._surroundings = cluster, machine, surroundings
         self._rounds, self._sessions, self._fleet, self._offers = rounds, sessions, fleet, offers
         self._panel_offers = PanelOffers(offers)
-        self._waiting: dict[int, list[tuple[Need, int, int]]] = {}  # by round: its untried and blocked seats
+        self._waiting: dict[int, list[_Waiting]] = {}  # by round
         self._lacking: dict[Need, dict[int, None]] = {}  # the rounds that could use more workers
         self._able: dict[Need, int] = {}  # how many there were for those
         self._returners = Returners()
@@ -120,8 +132,9 @@ class Tending:
 
     def demand(self) -> dict[Need, Demand]:
         demands: dict[Need, Demand] = {}
-        for need, untried, blocked in itertools.chain.from_iterable(self._waiting.values()):
-            demand = demands.setdefault(need, Demand())
+        for need, table, undealt, dealt, blocked in itertools.chain.from_iterable(self._waiting.values()):
+            demand = demands.get(need) or demands.setdefault(need, Demand())
+            untried = undealt + (dealt & table.queued).bit_count()
             demand.rounds += bool(untried)
             demand.untried += untried
             demand.blocked += blocked
@@ -158,6 +171,8 @@ class Tending:
             self._offers.decide_version(open_round)
         labels = offers.labels(open_round)
         self._fleet.setbacks.note(round_, labels, clock)
+        if labels.fresh == open_round.seats.seats:
+            return self._look_at_full(open_round, labels, entry, tended)
         wanted_again = offers.second_tries(open_round, labels, clock) if is_in_time else 0
         needs_workers = labels.waiting or open_round.seats.lacking_workers(labels) or wanted_again
         if needs_workers and self._introduce(open_round):
@@ -179,6 +194,15 @@ class Tending:
         if clock >= open_round.slow_at:
             hurry(open_round, self._sessions)
         self._follow(open_round, labels._replace(waiting=labels.waiting | tries), unmet, clock)
+        return False
+
+    def _look_at_full(self, open_round: OpenRound, labels: Labels, entry: Entry, tended: Tended) -> bool:
+        """Every seat is fresh, so it waits only for its job's earlier rounds, or for its deadline."""
+        self._forget(open_round)
+        if self._begin_sealing(open_round, labels, 0, entry, tended):
+            return self._go_on_sealing(open_round, entry, tended)
+        self._shelve(open_round, entry)
+        self._rounds.look_again(open_round, sealing.closes_by(open_round, entry.clock))
         return False
 
     def _shelve(self, open_round: OpenRound, entry: Entry) -> None:
@@ -313,8 +337,10 @@ class Tending:
         """Of the round's seats that wait for slots, and that lack workers, those in this part."""
         key, need = open_round.round.key, part.need
         if waiting := waiting & part.seats.seats:
-            blocked = (waiting & part.seats.blocked).bit_count()
-            self._waiting.setdefault(key, []).append((need, waiting.bit_count() - blocked, blocked))
+            table, blocked = open_round.seats, waiting & part.seats.blocked
+            undealt, untried = waiting & ~table.queued, waiting & table.queued & ~blocked
+            noted = _Waiting(need, table, undealt.bit_count(), untried, blocked.bit_count())
+            self._waiting.setdefault(key, []).append(noted)
         if lacking & part.seats.seats:
             need = part.round.spec.need if need.version == UNDECIDED else need
             if need not in open_round.lacks:
