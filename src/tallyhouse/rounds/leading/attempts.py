@@ -17,8 +17,6 @@ An attempt that never reached a worker was lost by the coordinator. Dealing that
 and costs none of the job's `attempts`.
 """
 
-from collections.abc import Iterator
-
 from tallyhouse.rounds.replicated.state import SeatLog
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
@@ -91,11 +89,12 @@ class Attempts:
         self.redealt |= seats & ~self.unsent
         self.unsent &= ~seats
 
-    def later_attempts(self, seats: Bitmap) -> Iterator[tuple[int, bytes]]:
+    def later_attempts(self, seats: Bitmap) -> list[tuple[int, bytes]]:
         """Those of these seats that are past their first attempt, under each attempt's number."""
-        for number in range(1, len(self._numbers.layers) + 1):
-            if numbered := self._numbers.exactly(number, seats):
-                yield number, pack(numbered)
+        if not self._numbers.layers:
+            return []
+        numbered = [(n, self._numbers.exactly(n, seats)) for n in range(1, len(self._numbers.layers) + 1)]
+        return [(number, pack(theirs)) for number, theirs in numbered if theirs]
 
     def hear(self, progress: Progress) -> bool:
         """Returns whether any of it is news."""

@@ -43,6 +43,7 @@ class Fleet:
                 unsure=sum(supply.unsure for supply in every),
                 room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
                 given=sum(supply.given for supply in every),
+                excused=sum(supply.excused for supply in every),
                 claims=tuple(claim for supply in prompt for claim in supply.claims),
             )
         return self._totals[need]

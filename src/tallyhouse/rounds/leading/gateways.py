@@ -54,7 +54,7 @@ class Session:
     recalled_in: int = 0  # the serial of the update that ended that
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
-    promised: dict[Need, int] = field(default_factory=dict)  # seats dealt since that need's supply changed
+    promised: dict[Need, int] = field(default_factory=dict)  # by untimed need, since its supply changed
     unread_inputs: list[tuple[int, int]] = field(default_factory=list)  # an update's serial, and bytes
     fresh_bytes: int = 0  # of bulky results for which it wants a grant,
     late_bytes: int = 0
@@ -128,7 +128,7 @@ class Session:
             self.granted = 0
         self.zones = report.zones or self.zones
         for need, supply in report.supply:
-            self.promised = {other: seats for other, seats in self.promised.items() if other.untimed != need}
+            self.promised.pop(need, None)
             self.supply[need] = supply
         for need in report.dropped:
             del self.supply[need]
@@ -157,9 +157,13 @@ class Session:
     def idle_workers(self, need: Need) -> int:
         """How many seats of one round it could give out at once, as far as the leader can tell."""
         supply = self.offers(need)
-        promised = sum(seats for other, seats in self.promised.items() if other.untimed == need.untimed)
+        promised = self.promised.get(need.untimed, 0)
         idle = max(0, min(supply.free, supply.room[-1] - promised))
         return math.ceil(idle * self.trust) if self.is_prompt else 0
+
+    def promise(self, need: Need, seats: int) -> None:
+        need = need.untimed
+        self.promised[need] = self.promised.get(need, 0) + seats
 
     def can_take_input(self, size: int) -> bool:
         return size < SMALL_INPUT_BYTES or sum(sent for _, sent in self.unread_inputs) < INPUT_WINDOW_BYTES

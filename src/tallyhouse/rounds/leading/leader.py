@@ -72,7 +72,7 @@ class Leader:
         self.sessions = Sessions(term, self.rounds, surroundings, not machine.clock, clock)
         self.fleet = Fleet(machine, self.sessions, rng)
         self._machine, self._surroundings = machine, surroundings
-        offers = Offers(machine, self.sessions, self.fleet, surroundings, rng)
+        offers = self._offers = Offers(machine, self.sessions, self.fleet, surroundings, rng)
         self._tending = Tending(
             cluster, machine, self.rounds, self.sessions, self.fleet, offers, surroundings
         )
@@ -237,10 +237,13 @@ class Leader:
         machine = self._machine
         count = len(machine.open) - len(self.rounds.by_key)
         keys = list(itertools.islice(reversed(machine.open), count))[::-1]
+        self.fleet.recount()
+        self._offers.forget_deals()
         for key in keys:
             open_round = self.rounds.add(machine.open[key])
             open_round.slow_at = slow_at(machine.jobs[job_of(key)], open_round.round)
             _send(self._tending.start(open_round, clock))
+        self._offers.forget_deals()
         return keys
 
     def _follow_jobs(self, entry: Entry, with_rounds: set[int], clock: float) -> None:
@@ -341,7 +344,9 @@ class Leader:
         outlook, supply = self.sessions.outlook, self.fleet.total(spec.need)
         if outlook.outage:
             return supply.able < spec.fanout
-        reconnecting: float = supply.unsure + self.sessions.excused(spec.need, RECONNECT_S)
+        reconnecting: float = supply.unsure + (
+            supply.excused and self.sessions.excused(spec.need, RECONNECT_S)
+        )
         if clock < outlook.lost_at + RECONNECT_S:
             reconnecting = math.inf
         return supply.able < spec.floor_count <= supply.able + reconnecting

@@ -11,6 +11,7 @@ A seat is dealt once, and then costs nothing while it waits. It is dealt again o
 
 import math
 import random
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
@@ -34,6 +35,7 @@ FLOOR_MARGIN = 1.03
 PATIENCE_SHARE = 0.2  # of its deadline, for which a submitted input's seats wait behind higher priorities
 WITHDRAW_S = 0.05  # in which no idle worker is the reason for more than one seat to be withdrawn
 PASS_OVER_S = 0.2  # for which a gateway that gave seats back is dealt only as many as it is sure to fill
+DEAL_REPEATS = 17  # so that a few rounds share frames, and a burst is still spread over all gateways
 
 Orders = list[tuple[Session, FillSeats]]
 
@@ -45,6 +47,15 @@ class Workers(NamedTuple):
 
     candidates: int  # that could take one
     absentees: int  # that may be reconnecting
+
+
+@dataclass(slots=True)
+class _Deal:
+    """How a new round's seats were shared out. Its job's next rounds may follow it."""
+
+    purpose: tuple[int, Bitmap]  # the job and the seats
+    counts: list[tuple[Session, int]]
+    repeats: int = DEAL_REPEATS
 
 
 class Offers:
@@ -60,6 +71,11 @@ class Offers:
         self._surroundings, self._rng = surroundings, rng
         self._withdrawn: dict[Need, int] = {}  # seats lately, by need
         self._withdrawn_since = -math.inf
+        self._last_deals: dict[Need, _Deal] = {}  # of the rounds that this entry opened
+
+    def forget_deals(self) -> None:
+        """Call it before and after dealing the rounds that one entry opened."""
+        self._last_deals = {}
 
     def labels(self, open_round: Seating, doubtful: int = 0) -> Labels:
         """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
@@ -127,6 +143,35 @@ class Offers:
     def deal_on_terms(self, open_round: Seating, seats: Bitmap, all_terms: Terms) -> Orders:
         """Deals as many as gateways can take now."""
         need, table, size = open_round.need, open_round.seats, len(open_round.round.asked.input)
+        orders = []
+        for session, count in self._follow_last_deal(open_round, seats) or self._share_out(open_round, seats):
+            part = bitmaps.lowest(seats, count)
+            seats &= ~part
+            share = table.deal(session.number, part)
+            terms = None if share.has_terms else all_terms
+            if terms:
+                share.has_terms = True
+                session.count_input(size)
+            session.promise(need, count)
+            order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
+            order.attempts = table.attempts.later_attempts(part)
+            orders.append((session, order))
+        return orders
+
+    def _follow_last_deal(self, open_round: Seating, seats: Bitmap) -> list[tuple[Session, int]]:
+        """The shares of the job's previous round, if they suit this one and idle workers can take them."""
+        last = self._last_deals.get(open_round.need)
+        if not last or not last.repeats or last.purpose != (job_of(open_round.round.key), seats):
+            return []
+        size = len(open_round.round.asked.input)
+        for session, count in last.counts:
+            if self._idle(open_round, session) < count or not session.can_take_input(size):
+                return []
+        last.repeats -= 1
+        return last.counts
+
+    def _share_out(self, open_round: Seating, seats: Bitmap) -> list[tuple[Session, int]]:
+        need, table, size = open_round.need, open_round.seats, len(open_round.round.asked.input)
         wanted = seats.bit_count()
         sessions = [
             session
@@ -144,20 +189,10 @@ class Offers:
                 self._spare(open_round, each) - count for each, count in zip(sessions, counts, strict=True)
             ]
             counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
-        orders = []
-        for session, count in zip(sessions, counts, strict=True):
-            if part := bitmaps.lowest(seats, count):
-                seats &= ~part
-                share = table.deal(session.number, part)
-                terms = None if share.has_terms else all_terms
-                if terms:
-                    share.has_terms = True
-                    session.count_input(size)
-                session.promised[need] = session.promised.get(need, 0) + count
-                order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
-                order.attempts = list(table.attempts.later_attempts(part))
-                orders.append((session, order))
-        return orders
+        shares = [(session, count) for session, count in zip(sessions, counts, strict=True) if count]
+        if not rest and seats == table.seats:
+            self._last_deals[need] = _Deal((job_of(open_round.round.key), seats), shares)
+        return shares
 
     def withdraw(self, open_round: Seating, clock: float) -> None:
         """Ask for the return of waiting seats that another gateway could fill sooner."""
@@ -183,11 +218,15 @@ class Offers:
 
     def _unseated(self, open_round: Seating) -> Workers:
         spec, need = open_round.round.spec, open_round.need
-        candidates = sum(self._candidates(open_round, session) for session in self.sessions)
+        if any(share.seated for share in open_round.seats.shares.values()):
+            candidates = sum(self._candidates(open_round, session) for session in self.sessions)
+        else:
+            candidates = self._fleet.total(need).able
         if self.sessions.outlook.expects_workers(spec.deadline):
             return Workers(candidates, spec.fanout)
         need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
-        unsure = self._fleet.total(need).unsure + self.sessions.excused(need, grace_s(spec.deadline))
+        supply = self._fleet.total(need)
+        unsure = supply.unsure + (supply.excused and self.sessions.excused(need, grace_s(spec.deadline)))
         seated = open_round.seats.awaited(self.sessions.outlook).bit_count() if unsure else 0
         return Workers(candidates, max(0, unsure - seated))
 
