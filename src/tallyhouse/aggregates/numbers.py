@@ -134,8 +134,11 @@ class Histogram(_Numeric, frozen=True, tag="histogram"):
 
 def _unboxed(values: Values) -> tuple[NDArray[np.float64], list[int]]:
     """The numbers that came without a blob."""
-    if values.kind.tobytes().count(FLOAT) == len(values.kind):
+    kinds = values.kind.tobytes()
+    if kinds.count(FLOAT) == len(kinds):
         return np.ascontiguousarray(values.word).view(np.float64), []
+    if kinds.count(INT) == len(kinds):
+        return np.empty(0), np.ascontiguousarray(values.word).view(np.int64).tolist()
     floats = values.word[values.kind == FLOAT].view(np.float64)
     ints = values.word[values.kind == INT].view(np.int64).tolist()
     return floats, ints

@@ -2,7 +2,7 @@
 
 import math
 from fractions import Fraction
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Literal
 
 from msgspec import Struct
@@ -42,7 +42,7 @@ class Need(Struct, frozen=True, array_like=True):
         return Need(self.handler, self.version, tuple(sorted({*self.tags, tag})), self.deadline)
 
 
-class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Times are in seconds."""
 
     handler: str
@@ -102,7 +102,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         force_setattr(self, "fanout", total)
         force_setattr(self, "panel", dict(sorted(panel.items())))
 
-    @property
+    @cached_property
     def by_tag(self) -> "dict[str, JobSpec]":
         """Each of its panel's tags, as a job with only that tag's seats and workers."""
         return {
@@ -110,7 +110,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             for tag, seats in (self.panel or {}).items()
         }
 
-    @property
+    @cached_property
     def need(self) -> Need:
         """What the workers of any of its rounds have. A round's own need may name a version."""
         tags, panel = tuple(sorted(set(self.needs))), tuple(self.panel or ())
@@ -124,7 +124,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         floors = ", ".join(f"{part.floor_count:,} tagged {tag!r}" for tag, part in self.by_tag.items())
         return f"handler {self.handler!r}{version}{tags}" + (f" ({floors})" if floors else "")
 
-    @property
+    @cached_property
     def floor_count(self) -> int:
         if self.panel:
             return sum(share_of(self.floor, seats) for seats in self.panel.values())
@@ -133,7 +133,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def quorum_count(self, base: int) -> int:
         return max(self.floor_count, share_of(self.quorum, base))
 
-    @property
+    @cached_property
     def waits_for_winner(self) -> bool:
         """Whether a round with its quorum stays open while its owed seats could change a vote's winner."""
         return self.close == "auto" and self.every is None and self.aggregate.votes

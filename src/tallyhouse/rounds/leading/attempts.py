@@ -44,6 +44,8 @@ class Counts:
         return seats & self.layers[count - 1] if count else seats
 
     def exactly(self, count: int, seats: Bitmap) -> Bitmap:
+        if not self.layers:
+            return 0 if count else seats
         return self.at_least(count, seats) & ~self.at_least(count + 1, seats)
 
 
@@ -100,8 +102,9 @@ class Attempts:
         """Returns whether any of it is news."""
         before = self.sent, self.reached, self.dropped, self.handed_back, self.unsent
         current = self._numbers.exactly(progress.attempt, self._seats)
-        self.dropped |= current & unpack(progress.dropped)
-        self.handed_back |= current & unpack(progress.handed_back)
+        if progress.dropped or progress.handed_back:
+            self.dropped |= current & unpack(progress.dropped)
+            self.handed_back |= current & unpack(progress.handed_back)
         self.reach(current & unpack(progress.reached) | self.dropped | self.handed_back)
         self.sent |= current & unpack(progress.sent)
         if self._allowed == 1 and progress.attempt < LAST_ATTEMPT:  # no other gateway has had the seat

@@ -5,6 +5,7 @@ A round that is still open by then hurries them.
 
 import math
 import statistics
+from functools import lru_cache
 
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.sessions import Sessions
@@ -14,10 +15,12 @@ from tallyhouse.wire.mesh import HURRY_S
 
 TRANSIT_S = 0.03  # of a result, from its worker to the log
 
+Recent = tuple[tuple[str, float], ...]  # see Job.recent
+
 
 def slow_at(job: Job, round_: Round) -> float:
     """When a round that is still open should hurry its workers."""
-    at = round_.started + _usual_s(job)
+    at = round_.started + _usual_s(tuple(job.recent))
     return at if at + HURRY_S < round_.due else math.inf
 
 
@@ -38,15 +41,20 @@ def hurry(open_round: OpenRound, sessions: Sessions) -> None:
 
 def hold_s(job: Job) -> float:
     """How long after its start a round is sure not to have its quorum, going by the job's last rounds."""
-    if len(job.recent) < 3:
+    return _hold_s(tuple(job.recent), job.spec.grace, job.spec.deadline)
+
+
+@lru_cache(maxsize=1)  # for all the rounds that an entry opens for a job
+def _hold_s(recent: Recent, grace: float, deadline: float) -> float:
+    if len(recent) < 3:
         return 0.0
-    spec = job.spec
-    times = [took - spec.grace if status == "complete" else spec.deadline / 2 for status, took in job.recent]
-    soonest = min(*times, 0.97 * spec.deadline)
+    times = [took - grace if status == "complete" else deadline / 2 for status, took in recent]
+    soonest = min(*times, 0.97 * deadline)
     return max(0.0, soonest - (statistics.median(times) - soonest) - TRANSIT_S)
 
 
-def _usual_s(job: Job) -> float:
+@lru_cache(maxsize=1)
+def _usual_s(recent: Recent) -> float:
     """A time that about one round in forty outlasts, going by the job's last rounds."""
-    times = [took for _, took in job.recent]
+    times = [took for _, took in recent]
     return 2 * max(times) - statistics.median(times) if len(times) >= 3 else math.inf

@@ -12,6 +12,7 @@ from tallyhouse.wire.mesh import job_of
 class Looks:
     def __init__(self) -> None:
         self._keys: dict[int, dict[int, None]] = {}  # by job. Jobs and their rounds are in order of turn.
+        self._earliest: dict[int, int] = {}  # by job: none of its keys is lower
 
     def __bool__(self) -> bool:
         return bool(self._keys)
@@ -19,21 +20,29 @@ class Looks:
     def add(self, keys: Iterable[int]) -> None:
         """A round that is here already keeps its place."""
         for key in keys:
-            self._keys.setdefault(job_of(key), {})[key] = None
+            job = job_of(key)
+            self._keys.setdefault(job, {})[key] = None
+            if key < self._earliest.get(job, 0):
+                self._earliest[job] = key
 
     def discard(self, key: int) -> None:
         if keys := self._keys.get(job_of(key)):
             keys.pop(key, None)
             if not keys:
                 del self._keys[job_of(key)]
+                self._earliest.pop(job_of(key), None)
 
     def take(self, is_overdue: Callable[[int], bool]) -> int:
         """A job's earliest round goes ahead of its others once it is overdue, since its seal is next."""
         job = next(iter(self._keys))
         keys = self._keys.pop(job)
-        earliest = min(keys)
+        earliest = self._earliest.get(job, 0)
+        if earliest not in keys:  # a job's rounds seal in order, so it is usually the next
+            earliest = self._earliest[job] = earliest + 1 if earliest and earliest + 1 in keys else min(keys)
         key = earliest if is_overdue(earliest) else next(iter(keys))
         del keys[key]
         if keys:
             self._keys[job] = keys
+        else:
+            del self._earliest[job]
         return key

@@ -75,17 +75,17 @@ def quorum_of(open_round: OpenRound, labels: Labels) -> int:
 
 def fresh_to_close(open_round: OpenRound, labels: Labels) -> int:
     """The fewest fresh results with which it could close, if no seat is lost but the unknown ones."""
-    spec, labels = open_round.round.spec, labels._replace(unknown=0, failed=labels.failed | labels.unknown)
-    base = labels.fresh.bit_count() + labels.owed.bit_count()
+    spec = open_round.round.spec
+    base = (labels.fresh | labels.running | labels.waiting).bit_count()
     quorum = spec.floor_count if spec.close == "decided" else spec.quorum_count(base)
-    return min(quorum, spec.fanout - labels.failed.bit_count())
+    return min(quorum, spec.fanout - (labels.failed | labels.unknown).bit_count())
 
 
 def closes_by(open_round: OpenRound, clock: float) -> float:
     """The next moment at which time alone may close it."""
     round_ = open_round.round
     graced = math.inf if open_round.quorum_at is None else open_round.quorum_at + round_.spec.grace
-    return min(at for at in (round_.due, graced, math.inf) if at > clock)
+    return min(round_.due if round_.due > clock else math.inf, graced if graced > clock else math.inf)
 
 
 def draft_seal(
