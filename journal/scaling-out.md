@@ -280,7 +280,7 @@ as newly added. The run with 576 pairs was meant to have 288.
 | In order | Why | What would mend it |
 | --- | --- | --- |
 | Leaders' sessions, which already show at 16 small nodes | Every leader exchanges 25 beats a second with every gateway, and sends as many to every front: 38,000 messages a second in one Python process. | Sessions only within a shard's arc. |
-| The limit of 89 shards, at about 30 times | Each group has its own port. | One port for all groups. |
+| The limit of 89 shards, at about 30 times | Each group has its own port. | One port for all groups, [since built](bystanders.md#one-port). |
 | The live count, at about 30 times | Each catalog replica takes every id five times a second, 160 MB/s, and sorts 4 million of them as often. | Count on each node, and send only the ids that moved. |
 | Links | Every gateway and front dials every replica: 900 links each, 750,000 in all, and `status` polls all 900. | Dial on demand. |
 | Nodes' lists | A change of nodes sends each worker the whole list again: 4 million times about 5 KB. | Tell each worker of a few. |

@@ -10,7 +10,8 @@ from hypothesis import HealthCheck, settings
 import tallyhouse
 from tallyhouse.cli import ONE_BLAS_THREAD
 from tallyhouse.config.profile import VARIABLE
-from tallyhouse.model.view import PORTS, endpoint
+from tallyhouse.model.view import endpoint
+from tallyhouse.node.ports import BLOCK_PORTS
 from tallyhouse.testing import tallyhouse_cluster  # noqa: F401
 
 settings.register_profile(
@@ -48,7 +49,7 @@ def keep_ports():
 
     def keep(profile):
         for address in profile.nodes.values():
-            stack.enter_context(socket.create_server(endpoint(address, PORTS - 1), reuse_port=True))
+            stack.enter_context(socket.create_server(endpoint(address, BLOCK_PORTS - 1), reuse_port=True))
 
     with contextlib.ExitStack() as stack:
         yield keep

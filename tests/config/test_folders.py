@@ -56,8 +56,8 @@ def test_init_never_overwrites(root):
     [
         ({"../d": "d:7000"}, {}, "node name"),
         ({"d": "nowhere"}, {}, "HOST:PORT"),
-        ({"d": "d:65500"}, {}, "HOST:PORT"),
-        ({"d": "127.0.0.1:7050"}, {}, "100 apart"),
+        ({"d": "d:65530"}, {}, "HOST:PORT"),
+        ({"d": "127.0.0.1:7010"}, {}, "11 apart"),
         ({}, {"shards": 0}, "shards"),
         ({}, {"gateways": 0}, "gateways"),
         ({}, {"gateway_only": ["z"]}, "gateway_only"),

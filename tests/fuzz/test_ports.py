@@ -16,6 +16,7 @@ from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PO
 from tallyhouse.wire import api, calls, link
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, frame
+from tallyhouse.wire.preamble import preamble
 from tests.fuzz.mutate import FLOATS, NUMBERS, ODD, SCALE, altered, damaged, seeded
 from tests.fuzz.parsers import AGGREGATES, SAMPLES, hello, row
 from tests.worker.scripted import pack
@@ -23,9 +24,18 @@ from tests.worker.scripted import pack
 BINARY_ODD = [*ODD, b"", b"\xc1", bytes(100), msgspec.msgpack.Ext(1, b"x")]
 
 
+def connect(sock, victim, offset):
+    """An offset from REPLICA_PORT up stands for a group at that port."""
+    sock.connect(victim.cluster.config("a").listen(min(offset, REPLICA_PORT)))
+    if offset >= REPLICA_PORT:
+        sock.sendall(preamble(offset - REPLICA_PORT))
+
+
 class Peer(contextlib.closing):
     def __init__(self, victim, offset, wait_s=10):
-        self.socket = socket.create_connection(victim.cluster.config("a").listen(offset), 10)
+        self.socket = socket.socket()
+        self.socket.settimeout(10)
+        connect(self.socket, victim, offset)
         self.socket.settimeout(wait_s)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._splitter = Splitter(limits.LINK_FRAME_BYTES)
@@ -197,10 +207,9 @@ def test_strangers_past_the_limit_push_out_the_oldest(victim):
     for offset in FRONT_PORT, WORKER_PORT, REPLICA_PORT + 1:
         with contextlib.ExitStack() as stack:
             # All must be in before the oldest's time to greet is up, so nothing else is done meanwhile.
-            address = victim.cluster.config("a").listen(offset)
             crowd = [stack.enter_context(socket.socket()) for _ in range(limits.STRANGERS)]
             oldest = stack.enter_context(Peer(victim, offset))
             for number, stranger in enumerate(crowd, 1):
-                stranger.connect(address)
+                connect(stranger, victim, offset)
                 time.sleep(0.02 * (number % 256 == 0))  # a full accept queue would cost a second
             assert b"too many connections" in oldest.ask(b"", link.CLOSE, wire.REJECT)[2]

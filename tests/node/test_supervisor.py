@@ -20,7 +20,7 @@ from tallyhouse.node.ports import free_block
 from tallyhouse.wire.api import AddNode, RemoveNode
 from tests.sim.system.clients import until_answered
 
-PROCESSES = {"supervisor", "watcher", "front", "gateway-0", "replica-0", "replica-1", "replica-2"}
+PROCESSES = {"supervisor", "watcher", "porter", "front", "gateway-0", "replica-0", "replica-1", "replica-2"}
 
 
 def until(check, seconds=20):
@@ -61,7 +61,7 @@ def test_sigterm_stops_gateways_then_replicas_then_the_front(cluster):
     lines = [json.loads(line) for line in cluster.log("a").read_text().splitlines()]
     exits = [line for line in lines if line["process"] == "supervisor" and "status" in line]
     kinds = [line["message"].split()[0].partition("-")[0] for line in exits]
-    assert kinds == ["gateway", "replica", "replica", "replica", "front", "watcher"]
+    assert kinds == ["gateway", "replica", "replica", "replica", "porter", "front", "watcher"]
     assert {line["status"] for line in exits} == {0} and {line["node"] for line in lines} == {"a"}
 
 
@@ -73,7 +73,7 @@ def test_a_folder_is_served_once(cluster):
 
 def test_a_taken_port_is_a_clear_exit():
     cluster = LocalCluster()
-    host, port = cluster.config("b").listen(11)
+    host, port = cluster.config("b").listen(10)
     refusal = pytest.raises(Unavailable, match=f"node b exited with status 1: .* listen on {host}:{port}")
     with socket.create_server((host, port)), refusal, cluster:
         pass

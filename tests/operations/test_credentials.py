@@ -15,22 +15,30 @@ from tallyhouse.config import certs
 from tallyhouse.config.files import write_file
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
+from tallyhouse.model.view import CATALOG, FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire import link
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import PROTOCOL, Splitter, frame
+from tallyhouse.wire.preamble import preamble
 from tests.operations.helpers import fleet, job_of, run
 from tests.worker.hosts import eventually
 
 PORTS = FRONT_PORT, HTTP_PORT, WORKER_PORT, REPLICA_PORT
 
 
+def connect(config, offset):
+    sock = socket.create_connection(config.listen(offset), timeout=10)
+    if offset == REPLICA_PORT:
+        sock.sendall(preamble(CATALOG))
+    return sock
+
+
 class Peer(contextlib.AbstractContextManager):
     """One connection to a node, driven by hand."""
 
     def __init__(self, cluster, port, kind, greeting):
-        self.socket = socket.create_connection(cluster.config("a").listen(port), timeout=10)
+        self.socket = connect(cluster.config("a"), port)
         self.splitter, self.frames = Splitter(1 << 20), []
         self.socket.sendall(frame(kind, msgspec.msgpack.encode(greeting)))
 
@@ -120,9 +128,9 @@ def shows_its_own_certificate(cluster, name, profile):
     """On every port, to a client that trusts only that profile's CA."""
     config, wanted = cluster.config(name), (cluster.folder(name) / "node.pem").read_text()
     wrap = profile.tls().wrap_socket
-    for host, port in map(config.listen, PORTS):
+    for offset in PORTS:
         try:
-            with wrap(socket.create_connection((host, port)), server_hostname=host) as tls:
+            with wrap(connect(config, offset), server_hostname=config.listen(offset)[0]) as tls:
                 if ssl.DER_cert_to_PEM_cert(tls.getpeercert(True)) != wanted:
                     return False
         except ssl.SSLCertVerificationError:

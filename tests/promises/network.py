@@ -31,7 +31,7 @@ class Network:
             settings = tomllib.loads(path.read_text())
             block = self._cleanup.enter_context(closing(free_block()))
             port = int(settings["nodes"][target].rpartition(":")[2])
-            offsets = [0, 1, 2, *range(REPLICA_PORT, REPLICA_PORT + len(settings["groups"]))]
+            offsets = 0, 1, 2, REPLICA_PORT
             routes += [(source, target, block.port + offset, port + offset) for offset in offsets]
             settings["nodes"][target] = block.address
             path.write_text(tomli_w.dumps(settings))

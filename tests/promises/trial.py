@@ -15,6 +15,7 @@ from unittest import mock
 
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
+from tallyhouse.wire.preamble import channel_name
 from tests.promises.child import end, read_lines, spawn, write_line
 from tests.promises.fleet import SLOTS, Fleet, question
 from tests.promises.network import HOST, REPLICA_PORT, Network
@@ -76,8 +77,9 @@ def panel_jobs(workers):
     }
 
 
-def _listens(port):
-    with suppress(OSError), socket.create_connection((HOST, port)):
+def _listens(family, address):
+    with suppress(OSError), socket.socket(family) as probe:
+        probe.connect(address)
         return True
     return False
 
@@ -174,8 +176,10 @@ class Trial:
     def wait_for_ports(self, node, listening):
         config, limit = self.cluster.config(node), monotonic() + HEAL_S
         port, groups = config.listen(0)[1], len(config.settings.groups)
-        for offset in (0, 2, *range(REPLICA_PORT, REPLICA_PORT + groups)):
-            while _listens(port + offset) != listening and monotonic() < limit:
+        places = [(socket.AF_INET, (HOST, port + offset)) for offset in (0, 2, REPLICA_PORT)]
+        places += [(socket.AF_UNIX, channel_name((HOST, port + REPLICA_PORT), n)) for n in range(groups)]
+        for place in places:
+            while _listens(*place) != listening and monotonic() < limit:
                 time.sleep(0.02)
 
     def wait_until_healed(self, after):

@@ -10,7 +10,7 @@ def test_a_stuck_dial_starts_afresh_when_its_node_dials_in(tmp_path, monkeypatch
     """A dial may wait for TCP's next try, or for a TLS handshake that a reboot has lost."""
     dialled = []
 
-    async def never_answered(where, tls, greeting, handler):
+    async def never_answered(where, tls, greeting, handler, group):
         dialled.append(greeting.to)
         await asyncio.Future()
 

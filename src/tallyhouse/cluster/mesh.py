@@ -233,8 +233,8 @@ class Mesh(Handler):
         while True:
             self._dialled_at[group, node] = monotonic()
             try:
-                where = endpoint(config.address_of(node, self.view), REPLICA_PORT + group)
-                link = await dial(where, config.client_tls(), greeting, self)
+                where = endpoint(config.address_of(node, self.view), REPLICA_PORT)
+                link = await dial(where, config.client_tls(), greeting, self, group)
                 self.obstacles.pop(node, None)
                 with contextlib.closing(link):
                     await asyncio.shield(link.ended)

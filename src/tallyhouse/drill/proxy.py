@@ -42,9 +42,8 @@ class Proxy:
         self._healed = asyncio.Event()
 
     async def run(self) -> None:
-        groups = range(len(self._nodes) + 1)
         for target, address in self._nodes.items():
-            for offset in (FRONT_PORT, *(REPLICA_PORT + group for group in groups)):
+            for offset in FRONT_PORT, REPLICA_PORT:
                 where = endpoint(address, offset)
                 carry = partial(self._carry, target, where)
                 await asyncio.start_server(carry, _alias(self._post.index), where[1], limit=CHUNK_BYTES)

@@ -3,14 +3,14 @@
 from msgspec import Struct
 
 CATALOG = 0  # the catalog's group number; shards count from 1
+GROUPS = 1024  # as many as a ticket can name
 
 # Offsets from a node's port.
 FRONT_PORT = 0
 HTTP_PORT = 1
 WORKER_PORT = 2
-REPLICA_PORT = 10  # plus the group's number
-PORTS = 100
-GROUPS = PORTS - REPLICA_PORT  # as many as have a port
+REPLICA_PORT = 10  # for all of its groups
+PORTS = REPLICA_PORT + 1
 
 
 class NodeInfo(Struct, frozen=True):

@@ -152,7 +152,7 @@ class LocalCluster:
         return name in self._nodes and self._nodes[name].running
 
     def pids(self, name: str) -> dict[str, int]:
-        """By process: supervisor, watcher, front, gateway-N and replica-N. Empty if the node is down."""
+        """By name: supervisor, watcher, porter, front, gateway-N and replica-N. Empty if it is down."""
         if not self.running(name):
             return {}
         pids = {"supervisor": self._nodes[name].process.pid}

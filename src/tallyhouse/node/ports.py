@@ -5,10 +5,10 @@ import socket
 from pathlib import Path
 
 from tallyhouse.errors import Conflict
-from tallyhouse.model.view import PORTS
 
 LOOPBACK = "127.0.0.1"
 LOWEST_PORT = 2000
+BLOCK_PORTS = 100
 EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
@@ -45,13 +45,13 @@ class PortBlock:
 
 def free_block() -> PortBlock:
     """A block below the ephemeral range, where no outgoing connection can take a port of a stopped node."""
-    starts = list(range(LOWEST_PORT, int(EPHEMERAL.read_text().split()[0]) - PORTS + 1, PORTS))
+    starts = list(range(LOWEST_PORT, int(EPHEMERAL.read_text().split()[0]) - BLOCK_PORTS + 1, BLOCK_PORTS))
     random.SystemRandom().shuffle(starts)
     for start in starts:
         try:
-            for port in range(start, start + PORTS):
+            for port in range(start, start + BLOCK_PORTS):
                 check_free(LOOPBACK, port)
             return PortBlock(start)
         except Conflict:
             continue
-    raise Conflict(f"this machine has no block of {PORTS} free ports below its ephemeral range")
+    raise Conflict(f"this machine has no block of {BLOCK_PORTS} free ports below its ephemeral range")

@@ -17,7 +17,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.gateway import server as gateway
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
-from tallyhouse.node import front, watcher
+from tallyhouse.node import front, porter, watcher
 from tallyhouse.node.binding import choose_host
 from tallyhouse.node.children import Children
 from tallyhouse.node.logs import log_as
@@ -27,7 +27,8 @@ from tallyhouse.replica import server as replica
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED}
-STOP_ORDER = "gateway", "replica", "front", "watcher"  # workers move while leaders can still answer them
+# Workers move while leaders can still answer them.
+STOP_ORDER = "gateway", "replica", "porter", "front", "watcher"
 LOCK_S = 2.0  # time for the children of a killed supervisor to follow it
 IDLE_S = 60.0
 
@@ -63,6 +64,7 @@ def _wanted(config: NodeConfig) -> dict[str, Main]:
         return lambda config, stop: main(config, stop, number)
 
     return {
+        "porter": porter.main,
         **{f"replica-{group}": numbered(replica.main, group) for group in _groups(config)},
         **{f"gateway-{index}": numbered(gateway.main, index) for index in range(config.gateways)},
         "front": front.main,
@@ -97,7 +99,7 @@ def _prepare(config: NodeConfig) -> None:
         if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
             raise Invalid(f"this user cannot write to {folder}")
     config.listen_on(choose_host(config))
-    for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, *(REPLICA_PORT + group for group in _groups(config)):
+    for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, REPLICA_PORT:
         check_free(*config.listen(offset))
 
 

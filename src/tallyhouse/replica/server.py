@@ -18,7 +18,7 @@ from tallyhouse.replica.host import Host
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
-from tallyhouse.wire.link import Handler, Link, listen
+from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
 
 HAND_OVER_S = 3.0
@@ -185,7 +185,7 @@ class Server(Handler):
 
 async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:
     server = Server(config, group)
-    listener = await listen(config.listen(REPLICA_PORT + group), config.server_tls(), server)
+    listener = listen_as_group(config.listen(REPLICA_PORT), group, config.server_tls(), server)
     async with running(server.host.run(), server.mesh.run(), server.app.run(), server.beat(), server.probe()):
         await stop.wait()
         await server.hand_over()

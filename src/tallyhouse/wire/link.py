@@ -16,6 +16,7 @@ from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
 from tallyhouse.wire.names import resolve
+from tallyhouse.wire.preamble import GroupListener, connect_to_group
 
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
 GREET_S = 3.0
@@ -255,11 +256,15 @@ class Link(asyncio.Protocol):
 
 
 async def dial(
-    where: tuple[str, int], tls: ssl.SSLContext | None, greeting: Greeting, handler: Handler
+    where: tuple[str, int],
+    tls: ssl.SSLContext | None,
+    greeting: Greeting,
+    handler: Handler,
+    group: int | None = None,
 ) -> Link:
-    """An open link, or the peer's refusal, or Unavailable."""
+    """An open link, or the peer's refusal, or Unavailable. The replicas' port needs a group."""
     try:
-        link = await _connect(*where, tls, lambda: Link(handler, greeting))
+        link = await _connect(*where, group, tls, lambda: Link(handler, greeting))
     except OSError as error:
         raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {reason_for(error)}") from error
     try:
@@ -272,16 +277,20 @@ async def dial(
     return link
 
 
-async def _connect(host: str, port: int, tls: ssl.SSLContext | None, new_link: Callable[[], Link]) -> Link:
+async def _connect(
+    host: str, port: int, group: int | None, tls: ssl.SSLContext | None, new_link: Callable[[], Link]
+) -> Link:
     """Try each of the host's addresses. A slow name server does not count against the time for that."""
-    connect = asyncio.get_running_loop().create_connection
+    connect, name = asyncio.get_running_loop().create_connection, host if tls else None
     failure = OSError(f"{host} has no address")
     for address in await resolve(host):
         try:
             async with asyncio.timeout(GREET_S):
-                _, link = await connect(
-                    new_link, address, port, ssl=tls, server_hostname=host if tls else None
-                )
+                if group is None:
+                    _, link = await connect(new_link, address, port, ssl=tls, server_hostname=name)
+                else:
+                    sock = await connect_to_group((address, port), group)
+                    _, link = await connect(new_link, sock=sock, ssl=tls, server_hostname=name)
             return link
         except OSError as error:
             if not isinstance(failure, ssl.SSLError):  # which says more than that another address is closed
@@ -301,3 +310,10 @@ async def listen(where: tuple[str, int], tls: ssl.SSLContext | None, handler: Ha
     return await asyncio.get_running_loop().create_server(
         lambda: Link(handler), *where, ssl=tls, ssl_handshake_timeout=GREET_S if tls else None, backlog=1024
     )
+
+
+def listen_as_group(
+    where: tuple[str, int], group: int, tls: ssl.SSLContext | None, handler: Handler
+) -> GroupListener:
+    """For the links to that port that name this group. The node's porter accepts them."""
+    return GroupListener(where, group, lambda: Link(handler), tls, GREET_S)

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 
 from tallyhouse.model.job import Need
-from tallyhouse.model.view import View
+from tallyhouse.model.view import GROUPS, View
 
 # A round's key is its job's id above its number. A blob row's word indexes the message's blobs.
 # `connection` is the gateway's own number for the connection.
@@ -21,7 +21,7 @@ RESULT = np.dtype(
         ("connection", "<u2"),
     ]
 )
-SHARD_BITS = 10  # of a ticket's 16 for its shard and, above that, its attempt
+SHARD_BITS = (GROUPS - 1).bit_length()  # of a ticket's 16 for its shard and, above that, its attempt
 LAST_ATTEMPT = (1 << 16 - SHARD_BITS) - 1
 NO_ANSWER = "no_answer"  # the cause of blame for seats still owed at the deadline
 

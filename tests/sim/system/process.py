@@ -3,7 +3,6 @@
 import asyncio
 from collections import deque
 from random import Random
-from types import SimpleNamespace
 
 TIMER_LAG_S = 0.00005  # a timer never fires early, whatever the rounding between two clocks
 
@@ -116,13 +115,9 @@ class Process(asyncio.AbstractEventLoop):
         future.set_result(action(*arguments))
         return future
 
-    async def create_server(self, factory, host, port, **_):
-        self.network.listen(self, port, factory, self.feed)
-        return SimpleNamespace(close=lambda: self.network.stop_listening(self))
-
-    async def create_connection(self, factory, host, port, **_):
+    async def create_connection(self, factory, *where, sock=None, **_):
         future = self.create_future()
-        self.network.connect(self, host, port, future.done, future.set_result)
+        self.network.connect(self, *(sock or where), future.done, future.set_result)
         try:
             end = await future
         except asyncio.CancelledError:

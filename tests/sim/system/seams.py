@@ -254,6 +254,17 @@ async def _as_named(host):
     return [host]
 
 
+async def _connect_to_group(where, group):
+    """There is no porter, and each group has a port of its own."""
+    return where[0], where[1] + group
+
+
+def _group_listener(where, group, factory, tls, handshake_s):
+    process = here()
+    process.network.listen(process, where[1] + group, factory, process.feed)
+    return SimpleNamespace(close=lambda: process.network.stop_listening(process))
+
+
 @contextmanager
 def simulated(ticking=False, large=False):
     """While this lasts, the product's shells run only inside a Process.
@@ -286,6 +297,8 @@ def simulated(ticking=False, large=False):
         (limits, "RELAY_KEPT_BYTES", limits.RELAY_KEPT_BYTES),  # which a fault lowers
         (link, "_strangers", {}),  # or the last run's would be left in it
         (link, "resolve", _as_named),
+        (link, "connect_to_group", _connect_to_group),
+        (link, "GroupListener", _group_listener),
         (link.Link, "__hash__", serial),
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
