@@ -37,6 +37,9 @@ Labels stay exact for two reasons. A bystander holds back the horizon as any gat
 worker is `unknown` and never `unoffered`. Clusters of up to 12 gateways have no bystanders, so failover on three nodes is unchanged.
 Simulator seeds 0 to 499 passed with bystanders forced on, and every third seed now has them.
 
+One drill ran on real processes: 18 gateways on three nodes with TLS, 2,400 relayed workers, a fifth of them dying, and a node killed. It kept every promise.
+It skipped 5 of 192 starts, on a machine with five times as many runnable processes as cores, and was not repeated without bystanders. Nothing has run on separate machines.
+
 A gateway also leaves its bystanding sessions out of its steps, between their reports.
 
 ## What still grows with the cluster
@@ -56,7 +59,7 @@ bridge a cut, and let a new leader start its sessions with no handshake.
 ## One port
 
 Each group had a port of its own, which allowed 89 shards. Now a porter accepts on one port, reads eight bytes that name the group, and passes the socket on.
-The limit is the ticket's 10 bits, or 1,023 shards. No other way was built.
+The limit is the ticket's 10 bits, or 1,023 shards. One node with 100 shards sealed a round on the last. No other way was built.
 
 | Other way | Why not |
 | --- | --- |
