@@ -11,7 +11,8 @@ from tallyhouse.model.view import NodeInfo, View
 
 
 def founded(names, shards=None):
-    return View(0, {name: NodeInfo(f"{name}:1") for name in names}, found_groups(list(names), shards))
+    nodes = {name: NodeInfo(f"{name}:1") for name in names}
+    return View(0, nodes, found_groups(list(names), shards), shards=shards)
 
 
 def add(view, names, replicas=True):
@@ -20,10 +21,10 @@ def add(view, names, replicas=True):
     return view
 
 
-def settle(view, dead=()):
+def settle(view, dead=(), loads=None):
     for _ in range(100):
         sound = {group for group, nodes in enumerate(view.groups) if set(nodes).isdisjoint(dead)}
-        after = layout.step(view, view.nodes.keys() - set(dead), set(), sound)
+        after = layout.step(view, view.nodes.keys() - set(dead), set(), sound, loads or {})
         if after == view:
             return view
         assert after.version == view.version + 1
@@ -37,10 +38,8 @@ def settle(view, dead=()):
 
 def assert_even(view):
     held = Counter(node for nodes in view.groups[1:] for node in nodes)
-    led = Counter(nodes[group % len(nodes)] for group, nodes in enumerate(view.groups) if group)
-    for counts in held, led:
-        shares = [counts[name] for name in view.nodes]
-        assert max(shares) - min(shares) <= 1, view
+    shares = [held[name] for name in view.nodes]
+    assert max(shares) - min(shares) <= 1, view
     assert not view.retiring and not view.founding and layout.resting(view)
 
 
@@ -51,6 +50,22 @@ def test_a_new_cluster_is_at_rest(names):
 
 def test_fewer_shards_than_nodes_stay_so():
     assert layout.resting(founded("abc", shards=1))
+
+
+@pytest.mark.parametrize("shards", [1, 3, 6])
+def test_a_number_of_shards_that_was_asked_for_stays(shards):
+    view = settle(add(founded("abc", shards), "defg"))
+    assert len(view.groups) == 1 + shards
+    assert_even(view)
+
+
+@pytest.mark.parametrize("batches", [["def"], "def"])
+def test_new_nodes_take_replicas_of_the_shards_that_have_jobs(batches):
+    view, loads = founded("abc"), dict.fromkeys([1, 2, 3], 1e5)
+    for names in batches:
+        view = settle(add(view, names), loads=loads)
+    held = Counter(node for shard in loads for node in view.groups[shard])
+    assert held.keys() == set("abcdef") and max(held.values()) == 2
 
 
 def test_three_to_six_and_back():
@@ -78,11 +93,11 @@ def test_a_dead_node_is_replaced():
 def test_a_leaving_node_stays_until_its_groups_are_sound_and_its_workers_have_gone():
     view = layout.remove(settle(add(founded("abc"), "d")), "d")
     every, up = set(range(len(view.groups))), set("abcd")
-    assert layout.step(view, up, set(), set()) == view
-    moving = layout.step(view, up, set(), every)
-    assert layout.step(moving, up, set(), set()) == moving
-    assert "d" in layout.step(moving, up, {"d"}, every).nodes
-    assert "d" not in layout.step(moving, up, set(), every).nodes
+    assert layout.step(view, up, set(), set(), {}) == view
+    moving = layout.step(view, up, set(), every, {})
+    assert layout.step(moving, up, set(), set(), {}) == moving
+    assert "d" in layout.step(moving, up, {"d"}, every, {}).nodes
+    assert "d" not in layout.step(moving, up, set(), every, {}).nodes
 
 
 def test_bad_changes_are_refused():

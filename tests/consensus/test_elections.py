@@ -4,7 +4,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from tallyhouse.consensus.backoff import Backoff
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.leader import Leader
 from tallyhouse.consensus.log import Log
@@ -112,34 +111,38 @@ def test_a_starved_leader_that_hears_nobody_steps_down_too():
     assert group.a.status().role != "leader"
 
 
-def test_leadership_returns_once_the_preferred_node_is_steady():
+def test_a_node_that_returns_leads_again_only_when_it_is_named():
     group = Group().start().settle()
     group.run(0.3)
     group.a.kill()
     group.run(1)
     group.a.start()
-    assert 5 < group.until(lambda: group.leader is group.a, 10) < 5.5
+    group.run(30)
+    assert group.leader is not group.a
+    group.leader.member.pass_lead("a", group.leader.now)
+    assert group.until(lambda: group.leader is group.a) < 0.07
 
 
-def test_a_preferred_node_that_keeps_losing_the_lead_waits_ever_longer_until_it_holds_on():
-    group = Group(tuning=replace(SMALL, longest_steady_s=20, tenure_s=10)).start().settle()
-    group.period_s, waits_s = 0, []
-    for led_s in [1, 1, 1, 1, 11]:
-        group.run(led_s)
-        group.a.pause(0.6)
-        group.run(0.6)
-        waits_s.append(round(group.until(lambda: group.leader is group.a, 30)))
-    assert waits_s == [5, 10, 20, 20, 5]
+def test_an_heir_that_is_away_holds_nothing_up_and_is_forgotten():
+    group = Group().start().settle()
+    group.run(0.3)
+    group.b.kill()
+    group.a.member.pass_lead("b", group.a.now)
+    assert all(group.commits(0.07) for _ in range(20))
+    group.run(3)
+    group.b.start()
+    group.run(5)
+    assert group.leader is group.a
 
 
-def test_a_preferred_node_that_fails_to_take_over_is_asked_ever_less_often():
+def test_an_heir_that_fails_to_take_over_is_asked_once():
     group = Group().start().settle()
     group.period_s, asked = 0, []
     group.run(0.3)
-    group.a.pause(0.6)
     group.network.drops = lambda _, __, message: isinstance(message, TakeOver) and not asked.append(message)
-    group.run(40)
-    assert len(asked) == 3
+    group.a.member.pass_lead("b", group.a.now)
+    group.run(10)
+    assert len(asked) == 1 and group.leader is group.a
 
 
 def test_hand_over_is_quick_and_final():
@@ -213,9 +216,7 @@ def test_copies_of_an_earlier_terms_entry_do_not_commit_it():
     log = Log(Position(1, 1, seats))
     log.append(Entry(1))
     machine = Machine(Mock(**{"propose.return_value": None}), log, SMALL, Random(0))
-    leader = Leader(
-        3, seats, Placement("a", 0, list("abc"), Backoff(SMALL)), log, machine, Output(), SMALL, now=0
-    )
+    leader = Leader(3, seats, Placement("a", 0, list("abc")), log, machine, Output(), SMALL, now=0)
     log.synced, machine.applied = 3, 1
     for match, commit in [(2, 1), (3, 3)]:
         leader.replication.appended(leader.replication.peers["b"], Appended(3, 2, match, 0, fit=True), now=0)

@@ -97,6 +97,11 @@ class Chaos:
         if replica.member:
             replica.pause(self.random.choice([0.05, 0.2, 1.5]))
 
+    def fault_pass_lead(self, heir):
+        for replica in self.group.replicas.values():
+            if replica.member:
+                replica.member.pass_lead(heir.name, replica.now)
+
     def fault_isolate(self, replica):
         self.group.network.partition([replica.name], self.group.replicas)
 

@@ -46,6 +46,12 @@ class Weigh(Call, kw_only=True):
     load: int
 
 
+class Measured(Call, kw_only=True):
+    """None. What shards really carry, which counts in placement where it exceeds their jobs' weights."""
+
+    loads: dict[int, int]  # by shard, in seats an hour
+
+
 class Relist(Call, kw_only=True):
     """None. Jobs found in a shard after a forced recovery, which may have lost their names and ids."""
 
@@ -77,6 +83,7 @@ Command = (
     OpenJob
     | Mark
     | Weigh
+    | Measured
     | Relist
     | Adopt
     | Reshape

@@ -1,7 +1,7 @@
 """Which nodes hold which replicas, and the steps from one layout to the next."""
 
 from collections import Counter
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
 from msgspec.structs import replace
 
@@ -33,20 +33,20 @@ def remove(view: View, name: str) -> View:
 def resting(view: View) -> bool:
     """Whether `step` would change nothing even if all were well, so that nobody need look."""
     everyone, every = view.nodes.keys(), set(range(len(view.groups)))
-    return step(view, everyone, set(), every) == view
+    return step(view, everyone, set(), every, {}) == view
 
 
-def step(view: View, up: Set[str], crowded: Set[str], sound: Set[int]) -> View:
+def step(view: View, up: Set[str], crowded: Set[str], sound: Set[int], loads: Mapping[int, float]) -> View:
     """The next view, or the same one. A group changes one replica at a time.
 
     `crowded` nodes still have workers. A `sound` group has exactly its listed nodes as members, all voting
-    and with whole history.
+    and with whole history. `loads` are the shards', as measured.
     """
-    plan = _Plan(view, up, sound)
-    plan.add_shards()
+    plan = _Plan(view, up, sound, loads)
+    shards = plan.wanted_shards() if view.shards is None else view.shards
     plan.vacate()
-    plan.spread_replicas()
-    plan.spread_leaders()
+    plan.spread_replicas()  # before new shards fill a new node, so that it relieves the jobs that exist
+    plan.add_shards(shards)
     held = {node for nodes in (*plan.groups, *plan.retiring.values()) for node in nodes}
     nodes = {name: info for name, info in view.nodes.items() if not info.leaving or name in held | crowded}
     after = replace(view, nodes=nodes, groups=plan.groups, retiring=plan.retiring, founding=plan.founding)
@@ -58,22 +58,24 @@ def _staying(nodes: dict[str, NodeInfo]) -> list[str]:
 
 
 class _Plan:
-    def __init__(self, view: View, up: Set[str], sound: Set[int]) -> None:
+    def __init__(self, view: View, up: Set[str], sound: Set[int], loads: Mapping[int, float]) -> None:
         self.groups = [list(nodes) for nodes in view.groups]
         self.retiring = {group: nodes for group, nodes in view.retiring.items() if group not in sound}
         self.founding = [group for group in view.founding if group not in sound]
-        self._nodes, self._up = view.nodes, up
+        self._nodes, self._up, self._loads = view.nodes, up, loads
         self._movable = set(sound)
         self._takers = [node for node in _staying(view.nodes) if node in up]
         self._held = Counter(node for nodes in self.groups[1:] for node in nodes)
 
-    def add_shards(self) -> None:
-        """Only for a node that holds nothing yet, so a cluster founded with few shards stays that way."""
+    def wanted_shards(self) -> int:
+        """One for each node, but only once some node holds nothing."""
+        if all(self._held[node] for node in self._takers):
+            return len(self.groups) - 1
+        return sum(node in self._up or self._held[node] > 0 for node in _staying(self._nodes))
+
+    def add_shards(self, wanted: int) -> None:
         size = len(self.groups[CATALOG])
-        if len(self._takers) < size or all(self._held[node] for node in self._takers):
-            return
-        working = [node for node in _staying(self._nodes) if node in self._up or self._held[node]]
-        while len(self.groups) < min(len(working) + 1, GROUPS):
+        while len(self._takers) >= size and len(self.groups) < min(wanted + 1, GROUPS):
             nodes = sorted(self._takers, key=self._held.__getitem__)[:size]
             self._held.update(nodes)
             self.founding.append(len(self.groups))
@@ -85,40 +87,23 @@ class _Plan:
             for node in [node for node in nodes if self._nodes[node].leaving]:
                 spare = [other for other in self._takers if other not in nodes]
                 if spare and (group in self._movable or node not in self._up):
-                    self._move(group, node, min(spare, key=self._held.__getitem__))
+                    self._move(group, node, min(spare, key=self._burden))
 
     def spread_replicas(self) -> None:
+        """Only their numbers call for a move, since it copies history. Load picks which one moves."""
         held = self._held
-        for group in sorted(self._movable - {CATALOG}):
+        for group in sorted(self._movable - {CATALOG}, key=lambda group: (-self._loads.get(group, 0), group)):
             nodes = self.groups[group]
-            source = max(nodes, key=held.__getitem__)
+            source = max(nodes, key=self._burden)
             spare = [node for node in self._takers if node not in nodes]
-            target = min(spare, key=held.__getitem__, default=source)
+            target = min(spare, key=self._burden, default=source)
             if held[source] - held[target] > 1:
                 self._move(group, source, target)
 
-    def spread_leaders(self) -> None:
-        """Group g prefers the node at g % size. Pass leaderships along chains until none can even them."""
-        while any(self._pass_lead(node) for node in self._takers):
-            pass
-
-    def _pass_lead(self, start: str) -> bool:
-        leads = {group: nodes[group % len(nodes)] for group, nodes in enumerate(self.groups) if group}
-        led = Counter(leads.values())
-        chains: list[tuple[str, list[tuple[int, str]]]] = [(start, [])]
-        seen = {start}
-        for node, chain in chains:
-            if led[start] - led[node] > 1:
-                for group, heir in chain:
-                    nodes = self.groups[group]
-                    nodes[nodes.index(heir)], nodes[group % len(nodes)] = leads[group], heir
-                return True
-            for group in [group for group in sorted(self._movable) if leads.get(group) == node]:
-                for heir in self.groups[group]:
-                    if heir not in seen and heir in self._takers:
-                        seen.add(heir)
-                        chains.append((heir, [*chain, (group, heir)]))
-        return False
+    def _burden(self, node: str) -> tuple[int, float]:
+        return self._held[node], sum(
+            load for group, load in self._loads.items() if node in self.groups[group]
+        )
 
     def _move(self, group: int, source: str, target: str) -> None:
         nodes = self.groups[group]

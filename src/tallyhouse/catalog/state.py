@@ -9,7 +9,17 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.catalog import layout
-from tallyhouse.catalog.commands import Adopt, ClaimFounding, Command, Listing, Mark, Relist, Reshape, Weigh
+from tallyhouse.catalog.commands import (
+    Adopt,
+    ClaimFounding,
+    Command,
+    Listing,
+    Mark,
+    Measured,
+    Relist,
+    Reshape,
+    Weigh,
+)
 from tallyhouse.errors import Conflict, NotFound, Overloaded
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo, View
@@ -32,6 +42,7 @@ class Stored(Struct):
     jobs: dict[str, Listing] = {}
     tokens: dict[str, TokenInfo] = {}
     founders: dict[int, dict[str, bytes]] = {}  # by shard and node: the nonce that claimed it, if any
+    excess: dict[int, int] = {}  # by shard: its measured load, less its jobs' weights
 
 
 class Catalog:
@@ -54,6 +65,10 @@ class Catalog:
                 if job := self._find(command.name, command.job):
                     self._loads[job.shard] += command.load - job.load
                     stored.jobs[job.name] = replace(job, load=command.load)
+            case Measured():
+                stored.excess = {
+                    shard: max(0, load - self._loads[shard]) for shard, load in command.loads.items()
+                }
             case Relist():
                 for job in command.jobs:
                     stored.last_job = max(stored.last_job, job.id)
@@ -92,7 +107,7 @@ class Catalog:
         ]
         if not shards or stored.last_job == LAST_JOB:
             raise Overloaded(f"every shard has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
-        shard = min(shards, key=lambda shard: (self._loads[shard], self._counts[shard]))
+        shard = min(shards, key=self._burden)
         stored.last_job += 1
         job = stored.jobs[call.name] = Listing(
             name=call.name,
@@ -104,6 +119,9 @@ class Catalog:
         )
         self._tally(job, 1)
         return job
+
+    def _burden(self, shard: int) -> tuple[int, int]:
+        return self._loads[shard] + self.stored.excess.get(shard, 0), self._counts[shard]
 
     def _mark(self, mark: Mark) -> Listing | None:
         job = self._find(mark.name, mark.job)

@@ -190,7 +190,8 @@ def node() -> None:
 def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     """Add a node to the cluster that `init` wrote into DIR, and write its folder there.
 
-    Once the node runs, workers and replicas spread onto it, and a new shard takes new jobs.
+    Once the node runs, workers, replicas and leaders spread onto it. A new shard takes new jobs,
+    unless `init` was given `--shards`.
     """
     from tallyhouse.config.init import init_node  # a driver's install cannot import it
 

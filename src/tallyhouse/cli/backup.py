@@ -56,7 +56,9 @@ def restore(
     nodes = parse_nodes(pairs)
 
     def init(folder: Path, shards: int) -> None:
-        init_cluster(folder, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only)
+        init_cluster(
+            folder, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only, may_grow=True
+        )
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     click.echo(f"Restored {_describe(restoring.restore(path, dir, init, paused))}.")

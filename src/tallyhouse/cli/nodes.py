@@ -15,7 +15,9 @@ from tallyhouse.config.profile import PROFILES, marked_up, up_link
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import HTTP_PORT
 
-shards_option = click.option("--shards", type=int, help="Default: one for each node that holds replicas.")
+shards_option = click.option(
+    "--shards", type=int, help="Default: one for each node that holds replicas, now or later."
+)
 gateways_option = click.option(
     "--gateways", type=int, help="Gateway processes on each node. Default: 1 to 4, by its cores."
 )

@@ -45,8 +45,12 @@ def init_cluster(
     gateways: int | None = None,
     gateway_only: Collection[str] = (),
     replicas: int | None = None,
+    may_grow: bool = False,
 ) -> None:
-    """`nodes` maps names to HOST:PORT. Everything is checked before anything is written."""
+    """`nodes` maps names to HOST:PORT. Everything is checked before anything is written.
+
+    A given number of `shards` stays as it is when nodes are added, unless it `may_grow`.
+    """
     root = Path(dir)
     check_layout(nodes)
     groups = found_groups([name for name in nodes if name not in gateway_only], shards, replicas)
@@ -56,6 +60,7 @@ def init_cluster(
         gateways=_gateways(gateways),
         tls=uses_tls(tls, nodes.values()) or tls,
         gateway_only=list(gateway_only),
+        fixed_shards=shards is not None and not may_grow,
         groups=groups,
         nodes=dict(nodes),
     )

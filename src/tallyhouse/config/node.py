@@ -44,6 +44,7 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
     tls_cert: str = "node.pem"
     tls_key: str = "node.key"
     gateway_only: list[str] = []
+    fixed_shards: bool = False  # their number was asked for, so new nodes do not raise it
     groups: Annotated[list[list[str]], Meta(min_length=2, max_length=MAX_SHARDS + 1)]
     nodes: dict[str, str]
 
@@ -93,7 +94,8 @@ class NodeConfig:
             log.warning("the saved view is damaged, and will be fetched from the catalog: %s", error)
         settings = self.settings
         nodes = {name: NodeInfo(at, name not in settings.gateway_only) for name, at in settings.nodes.items()}
-        return View(0, nodes, settings.groups)
+        shards = len(settings.groups) - 1 if settings.fixed_shards else None
+        return View(0, nodes, settings.groups, shards=shards)
 
     def save_view(self, view: View) -> None:
         write_file(self.data / "view.json", msgspec.json.encode(view))

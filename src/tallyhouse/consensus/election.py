@@ -66,7 +66,6 @@ class Election:
         if leader:
             self.obstacle = ""
             self.consent.end()
-            self._placement.backoff.note_leader(leader == self._placement.preferred, now)
 
     def hear(self, leader: str, slack_s: float, now: float) -> None:
         """A leader, even one deposed meanwhile, has spoken. If it was only slow, the next may be too."""

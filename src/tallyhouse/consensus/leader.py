@@ -47,8 +47,9 @@ class Leader:
         self._successor: str | None = None
         self._successor_told = False
         self._transfer_ends_at = -math.inf
-        # Everyone has only just answered a recovery's election, so there is no return to wait out.
-        self._steady_s = 0.0 if won.unanimous else placement.backoff.wait_s
+        self._heir, self._heir_until = placement.preferred, -math.inf
+        if won.unanimous:  # a new group's first election goes to whichever replica was quickest
+            self.name_heir(placement.preferred, now)
         self._set_peers()
         log.append(Entry(term, membership=won if won != log.membership else None))
         self._first = log.last
@@ -56,6 +57,9 @@ class Leader:
     @property
     def is_handing_over(self) -> bool:
         return self._successor_told
+
+    def name_heir(self, heir: str, now: float) -> None:
+        self._heir, self._heir_until, self._review_at = heir, now + self._tuning.heir_s, now
 
     def excuse_stall(self, now: float) -> None:
         self._stalled_at = self._disk_kept_up_at = now
@@ -134,8 +138,6 @@ class Leader:
         live = {node: peer for node, peer in peers.items() if self.replication.is_live(peer, now)}
         near = max(self._first, log.commit - CAUGHT_UP_ENTRIES)
         ready = [node for node, peer in live.items() if peer.fit and peer.match >= near]
-        for node, peer in peers.items():
-            peer.steady_since = min(peer.steady_since, now) if node in ready else math.inf
         if log.synced >= self._disk_goal:
             self._disk_kept_up_at = now
             self._disk_goal = max((peer.match for peer in live.values()), default=0)
@@ -166,20 +168,16 @@ class Leader:
         elif not (placement.retiring or disk_is_behind):
             ready = [n for n in ready if not peers[n].cramped]
             if not placement.cramped:
-                ready = [n for n in ready if n == placement.preferred]
-                ready = [n for n in ready if now - peers[n].steady_since >= self._steady_s]
+                ready = [n for n in ready if n == self._heir and now < self._heir_until]
         if ready:
             self._successor = max(ready, key=lambda node: (peers[node].heard_at, -placement.rank(node)))
-            self._successor_told = False
+            self._successor_told, self._heir_until = False, -math.inf
             self._transfer_ends_at = now + self._tuning.transfer_s
 
     def _transfer(self, successor: str, now: float) -> None:
         peer = self.replication.peers[successor]
         if now >= self._transfer_ends_at:
-            backoff = self._placement.backoff
-            if successor == self._placement.preferred:
-                backoff.lengthen()
-            self._successor, peer.steady_since, self._steady_s = None, math.inf, backoff.wait_s
+            self._successor = None
         elif not self._successor_told and peer.match == self._machine.applied == self._log.last:
             self._successor_told = True
             self._output.sends.append((successor, TakeOver(self._term)))

@@ -4,7 +4,6 @@ import math
 from collections.abc import Sequence
 from random import Random
 
-from tallyhouse.consensus.backoff import Backoff
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Job, Output, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
@@ -57,7 +56,7 @@ class Member:
     ) -> None:
         self.wake_at = now
         self._tuning = tuning
-        self._placement = Placement(me, group, [], Backoff(tuning))
+        self._placement = Placement(me, group, [])
         self.set_nodes(nodes)
         self._output = Output()
         self._log = Log(stored.snapshot.position if stored.snapshot else Position())
@@ -143,6 +142,11 @@ class Member:
 
     def hand_over(self) -> None:
         self._placement.retiring = True
+
+    def pass_lead(self, heir: str, now: float) -> None:
+        """Hand over to that node, if this one leads and that one is soon ready."""
+        if self._leader:
+            self._leader.name_heir(heir, now)
 
     def force_recover(self, now: float) -> None:
         """Go on from the best log within reach. It does nothing to a group that has a leader."""

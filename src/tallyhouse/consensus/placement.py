@@ -2,20 +2,18 @@
 
 from dataclasses import dataclass
 
-from tallyhouse.consensus.backoff import Backoff
-
 
 @dataclass
 class Placement:
     me: str
     group: int
     nodes: list[str]
-    backoff: Backoff
     retiring: bool = False  # this process is about to stop
     cramped: bool = False  # its disk is nearly full, so it leads only if no other has room
 
     @property
     def preferred(self) -> str:
+        """It leads a new group, so that groups start out on different nodes."""
         return self.nodes[self.group % len(self.nodes)]
 
     def rank(self, node: str, leader: str | None = None) -> int:

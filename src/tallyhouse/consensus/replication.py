@@ -26,7 +26,6 @@ class Peer:
     contact_at: float = -math.inf  # when the last Append that it answered was sent
     beat_at: float = -math.inf
     rewound_at: float = -math.inf
-    steady_since: float = math.inf
     outgoing: Outgoing | None = None
 
 

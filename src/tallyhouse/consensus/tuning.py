@@ -29,9 +29,7 @@ class Tuning:
     scrub_s: float = 1.0  # between pieces
     purge_s: float = 20.0  # the longest wait before a purge starts
     transfer_s: float = 0.2  # for a successor to take over
-    steady_s: float = 5.0  # before leadership returns to the preferred node,
-    longest_steady_s: float = 320.0  # doubling up to this while that node keeps losing it
-    tenure_s: float = 60.0  # within this long
+    heir_s: float = 2.0  # for a named successor to be ready
     patience_s: float = 1.0  # left to a proven majority before recovery is tried in its place
     force_trials: int = 25  # a forced recovery takes a replica to be gone once it has ignored this many
     force_s: float = 10.0  # how long an operator's consent lasts

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tallyhouse.catalog.balancer import Survey, leaders_of
 from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
@@ -11,8 +12,6 @@ from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 
 WAIT_S = 0.25
 
-Survey = dict[tuple[int, str], ReplicaStatus]  # by group and node
-
 
 async def survey(router: Router) -> Survey:
     links = dict(router.mesh.links)
@@ -20,19 +19,12 @@ async def survey(router: Router) -> Survey:
     return {key: status for key, status in zip(links, await asyncio.gather(*polls), strict=True) if status}
 
 
-def leaders(view: View, replicas: Survey) -> list[str | None]:
-    """By group. Of two that claim to lead, the older has not heard of the election yet."""
-    claims = sorted((s.member.term, *key) for key, s in replicas.items() if s.member.role == "leader")
-    found = {group: node for _, group, node in claims}
-    return [found.get(group) for group in range(len(view.groups))]
-
-
 async def read_status(router: Router) -> Status:
     replicas, waiting = await asyncio.gather(survey(router), read_waiting(router))
     live = await count_live(router, CountLive(detail=True, group_by=needed_tags(waiting)))
     pools, live.groups = list_pools(live, waiting), []
     view, config = router.mesh.view, router.mesh.config
-    led = leaders(view, replicas)
+    led = leaders_of(view, replicas)
     nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
     for node in nodes:
         node.address = config.address_of(node.name, view)

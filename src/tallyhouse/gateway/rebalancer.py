@@ -1,10 +1,11 @@
 """Sends workers to other gateways: a few at a time to even out the load, or all when this one is closing.
 
+A node's fair share of the workers is in proportion to its speed.
 The workers of a relay move together, by asking the relay to.
 """
 
 import random
-from collections.abc import Collection
+from collections.abc import Mapping
 from statistics import fmean
 
 import numpy as np
@@ -14,7 +15,7 @@ from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.wire.columns import true_at
 
-UNEVEN = 0.1  # of the mean; a node or gateway that leads the emptiest by more gives some workers up
+UNEVEN = 0.1  # of its fair share; a node or gateway that leads the emptiest by more gives some workers up
 UNEVEN_LEAST = 20
 SIBLINGS_LEAST = 500  # between a node's gateways, where only their CPU is at stake
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
@@ -29,7 +30,8 @@ class Rebalancer:
     ) -> None:
         self._node, self._roster, self._connections, self._rng = node, roster, connections, rng
         self._relays = relays
-        self._lead = 0  # workers, over the emptiest of those that it is compared with
+        self.slowness: Mapping[str, float] = {}  # the view's
+        self._lead = 0.0  # workers, over the emptiest of those that it is compared with
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
         self._moves_per_s = self._moves_due = self._looked = 0.0
         self._greeted = 0  # at the last count
@@ -38,17 +40,19 @@ class Rebalancer:
         """Move this node's excess to emptier nodes, or else this gateway's to the others on its node."""
         if self._connections.shut:
             return
+        live = int(np.count_nonzero(self._roster.live))
+        if (
+            workers and self._node in self.slowness
+        ):  # it may be too starved to be counted, and must still shed
+            workers = {self._node: [live] * max(map(len, workers.values()))} | workers
         if self._node not in workers:
             self._moves_per_s = 0.0
             return
-        totals = {node: sum(counts) for node, counts in workers.items()}
-        mean, live = fmean(totals.values()), int(np.count_nonzero(self._roster.live))
-        self._targets = {node: mean - total for node, total in totals.items() if total < mean}
-        excess = _excess(totals.get(self._node, 0), totals.values(), UNEVEN_LEAST)
-        self._lead = totals.get(self._node, 0) - min(totals.values())
-        if not excess and self._node in workers:  # a gateway that has restarted is dealt only new connections
-            self._targets, excess = {self._node: 1.0}, _excess(live, workers[self._node], SIBLINGS_LEAST)
-            self._lead = live - min(workers[self._node])
+        excess = self._compare_nodes({node: sum(counts) for node, counts in workers.items()})
+        if not excess:  # a gateway that has restarted is dealt only new connections
+            siblings = workers[self._node]
+            self._targets, self._lead = {self._node: 1.0}, live - min(siblings)
+            excess = _excess(live, fmean(siblings), self._lead, SIBLINGS_LEAST)
         joined, self._greeted = self._connections.greeted - self._greeted, self._connections.greeted
         is_rush = joined > max(UNEVEN_LEAST, RUSH_SHARE * live)
         self._moves_per_s = 0.0 if is_rush else min(BALANCE_SHARE, excess / 2) * live
@@ -83,6 +87,15 @@ class Rebalancer:
                 self._moves_due -= 1
         self._moves_due = min(self._moves_due, self._moves_due % 1)
 
+    def _compare_nodes(self, totals: dict[str, int]) -> float:
+        """Picks the targets, and returns the share of this node's workers that should go to them."""
+        speeds = {node: 1 / self.slowness.get(node, 1.0) for node in totals}
+        each = sum(totals.values()) / sum(speeds.values())
+        over = {node: total - each * speeds[node] for node, total in totals.items()}
+        self._targets = {node: -extra for node, extra in over.items() if extra < 0}
+        self._lead = over[self._node] - min(over.values())
+        return _excess(totals[self._node], each * speeds[self._node], self._lead, UNEVEN_LEAST)
+
     def _move_with_relay(self, member: int, now: float) -> int:
         """Returns the moves that this counts as.
 
@@ -103,7 +116,6 @@ class Rebalancer:
         return self._rng.choices(list(self._targets), list(self._targets.values())) if self._targets else []
 
 
-def _excess(own: int, counts: Collection[int], least: int) -> float:
-    """The share of its own workers that is over the mean, if that is worth moving."""
-    mean = fmean(counts)
-    return (own - mean) / own if own > mean and own - min(counts) > max(least, UNEVEN * mean) else 0.0
+def _excess(own: int, fair: float, lead: float, least: int) -> float:
+    """The part of its own workers that is over its fair share, if that is worth moving."""
+    return (own - fair) / own if own > fair and lead > max(least, UNEVEN * fair) else 0.0

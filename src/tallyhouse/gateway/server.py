@@ -147,6 +147,7 @@ class Server:
         self._config.authorize(token, self.mesh.view, "worker")
 
     def _view(self, view: View) -> None:
+        self.core.rebalancer.slowness = view.slowness
         self.core.connections.set_nodes(
             {name: node.address for name, node in view.nodes.items() if not node.leaving}
         )

@@ -26,6 +26,8 @@ class View(Struct, frozen=True):
     revoked: list[str] = []  # token ids
     retiring: dict[int, list[str]] = {}  # by group: nodes whose replica runs until the group has let it go
     founding: list[int] = []  # new shards: their nodes may start them from nothing, and they have no jobs yet
+    shards: int | None = None  # as many as were asked for; None for one for each node that holds replicas
+    slowness: dict[str, float] = {}  # how many times slower than usual a node is, if that is notable
 
     def holders(self, group: int) -> list[str]:
         """The nodes that run a replica of this group."""

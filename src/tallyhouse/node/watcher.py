@@ -13,6 +13,7 @@ from tallyhouse.cluster.tasks import running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import View
+from tallyhouse.node.speed import keep_timing
 from tallyhouse.node.sweep import keep_sweeping
 
 VIEW_SAVED = signal.SIGUSR1
@@ -24,7 +25,7 @@ log = logging.getLogger(__name__)
 
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
     mesh = Mesh(config, "watcher")
-    async with running(mesh.run(), _follow(config, mesh), keep_sweeping(config)):
+    async with running(mesh.run(), _follow(config, mesh), keep_sweeping(config), keep_timing(mesh)):
         await stop.wait()
 
 

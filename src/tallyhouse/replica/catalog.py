@@ -14,7 +14,7 @@ from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, TokenInfo
 from tallyhouse.wire.calls import ReplicaStatus
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import LiveWorkers, NewView, WorkerCounts
+from tallyhouse.wire.mesh import ChoreTime, LiveWorkers, NewView, WorkerCounts
 
 TICK_S = 0.1
 CROWD_S = 1.0
@@ -24,13 +24,14 @@ RUNNING_S = 0.5  # a node that froze has been silent for longer by the time that
 class CatalogApp(App):
     service: CatalogService
     calls = Command | CountLive
-    notices = LiveWorkers
+    notices = LiveWorkers | ChoreTime
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
         self.service = CatalogService()
         self._count = LiveCount(monotonic())
         self._opened: dict[Link, float] = {}
+        self._chores_s: dict[Link, float] = {}
         self._told: View = self.service.catalog.stored.view
         self._adopting: tuple[int, int] | None = None  # the term and version last proposed
 
@@ -56,10 +57,14 @@ class CatalogApp(App):
 
     def closed(self, link: Link) -> None:
         del self._opened[link]
+        self._chores_s.pop(link, None)
         if link.greeting.role == "gateway":
             self._count.disconnected((link.greeting.node, link.greeting.index))
 
-    def notice(self, link: Link, message: LiveWorkers) -> None:
+    def notice(self, link: Link, message: LiveWorkers | ChoreTime) -> None:
+        if isinstance(message, ChoreTime):
+            self._chores_s[link] = message.seconds
+            return
         if len(message.workers) % 8 or len(message.unjudged) % 8:
             raise ProtocolError("a census must hold whole 64-bit ids")
         self._count.hear((link.greeting.node, link.greeting.index), message, monotonic())
@@ -77,6 +82,7 @@ class CatalogApp(App):
         status.gateway_nodes = sorted(
             {link.greeting.node for link in links if link.greeting.role == "gateway"}
         )
+        status.chores_s = {link.greeting.node: seconds for link, seconds in self._chores_s.items()}
 
     def flush(self) -> None:
         self._adopt()

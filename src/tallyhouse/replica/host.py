@@ -114,6 +114,11 @@ class Host:
         self._member.hand_over()
         self.poke()
 
+    def pass_lead(self, heir: str, now: float) -> None:
+        """Hand over to that node, if the leadership is here and that node is soon ready."""
+        self._member.pass_lead(heir, now)
+        self.poke()
+
     def force_recover(self) -> None:
         """Go on from the best log within reach, though confirmed entries may be lost."""
         self._member.force_recover(time.monotonic())

@@ -17,7 +17,7 @@ from tallyhouse.replica.catalog import CatalogApp
 from tallyhouse.replica.host import Host
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
-from tallyhouse.wire.calls import ForceRecover, ReplicaCall, ReplicaState, ReplicaStatus
+from tallyhouse.wire.calls import ForceRecover, PassLead, ReplicaCall, ReplicaStatus
 from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
 
@@ -127,9 +127,12 @@ class Server(Handler):
         self.host.hand_over()
         await linger(lambda: self.host.status().role == "leader", HAND_OVER_S)
 
-    async def _manage(self, call: ReplicaState | ForceRecover) -> ReplicaStatus | None:
+    async def _manage(self, call: ReplicaCall) -> ReplicaStatus | None:
         if isinstance(call, ForceRecover):
             self.host.force_recover()
+            return None
+        if isinstance(call, PassLead):
+            self.host.pass_lead(call.heir, monotonic())
             return None
         member = self.host.status()
         status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm)

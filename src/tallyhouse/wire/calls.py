@@ -216,6 +216,13 @@ class ReplicaStatus(Struct, kw_only=True):
     load: float = 0.0  # seats a second that its jobs ask for
     counters: dict[str, float] = {}  # totals since the process started
     gateway_nodes: list[str] = []  # of the catalog: the nodes from which it hears a gateway
+    chores_s: dict[str, float] = {}  # of the catalog: each node's latest wire.mesh.ChoreTime
+
+
+class PassLead(Call, kw_only=True):
+    """None. A leader hands over to that node, if it is soon ready. Any other replica does nothing."""
+
+    heir: str
 
 
 class ForceRecover(Call, kw_only=True):
@@ -245,4 +252,4 @@ ShardCall = (
     | AbandonGaps
     | ReadClock
 )
-ReplicaCall = ReplicaState | ForceRecover
+ReplicaCall = ReplicaState | PassLead | ForceRecover

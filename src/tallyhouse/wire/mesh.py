@@ -287,6 +287,12 @@ class WorkerCounts(Notice):
     nodes: dict[str, list[int]]  # the live workers of each gateway that is heard
 
 
+class ChoreTime(Notice):
+    """From a node's watcher to each catalog replica: how long a fixed chore takes there, waiting included."""
+
+    seconds: float
+
+
 class Probe(Notice):
     """From a shard's leader to a gateway, by every path at once. The gateway returns it by the same one."""
 

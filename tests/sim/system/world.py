@@ -43,9 +43,9 @@ class World:
             snapshot_entries=random.choice([15, 50, 20_000]),
             chunk_bytes=1 << 18 if self.workload.value_bytes else random.choice([300, 1 << 18]),
             memory_bytes=random.choice([500, 1 << 23]),
-            steady_s=random.choice([0.5, 5.0]),
             rest_after_s=0.05 if seed % 2 else Tuning.rest_after_s,  # few seeds are ever idle for that long
         )
+        self.hand_back_s = random.choice([0.5, 5.0])
         self.network = Network(self.clock, random, self.delay_s)
         names = list(random.choice(["abc"] * 4 + ["abcde"]))
         catalog, shards = names if random.random() < 0.3 else [], random.choice([1] * 7 + [2])
@@ -75,6 +75,7 @@ class World:
 
     def run(self, only, mix):
         jobs = self._found()
+        self.clock.after(self.hand_back_s, self._hand_back)
         faults, random = Faults(self, only, mix), self.random
         gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
         while self.clock.now < ends:
@@ -90,6 +91,15 @@ class World:
         self._await("the last reads", lambda: all(task.done() for job in jobs for task in job.tasks))
         self._await("the last outcomes", lambda: not any(worker.awaited for worker in self.workers))
         self._await("the last entries", lambda: all(map(self._is_applied_by_all, self.nodes[0].hosts)))
+
+    def _hand_back(self):
+        """In place of the steward: each group's leadership goes back to one node, whenever that is whole."""
+        for node in self.nodes:
+            for group, host in node.hosts.items():
+                heir = self.nodes[group % len(self.nodes)]
+                if node.leads(group) and heir is not node and heir.whole:
+                    node.running["replica", group].feed(host.pass_lead, heir.name, host.now)
+        self.clock.after(self.hand_back_s, self._hand_back)
 
     def _is_applied_by_all(self, group):
         if not all(node.whole for node in self.nodes):
