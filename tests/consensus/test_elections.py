@@ -127,6 +127,7 @@ def test_an_heir_that_is_away_holds_nothing_up_and_is_forgotten():
     group = Group().start().settle()
     group.run(0.3)
     group.b.kill()
+    group.run(0.5)
     group.a.member.pass_lead("b", group.a.now)
     assert all(group.commits(0.07) for _ in range(20))
     group.run(3)

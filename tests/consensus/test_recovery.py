@@ -259,6 +259,9 @@ def test_a_nearly_full_leader_hands_over_unless_every_disk_is():
     group.until(lambda: group.leader is group.c, 0.3)
     group.run(6)
     assert group.leader is group.c
+    group.c.member.pass_lead("a", group.c.now)
+    group.run(1)
+    assert group.leader is group.c
     group.a.member.set_cramped(False)
     group.until(lambda: group.leader is group.a, 1)
 
