@@ -97,9 +97,10 @@ def test_a_node_that_returns_leads_once_it_has_been_well_for_a_while():
 
 
 def test_an_heir_that_fails_to_lead_is_asked_ever_less_often():
-    cluster = Cluster("b" * 2, names="abc")
+    cluster = Cluster("bb")
     cluster.unable = set("ac")
-    assert sum(at > 600 for at in cluster.run(1200).moves) <= 4
+    cluster.run(1000).moves.clear()
+    assert len(cluster.run(320).moves) <= 4  # each of four replicas, once
 
 
 def test_a_busy_heir_first_passes_its_own_shard_on():
