@@ -63,10 +63,17 @@ def test_an_even_cluster_moves_nothing(leaders):
 def test_a_slow_node_gives_up_its_leaders_and_takes_them_back_once_it_is_quick():
     cluster = Cluster("abcabc").run(10)
     cluster.speeds["c"] = 1 / 3
-    assert cluster.run(10).led == "aaabbb" and cluster.view.slowness.keys() == {"c"}
+    assert cluster.run(12).led == "aaabbb" and cluster.view.slowness.keys() == {"c"}
     assert len(cluster.run(600).moves) == 2
     cluster.speeds["c"] = 1
     assert cluster.run(60).led == "aabbcc" and not cluster.view.slowness
+
+
+def test_a_short_burst_makes_no_node_slow():
+    cluster = Cluster("abc").run(10)
+    cluster.speeds["c"] = 1 / 3
+    cluster.run(4).speeds["c"] = 1
+    assert not cluster.view.slowness and not cluster.run(60).moves
 
 
 def test_no_node_is_slow_under_a_light_load():

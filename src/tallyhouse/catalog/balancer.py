@@ -17,6 +17,7 @@ LIGHT = 10_000.0  # seats a second. Any machine carries a shard with fewer, so a
 HALF_LIFE_S = 3.0  # of a measured load
 SURE_S = 2.0  # for which load must call for a hand-over before it is made
 STAY_S = 10.0  # between two hand-overs of one shard
+MISSED_S = 1.5  # without a report, for which a replica is still taken to be well
 STEADY_S = 5.0  # for which a replica must have been well before it is given the lead,
 LONGEST_STEADY_S = 320.0  # doubling up to this while it keeps failing to hold it
 TENURE_S = 60.0  # for this long
@@ -35,6 +36,7 @@ class _Shard:
 
 @dataclass
 class _Replica:
+    heard_at: float = -math.inf
     well_since: float = math.inf
     steady_s: float = STEADY_S
 
@@ -57,8 +59,11 @@ class Balancer:
             for node in nodes
         }
         for key, replica in self._replicas.items():
-            is_well = key in replicas and is_ready(replicas[key]) and not replicas[key].alarm
-            replica.well_since = min(replica.well_since, now) if is_well else math.inf
+            if status := replicas.get(key):
+                is_well, replica.heard_at = is_ready(status) and not status.alarm, now
+                replica.well_since = min(replica.well_since, now) if is_well else math.inf
+            elif now - replica.heard_at > MISSED_S:
+                replica.well_since = math.inf
         for group, leader in enumerate(leaders_of(view, replicas)):
             if group != CATALOG:
                 shard = self._shards.setdefault(group, _Shard())

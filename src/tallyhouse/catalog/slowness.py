@@ -1,6 +1,6 @@
 """Judges which nodes are slow, from the times that they take over the same chore.
 
-A node that has shed its work may look quick again. So the verdict worsens at once, but eases by steps, and
+A node that has shed its work may look quick again. So the verdict worsens quickly, but eases by steps, and
 ever more slowly for a node that keeps relapsing.
 """
 
@@ -11,6 +11,7 @@ from dataclasses import dataclass
 NOTABLE = 1.8  # times the usual. Like machines differ by less, even when only some of them are busy.
 STEP = 1.5  # the least change in a verdict
 SLOWEST = 8.0
+SURE_S = 5.0  # for which a node must look slower than its verdict. On busy machines the times are noisy.
 EASE_S = 20.0  # for which a node must look quicker than its verdict, before that eases
 LONGEST_EASE_S = 640.0
 RELAPSE_S = 300.0  # after an easing. A worse verdict within this doubles the wait for the next.
@@ -19,6 +20,7 @@ RELAPSE_S = 300.0  # after an easing. A worse verdict within this doubles the wa
 @dataclass
 class _Record:
     confirmed_at: float  # when its verdict last changed, or was borne out
+    worse_since: float = math.inf
     eased_at: float = -math.inf
     ease_s: float = EASE_S
 
@@ -41,11 +43,13 @@ class Slowness:
         record = self._records.setdefault(node, _Record(now))
         if measured * STEP > verdict:
             record.confirmed_at = now
-        if measured >= max(NOTABLE, verdict * STEP):
+        is_worse = measured >= max(NOTABLE, verdict * STEP)
+        record.worse_since = min(record.worse_since, now) if is_worse else math.inf
+        if now - record.worse_since >= SURE_S:
             if record.eased_at > -math.inf:
                 has_relapsed = now - record.eased_at < RELAPSE_S
                 record.ease_s = min(2 * record.ease_s, LONGEST_EASE_S) if has_relapsed else EASE_S
-            record.eased_at = -math.inf
+            record.worse_since, record.eased_at = math.inf, -math.inf
             return measured
         if now - record.confirmed_at < record.ease_s:
             return verdict
