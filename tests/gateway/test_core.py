@@ -477,3 +477,22 @@ def test_a_zone_with_no_workers_left_makes_room_for_a_new_one():
         bench.run(0.05)
         assert bench.gateway.census(bench.now).zones == {"kept": (1, 0), f"zone-{number}": (1, 0)}
         bench.gateway.connections.close(2)
+
+
+@pytest.mark.parametrize(
+    ("counts", "slowness", "moves"),
+    [
+        ({"a": [60], "b": [60]}, {"a": 3.0}, True),
+        ({"a": [60], "b": [180]}, {"a": 3.0}, False),
+        ({"a": [60], "b": [20]}, {"b": 3.0}, False),
+        ({"b": [60]}, {"a": 3.0}, True),  # too starved to be counted
+    ],
+)
+def test_a_nodes_share_of_the_workers_follows_its_speed(counts, slowness, moves):
+    bench = Bench(60)
+    bench.gateway.rebalancer.slowness = slowness
+    for _ in range(2):
+        bench.gateway.rebalancer.balance(counts)
+        bench.run(1)
+    sent_to = {node for core in bench.workers.values() if core.hangup for node in core.hangup.nodes}
+    assert sent_to == ({"b"} if moves else set())
