@@ -89,6 +89,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
+| [Balancing](balancing.md) | A steward moves leaders and workers by measured load and speed. Jobs stay in their shards. | Yes |
 | [The supervisor](supervisor.md) | It imports once and forks, and no child can outlive it. | Yes |
 | [Secrets on disk](secrets-on-disk.md) | Secrets get a `.gitignore`, and a token never goes to another machine in the clear by default. | Yes |
 | [Host names](host-names.md) | Lookups are shared, and the last answer serves while name servers are slow. | Yes |

@@ -69,10 +69,10 @@ def test_service_goes_on_when_the_leaders_disk_fills(rig):
 
 
 def test_service_goes_on_when_the_leaders_disk_is_nearly_full(rig):
-    volume = Volume(rig, "b")
-    rig.until(lambda: rig.leader() == "b")
+    volumes = {name: Volume(rig, name) for name in "abc"}
+    volume = volumes[name := rig.leader()]
     volume.leave(100 * MIB)
-    rig.until(lambda: alarmed(rig, "b", "MiB of disk free"))
+    rig.until(lambda: alarmed(rig, name, "MiB of disk free"))
     rig.advance(20)
     volume.free()
     rig.settle()
