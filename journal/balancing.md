@@ -44,7 +44,15 @@ Replicas move only when their counts are uneven, since a move copies history and
 
 ## Runs
 
-RUNS
+Both were on one machine of 32 cores that was busy with other work, at a load average of 50 to 200. The fleet lagged by 400 to 600 ms at p99, so their times
+say nothing of balancing, and neither has a control. The aims, of no late round and of a p99 within 10% of the even case, have **not been shown**.
+
+| Run | What moved | Violations | p99 ms |
+| --- | --- | --- | --- |
+| `scenarios/slow-node.toml`, `--relay 100`, before the two changes below | The starved node was judged 5.6 times slower after 6 s or so. The two shards that it led were passed on 9 and 15 s later. | 38 of promise 3; those listed began in the warm-up. 21% of starts were skipped. | 2,574 |
+| `tools/grow.sh`: three nodes to six and back, with six shards | Replicas spread in a few seconds. After 26 s, five nodes led shards and all six had workers. One healthy node was judged 2.5 times slower, and led nothing for the rest of the run. | 0. No start was skipped. The worst answer was 496 ms past its deadline. | 2,054 |
+
+So nodes that share one overloaded host can still be misjudged, even with the wait of 5 s.
 
 ## Wrong guesses
 
