@@ -107,7 +107,16 @@ def test_even_a_paused_node_dies_with_its_owner(tmp_path):
     LocalCluster(tmp_path).stop()
 
 
-def test_replicas_follow_the_view_as_a_node_joins_and_leaves(cluster):
+@pytest.fixture
+def growing(tmp_path):
+    """It was given no number of shards, so a new node brings one."""
+    with LocalCluster(tmp_path, gateways=1) as cluster:
+        yield cluster
+
+
+def test_replicas_follow_the_view_as_a_node_joins_and_leaves(growing):
+    cluster = growing
+
     async def ask(call):
         mesh = Mesh(cluster.config("a"), "front")
         following = asyncio.create_task(mesh.run())
