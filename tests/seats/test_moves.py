@@ -386,6 +386,22 @@ def test_a_long_round_waits_out_a_short_pause_of_many_workers():
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 20}]
 
 
+def test_a_seat_waits_for_a_moving_worker_while_another_seat_is_in_a_grace():
+    bench = Bench(deadline=30)
+    bench.hire("bb", work_s=0)
+    [mover] = bench.hire("a", slots=1)
+    mover.core.return_to_relay(bench.now + 60)
+    mover.core.wake_at = 0
+    bench.run(0.05)
+    bench.submit()
+    bench.elect()  # which puts every seat in a grace, even the one that has had no worker
+    bench.run(2)
+    bench.nodes["c"].kill()  # which renews it
+    bench.run(2.5)
+    assert not bench.seals
+    assert bench.labels() == {"fresh": 2, "unknown": 1}
+
+
 def test_a_seat_waits_for_a_moving_worker_while_others_have_come_back_within_their_grace():
     bench = Bench(deadline=30)
     [back], _ = bench.hire("a"), bench.hire("b", work_s=0)

@@ -227,8 +227,7 @@ class Offers:
         need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
         supply = self._fleet.total(need)
         unsure = supply.unsure + (supply.excused and self.sessions.excused(need, grace_s(spec.deadline)))
-        seated = open_round.seats.awaited(self.sessions.outlook).bit_count() if unsure else 0
-        return Workers(candidates, max(0, unsure - seated))
+        return Workers(candidates, unsure)  # no report says which of those have had a seat
 
     def _candidates(self, open_round: Seating, session: Session) -> int:
         share = open_round.seats.shares.get(session.number, _NO_SHARE)

@@ -34,9 +34,6 @@ class PartTable:
         fresh, failed, queued = (seats & self.seats for seats in (whole.fresh, whole.failed, whole.queued))
         return whole._replace(seats=self.seats, fresh=fresh, failed=failed, queued=queued)
 
-    def awaited(self, outlook: Outlook) -> Bitmap:
-        return self._table.awaited(outlook) & self.seats
-
     def deal(self, session: int, seats: Bitmap) -> Share:
         return self._table.deal(session, seats)
 

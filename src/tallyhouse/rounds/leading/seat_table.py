@@ -206,10 +206,6 @@ class SeatTable:
     def queued(self) -> Bitmap:
         return self._all_shares().queued
 
-    def awaited(self, outlook: Outlook) -> Bitmap:
-        """Seats whose workers are in a grace, and have not come back with them."""
-        return self._graces.after(outlook.greeted) & ~(self._all_shares().running | self.fresh | self.failed)
-
     @property
     def blocked(self) -> Bitmap:
         """Seats that gateways have tried on every free worker."""
