@@ -210,3 +210,10 @@ def test_stalls_on_either_side_of_an_outage_do_not_add_up():
     control = Overload(kept, Random(0), 0.0, unled_s=1.0)
     control.follow(0.7, 0.7)
     assert not control.is_on
+
+
+def test_a_backlog_and_periodic_jobs_that_each_want_everything_get_half_each():
+    cluster = Cluster(100, [0] * 200, submits=400)
+    cluster.run(15)
+    started, _ = cluster.run(30)
+    assert started["submitted"] / started.total() == pytest.approx(0.5, abs=0.03)

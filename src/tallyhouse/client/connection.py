@@ -1,4 +1,12 @@
-"""Gets a call answered by whichever node can answer it."""
+"""Gets a call answered by whichever node can answer it.
+
+Every call is safe to repeat (see wire/api.py), so this may send one to several nodes in turn. A call moves
+when its node refuses it as `Unavailable`, or falls silent while another node is still heard. A node beats
+while it works on a call, so a slow call is not a silent one. Only the caller's deadline ends the attempts.
+
+Moving a call adds load, so the patience for a silence doubles at each move, and grows for all calls when
+a node that was given up turns out to have been only slow.
+"""
 
 import asyncio
 import contextlib

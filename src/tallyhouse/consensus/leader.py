@@ -1,4 +1,11 @@
-"""One term of leading: committing, proposing, changing the membership and handing over."""
+"""One term of leading: committing, proposing, changing the membership and handing over.
+
+- An entry commits once a quorum of seated identities has synced it, or a later one, in this term.
+- The service leads only after the term's first entry is applied, so it starts from all committed state.
+- The service is asked for an entry only when its last one is applied, so one is in flight at a time.
+- The membership changes by one seat at a time, after the last change and the term's first entry commit.
+- A successor is told to take over only when it has the whole log, and nothing is proposed meanwhile.
+"""
 
 import math
 from collections.abc import Callable

@@ -1,4 +1,14 @@
-"""One replica of a group. Messages, time and finished disk jobs go in; sends and disk jobs come out."""
+"""One replica of a group. Messages, time and finished disk jobs go in; sends and disk jobs come out.
+
+This is Raft, changed so that a disk may forget. docs/recovery.md has the rules and the argument for them.
+A member holds a `Leader` or a `Follower` for the current term, and `Election` runs the votes in between.
+
+- A replica whose disk is not proven to be current takes a new **identity** before it sends anything.
+- A **seat** here is a node's place in the membership, and has nothing to do with a round's seats. Only the
+  identity that holds a seat counts toward a quorum.
+- A **trial** is Raft's pre-vote. It changes no term.
+- No message leaves while a change of term, vote or identity has yet to be synced (`_take_output`).
+"""
 
 import math
 from collections.abc import Sequence

@@ -1,4 +1,12 @@
-"""The log on disk: numbered records, one for each write, appended to segment files."""
+"""The log on disk: numbered records, one for each write, appended to segment files.
+
+A record has the replica's term, vote and identity, and the entries that follow `prev_index`. Records are
+never rewritten. One whose `prev_index` is lower replaces the entries after it when the log is replayed.
+
+- Records are numbered without gaps, so a missing segment shows.
+- One write is in flight at a time, so only the very last record can be torn. Any other bad one is damage.
+- The mark (see mark.py) is set only after the record is synced.
+"""
 
 from bisect import bisect_left
 from dataclasses import dataclass, field

@@ -4,7 +4,8 @@ No label is ever stored. Each is derived, whenever it is needed, from the eviden
 evidence is made of unions of what gateways last said, so neither the order of their reports nor a repeat of
 one can change a label.
 
-A seat takes the first label that fits:
+A set of seats is a bitmap. `SeatTable.evidence` gathers the sets, and `Offers.labels` adds the counts of
+workers and calls `label`. A seat takes the first label that fits:
 
     fresh       its result is in the round
     failed      its result failed it for good, or it has not been offered again
@@ -19,8 +20,12 @@ A seat takes the first label that fits:
 A seat **needs a worker** unless one is known to have taken its current attempt (see attempts.py). So a task
 that the coordinator lost on its way is dealt again, and nobody guesses whether it arrived.
 
-Running, waiting and unknown seats are owed, and so are in the quorum's base. A seat is silent or unoffered
-only when none of the coordinator's own trouble could explain why nobody owes it.
+Running, waiting and unknown seats are **owed**. The quorum is a share of the **base**: the fresh and owed
+seats. These always hold, and tests/seats/test_labels.py checks them on random evidence:
+
+- Each seat has exactly one label.
+- No more seats are waiting than there are candidates.
+- A seat is silent or unoffered only when no trouble in the cluster could explain why nobody owes it.
 """
 
 from typing import NamedTuple
@@ -63,27 +68,31 @@ class Labels(NamedTuple):
 
 def label(evidence: Evidence) -> Labels:
     given_up = evidence.failed & (evidence.failed_for_good | ~evidence.retried)
-    rest = evidence.seats & ~(evidence.fresh | given_up)
+    rest = evidence.seats & ~(evidence.fresh | given_up)  # the seats that have no label yet
     running = rest & evidence.running
     rest &= ~running
 
     # A seat that is out of attempts, though no worker is known to have had it, was lost by the coordinator.
     vacant = rest & ~(evidence.taken | evidence.queued)
-    unknown = rest & evidence.doubted | vacant & evidence.spent
+    unknown = (rest & evidence.doubted) | (vacant & evidence.spent)
     rest &= ~unknown
 
     needs_worker = rest & (vacant | evidence.queued)
-    # A seat with two workers uses up both, so it is dealt again at once only if one can be spared.
+    # An unclaimed seat may have a worker already, and a second one could take no other seat in the round.
+    # So it is dealt again only if candidates can be spared. Otherwise it is unknown until its grace ends.
     unclaimed = needs_worker & evidence.unclaimed
     if evidence.candidates < needs_worker.bit_count() + unclaimed.bit_count():
-        unknown, needs_worker, rest = unknown | unclaimed, needs_worker & ~unclaimed, rest & ~unclaimed
+        unknown |= unclaimed
+        needs_worker &= ~unclaimed
+        rest &= ~unclaimed
 
+    # Each candidate keeps one seat waiting, queued seats first. Each absentee keeps one more unknown.
     waiting = lowest(needs_worker & evidence.queued, evidence.candidates)
     waiting |= lowest(needs_worker & vacant, evidence.candidates - waiting.bit_count())
     unknown |= lowest(needs_worker & ~waiting, evidence.absentees)
     rest &= ~(waiting | unknown)
 
-    failed = (given_up | rest & evidence.failed) & ~evidence.fresh
+    failed = (given_up | (rest & evidence.failed)) & ~evidence.fresh
     silent = rest & evidence.offered & ~failed
     return Labels(evidence.fresh, running, waiting, unknown, silent, failed, rest & ~(failed | silent))
 

@@ -4,9 +4,12 @@ The **horizon** is the latest time up to which every gateway has told the leader
 word that a worker has gone is believed only once the horizon has reached it, since the worker may have gone
 to another gateway that is slow to say so.
 
-Graces (see timers.py) are measured against the **greeted** time, which is no later. By then, every worker
-that had reached a gateway has been greeted and has sent its inventory. So a grace runs only while the cluster
-can hear, and a worker that is back in time keeps its seats however long its greeting takes.
+The **greeted** time is the latest time such that every worker that had reached a gateway by then has been
+welcomed, and has said which seats it holds. A grace (see timers.py) is over only when this time passes its
+end. So a grace runs only while the cluster can hear, and a worker that is back in time keeps its seats
+however long its greeting takes.
+
+    greeted <= horizon <= now
 """
 
 import math

@@ -1,5 +1,8 @@
 """Promise 3: a cluster that is past its capacity sheds new work, never accepted work.
 
+The leader calls `follow` once for each entry. Before it opens a round, it asks `defers` and `sheds` if the
+job is periodic, or `holds_back` if the input was submitted. Nothing here touches a round that is open.
+
 Capacity is not known beforehand. What is measured is **lag**: how long ago most gateways last had no work
 waiting, as the leader hears them, or else how much longer than usual its entries take to commit. Lag that is
 brief, or is a minority's, sheds nothing. Lag that lasts builds **pressure**, which turns the control on.
@@ -7,12 +10,17 @@ Periodic starts are deferred meanwhile: they run if the lag passes, and can stil
 
 The control keeps a **start rate**, in seats a second, with each round counting ROUND_SEATS more. A cluster
 that stays behind is doing all that it can, so the rate at which results then come through is its capacity,
-and the start rate follows that. Otherwise it drifts so as to hold lag at a target. Two factors act on it at
-once and leave no trace: a **cut** for lag off its target, and a **climb** that grows ever faster while lag
-stays calm. Of a climb, the start rate keeps only what results have shown the cluster to carry.
+and the start rate follows that. Otherwise it drifts so as to hold lag at a target. What is shared out
+is the start rate times two factors, which are worked out afresh each time:
 
-Priorities share the rate out from the highest down. Within one, submitted inputs wait, and periodic jobs get
-equal rates: one that asks for less skips nothing, and those that ask for the same skip as often.
+    start rate x climb x (1 - cut)
+
+The **cut** is 0 at the target lag and 1 at STOP_S. The **climb** grows ever faster while lag stays calm, to
+find spare capacity. The start rate then rises only as far as results show that the cluster carried the load.
+
+Priorities share the rate out from the highest down. Within one priority, submitted inputs and periodic jobs
+each get half, and either may use what the other leaves. Inputs wait in their queues. Periodic jobs get equal
+rates: one that asks for less skips nothing, and those that ask for the same skip as often.
 """
 
 import math
@@ -36,11 +44,11 @@ TARGET_S = 0.18
 ONSET_S = 0.3  # more builds pressure, and makes submitted inputs wait though the control is off
 STOP_S = 0.75  # from here no round starts
 
-SLOWEST_COMMIT_S = 0.3  # that is put down to disks and distance, if none has been quicker
+SLOWEST_COMMIT_S = 0.3  # the most that the quickest commit may take before the excess counts as lag
 COMMIT_WEIGHT = 2.0  # of a slow commit, since a round waits for more entries than gateways' steps
-SMOOTHING_S = 0.15  # of lag
+SMOOTHING_S = 0.15  # over which lag is averaged
 THROUGHPUT_S = 0.6  # over which results are counted
-RATE_S = 1.0  # and starts
+RATE_S = 1.0  # over which the starts of submitted inputs are counted
 LONGEST_STEP_S = 0.3  # that one reading may stand for, so that a single stall proves little
 SUSTAIN_S = 0.5  # of pressure, that turns the control on
 RELIEF = 0.5  # of pressure, for each second without lag
@@ -181,6 +189,7 @@ class Overload:
         return self._held_at > self._looked - RATE_S
 
     def _build_pressure(self, lag_s: float, step_s: float) -> None:
+        """While the control is off. Pressure is in seconds of lag, and fades half as fast as it builds."""
         kept = self._kept
         kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -RELIEF * step_s))
         self._is_in_doubt = lag_s > ONSET_S and kept.pressure < SUSTAIN_S
@@ -188,6 +197,7 @@ class Overload:
             kept.start_rate = max(self._least_rate, self._capacity)
 
     def _steer(self, step_s: float) -> None:
+        """While the control is on: move the start rate, and turn the control off if there is room."""
         kept, capacity = self._kept, self._capacity
         calmness = min(1.0, (RESTLESS_S - self.lag_s) / (RESTLESS_S - CALM_S))
         self._calm_s = max(0.0, self._calm_s + calmness * step_s) if self.lag_s < TARGET_S else 0.0
@@ -220,7 +230,7 @@ class Overload:
         return max(0.0, self._kept.start_rate * climb * (1 - cut) - taken)
 
     def _periodic_share(self, spec: JobSpec) -> float:
-        """Periodic and submitted work each get half if they can use it."""
+        """The share of this job's starts that may run. `_save_up` has the other side of the even split."""
         left, loads = self._left_for(spec.priority), self._loads.get(spec.priority, Counter())
         left -= min(self._submitted.get(spec.priority, 0.0), left / 2)
         jobs = loads.total()
@@ -231,6 +241,7 @@ class Overload:
         return 1.0
 
     def _save_up(self, step_s: float) -> None:
+        """Credit each priority's submitted inputs with half of its rate, or all that periodic jobs leave."""
         for priority, saved in self._savings.items():
             left = self._left_for(priority)
             allowance = max(left / 2, left - self._periodic.get(priority, 0.0))

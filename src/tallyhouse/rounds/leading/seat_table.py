@@ -4,9 +4,13 @@ It has three sources. Results say which seats are fresh or failed. Each gateway'
 its workers hold, and replaces that gateway's last. The log keeps what a lost gateway could not say again:
 which seats were offered, in which zone, and how far each attempt got (see attempts.py).
 
-A seat that a gateway stops owing does not leave the base at once. It is **in doubt** until the horizon has
-passed the verdict on its worker, or until that worker's grace is over (see outlook.py). All graces are timed
-here. A new leader starts with every seat in doubt.
+A seat that a gateway stops reporting as running does not leave the quorum's base at once. It is **in doubt**,
+and so labelled unknown, until both of these have happened (outlook.py defines the two times):
+
+- The horizon has reached that report, so no other gateway can have the worker without having said so.
+- The greeted time has passed the end of the worker's grace, if it has one.
+
+All graces are timed here. A new leader starts with every seat in doubt.
 """
 
 import math
@@ -37,9 +41,9 @@ class Share:
 
     fills: int = 0  # FillSeats sent to it
     has_terms: bool = False
-    unconfirmed: Bitmap = 0
-    withdrawing: Bitmap = 0
-    waiting: Bitmap = 0
+    unconfirmed: Bitmap = 0  # dealt to it, and not yet in a report
+    withdrawing: Bitmap = 0  # asked back from it, and not yet in a report
+    waiting: Bitmap = 0  # these three and `seated` are as in its last RoundSeats
     running: Bitmap = 0
     withdrawn: Bitmap = 0
     withdrawn_at: float = -math.inf
@@ -93,8 +97,8 @@ class SeatTable:
         self.failures: dict[int, Bitmap] = {}  # each failed seat under its first code, or one for its size
         self._deadline = deadline
         self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
-        self._verdicts = Doubts()  # against the horizon
-        self._graces = Doubts()  # against the greeted time
+        self._verdicts = Doubts()  # seats that a gateway has given up on, until the horizon reaches that
+        self._graces = Doubts()  # seats whose workers may return, until the greeted time passes the grace
         self._union: Share | None = None  # of all shares, until one changes
 
     def inherit(self, log: SeatLog, results: RoundResults, clock: float) -> None:
@@ -161,6 +165,7 @@ class SeatTable:
         share.withdrawn_at = clock
 
     def hear(self, session: int, report: RoundSeats, clock: float) -> News:
+        """Replace one gateway's share with its new report, and put the seats that it has lost in doubt."""
         share, attempts = self._share(session), self.attempts
         had_queue = share.waiting or share.withdrawing or share.strangers
         ran_before, given_up_before = share.running, attempts.dropped | attempts.handed_back
@@ -222,7 +227,7 @@ class SeatTable:
         return labels.unoffered | lost_on_their_way | labels.unknown & attempts.unsent
 
     def evidence(self, outlook: Outlook) -> Evidence:
-        """All but the counts of workers."""
+        """What `labels.label` needs, except for the counts of workers, which `Offers.labels` adds."""
         union, attempts = self._all_shares(), self.attempts
         running, doubted, offered = union.running, 0, attempts.offered
         if outlook.lagging:

@@ -1,4 +1,14 @@
-"""Looks at each open round that needs it: labels its seats, then seals it or deals the seats that wait."""
+"""Looks at each open round that needs it: labels its seats, then seals it or deals the seats that wait.
+
+A round is looked at when there is news of it, or at a time that its last look asked for. One look (`_look`)
+labels the seats, picks those that deserve another attempt, and asks sealing.py whether the round closes. If
+it does not, the look deals the seats that need workers, and notes what the round is waiting for (`_follow`).
+
+- A job's rounds seal in order, so a round stays open while the one before it does.
+- Once a seal is drafted, its labels are fixed and the round takes no more results. Combining its values may
+  take several more entries.
+- Each entry has a bounded time for looks and for seals. When that runs out, jobs take turns.
+"""
 
 import itertools
 import math

@@ -1,4 +1,15 @@
-"""A shard's replicated state. Applying the same entries gives the same state and history everywhere."""
+"""A shard's replicated state. Applying the same entries gives the same state and history everywhere.
+
+An entry carries what the leader decided: outcomes, seals, skipped starts, new rounds and clients' commands.
+`apply` only records those. It reads no clock but the entry's and draws no random numbers. An entry names its
+format, and one of an older format is applied by that format's rules.
+
+    open        the round takes results, and is in `open` and `rounds`
+    sealed      its seal is in history, and it stays in `rounds` to answer resends and late work
+    retired     it has left memory, and its ledger in history answers any later resend
+
+A job's rounds pass each stage in order: retired <= sealed <= opened.
+"""
 
 import heapq
 import math
