@@ -16,9 +16,7 @@ WAIT_S = 10
 
 
 class ByHand:
-    def __init__(self, profile, handler, slots=32, acknowledges=True):
-        """Workers of the first releases do not acknowledge their tasks."""
-        self._acknowledges = acknowledges
+    def __init__(self, profile, handler, slots=32):
         self._profile, self._handler = tomllib.loads(profile.read_text()), handler
         self._identity, self._socket, self._tickets = b"", None, []
         self._slots, self.done = slots, 0  # tasks that it says are finished
@@ -35,7 +33,7 @@ class ByHand:
             self._send(NUMBERS, ticket + struct.pack("<Hq", HELD, WAIT_S * 1000))
 
     def beat(self):
-        self._send(BEAT, struct.pack("<H", self._received) if self._acknowledges else b"")
+        self._send(BEAT, struct.pack("<H", self._received))
 
     def _greet(self, node, busy):
         self.close()
@@ -48,7 +46,8 @@ class ByHand:
             "identity": self._identity,
             "slots": self._slots,
             "busy": busy,
-        } | ({"held": busy} if self._acknowledges else {})
+            "held": busy,
+        }
         self._send(HELLO, msgspec.msgpack.encode(hello | {"handlers": [[self._handler, None]]}))
         return msgspec.msgpack.decode(self._next(WELCOME, REJECT, beat=False))
 

@@ -1,7 +1,4 @@
-"""A seat's label does not depend on which leader or gateway speaks for it.
-
-In a crowd, two rounds of ten seats start in turn on fifteen workers of one slot, so five seats must wait.
-"""
+"""Seats and the live count, while real workers move between real nodes. tests/seats has the quick stories."""
 
 import os
 import signal
@@ -15,14 +12,10 @@ import pytest
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
 from tests.promises.by_hand import MOVE, WAIT_S, ByHand
-from tests.promises.check_seats import OUTAGE_GRACE_S
 from tests.promises.check_times import COUNT_S
 
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 10, "quorum": 1, "floor": 0.3}
-SCHEDULE = {"every": 600, "deadline": 60, "input": "q", "paused": True}
 SETTLE_S = 0.7  # for a leader to hear from every gateway
-
-failovers = pytest.mark.parametrize("failovers", [0, 1, 2])
 
 
 def until(condition, what):
@@ -35,8 +28,8 @@ def until(condition, what):
 class Busy(ByHand):
     """It stays live, and keeps its task until told to finish."""
 
-    def __init__(self, profile, node, **options):
-        super().__init__(profile, "h", slots=1, **options)
+    def __init__(self, profile, node):
+        super().__init__(profile, "h", slots=1)
         self.join(node)
 
     def join(self, node):
@@ -73,27 +66,6 @@ class Busy(ByHand):
                 self._next(wait_s=0.05)
 
 
-class Crowd:
-    """`ten` have one round's seats, and `five` have half of those of `job`'s."""
-
-    def __init__(self, cluster, client, hire, quorum=1):
-        workers = [hire(node) for node in cluster.names * 5]
-        client.wait_for_workers(15, timeout=WAIT_S)
-        client.job("one", **JOB, **SCHEDULE).resume(start_at=time.time() + SETTLE_S)
-        until(lambda: sum(bool(worker.task) for worker in workers) == 10, "the first round's tasks")
-        self.ten, self.five = [w for w in workers if w.task], [w for w in workers if not w.task]
-        self.job = client.job("two", **JOB | {"quorum": quorum}, **SCHEDULE)
-        self.job.resume(start_at=time.time() + SETTLE_S)
-        until(lambda: all(worker.task for worker in workers), "a task for each worker")
-
-    def seats(self):
-        """Fresh, waiting, silent and unoffered, once the five have answered."""
-        for worker in self.five:
-            worker.finish()
-        seal = self.job.seal(1, timeout=WAIT_S).record
-        return seal.fresh, seal.waiting, seal.silent, seal.unoffered
-
-
 @pytest.fixture
 def cluster(tmp_path):
     with LocalCluster(tmp_path, shards=1, gateways=1) as cluster:
@@ -108,8 +80,8 @@ def client(cluster):
 
 @pytest.fixture
 def hire(cluster):
-    def hire(node, **options):
-        cleanup.callback((worker := Busy(cluster.profile("worker"), node, **options)).die)
+    def hire(node):
+        cleanup.callback((worker := Busy(cluster.profile("worker"), node)).die)
         return worker
 
     with ExitStack() as cleanup:
@@ -132,67 +104,6 @@ def lose_leaders(cluster, client):
             time.sleep(SETTLE_S)
 
     return lose
-
-
-@pytest.fixture
-def crowd(cluster, client, hire):
-    return Crowd(cluster, client, hire)
-
-
-@failovers
-def test_seats_that_found_no_worker_stay_in_the_base(cluster, client, hire, lose_leaders, failovers):
-    crowd = Crowd(cluster, client, hire, quorum=0.5)
-    lose_leaders(failovers)
-    time.sleep(OUTAGE_GRACE_S * bool(failovers))  # until which a new leader may call them unknown
-    assert crowd.seats() == (5, 5, 0, 0)
-
-
-@failovers
-def test_seats_that_found_no_free_worker_keep_their_round_open(crowd, lose_leaders, failovers):
-    lose_leaders(failovers)
-    for worker in crowd.five:
-        worker.finish()
-    with pytest.raises(TimeoutError):
-        crowd.job.seal(1, timeout=OUTAGE_GRACE_S + 1)
-
-
-@failovers
-def test_seats_that_found_no_worker_go_to_workers_that_come_free(crowd, lose_leaders, failovers):
-    lose_leaders(failovers)
-    for worker in crowd.ten:
-        worker.finish()
-    until(lambda: sum(bool(worker.task) for worker in crowd.ten) == 5, "the five seats to be offered")
-    for worker in crowd.ten:
-        if worker.task:
-            worker.finish()
-    assert crowd.seats() == (10, 0, 0, 0)
-
-
-@failovers
-def test_seats_that_were_filled_through_another_gateway_and_then_lost_stay_silent(
-    crowd, hire, lose_leaders, failovers
-):
-    newcomers = [hire("a") for _ in range(5)]  # every gateway had a seat that it could not fill
-    until(lambda: all(worker.task for worker in newcomers), "the five seats to be offered")
-    for worker in newcomers:
-        worker.die()
-    lose_leaders(failovers)
-    assert crowd.seats() == (5, 0, 5, 0)
-
-
-@failovers
-def test_seats_whose_tasks_were_never_acknowledged_go_to_other_workers(crowd, hire, lose_leaders, failovers):
-    newcomers = [hire("a", acknowledges=False) for _ in range(5)]
-    until(lambda: all(worker.task for worker in newcomers), "the five seats to be offered")
-    for worker in newcomers:
-        worker.die()
-    lose_leaders(failovers)
-    for worker in crowd.ten[:5]:
-        worker.finish()
-    until(lambda: all(worker.task for worker in crowd.ten), "the five seats to be offered again")
-    for worker in crowd.ten[:5]:
-        worker.finish()
-    assert crowd.seats() == (10, 0, 0, 0)
 
 
 def seat_ten(client, workers):

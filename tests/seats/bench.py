@@ -158,13 +158,15 @@ class Bench:
         self._homes[job] = self.shards[shard]
         self._homes[job].leader.command(CreateJob(job=job, name=f"j{job}", spec=spec, input=standing), id)
 
-    def hire(self, nodes, work_s=None, value=1, version=None, **fields):
+    def hire(self, nodes, work_s=None, value=1, version=None, wrap_core=None, **fields):
         """One worker on each of these nodes, which may repeat."""
         hired = []
         for node in nodes:
             name = f"w{len(self.workers) + 1}"
             hello = Hello(protocol=PROTOCOL, token="", name=name, handlers=[("h", version)], **fields)
             hired.append(Worker(self, name, work_s, value, hello))
+            if wrap_core:
+                hired[-1].core = wrap_core(hired[-1].core)
             self.workers.append(hired[-1])
             hired[-1].connect(node)
         self.run(0.05)

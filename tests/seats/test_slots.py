@@ -132,9 +132,10 @@ def test_a_wide_job_is_not_starved_by_narrow_ones_on_another_shard():
     assert [counts(seal) for seal in bench.seals if seal.job_id == 2] == [{"fresh": 6}]
 
 
-def test_a_failed_seat_goes_to_another_worker_when_the_slack_cannot_cover_it():
+@pytest.mark.parametrize("value", [FAIL, "seven"], ids=["error", "wrong type"])
+def test_a_failed_seat_goes_to_another_worker_when_the_slack_cannot_cover_it(value):
     bench = Bench()
-    bench.hire("a", work_s=0.2, value=FAIL)
+    bench.hire("a", work_s=0.2, value=value)
     bench.hire("bc", work_s=0)
     bench.submit()
     bench.hire("a", work_s=0)
