@@ -14,6 +14,8 @@ from tallyhouse.cli import main
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.limits import MIB
 from tallyhouse.node.local import LocalCluster
+from tests.promises import history
+from tests.promises.clients import fingerprint
 
 SHARD = 1
 WORKERS = 10
@@ -33,7 +35,9 @@ class Rig:
     def __init__(self, folder, stack):
         self.cluster = stack.enter_context(LocalCluster(folder, shards=1, gateways=1))
         self.stack = stack
-        self.receipts = []  # (worker, origin, seat, round)
+        self.receipts = []  # (worker, job, origin, seat)
+        self._worker_lines = []  # in the format of tests/promises/record.py
+        self._began = time.monotonic()
         self.seals = []  # as one reader got them
         self.longest_wait_s = 0.0  # between two of those
         self._stop = threading.Event()
@@ -132,20 +136,14 @@ class Rig:
             return list(client.job("j").seals(follow=False))
 
     def audit(self):
-        """End the job. Every node must give what the reader was given, and honour every receipt."""
+        """End the job, hold its record to the checks of tests/promises, and return the record's lines."""
         self.job.close()
         self.until(lambda: (info := self.job.info()).sealed == info.opened == len(self.seals))
-        assert [seal.round for seal in self.seals] == list(range(1, len(self.seals) + 1))
-        for name in self.cluster.names:
-            seals = self.read_all(name)
-            assert [seal.digest for seal in seals] == [seal.digest for seal in self.seals], name
-        counted = []
-        for seal in self.job.seals(follow=False):
-            contributors = seal.contributors()
-            assert (seal.unchecked_value or 0) == sum(each.origin for each in contributors)
-            counted += [(each.worker, each.origin, each.seat, seal.round) for each in contributors]
-        assert len({each[:3] for each in counted}) == len(counted), "a contribution is in two seals"
-        assert self.receipts and set(self.receipts) <= set(counted)
+        lines = [["read", "reader", "j", seal.round, 0.0, fingerprint(seal.record)] for seal in self.seals]
+        lines += history.history_lines(self.cluster, "j", self._began)
+        lines += self._worker_lines
+        assert self.receipts and not history.broken(lines)
+        return lines
 
     def _background(self, work):
         thread = threading.Thread(target=work)
@@ -182,11 +180,16 @@ class Rig:
 
         @worker.handler("echo")
         async def echo(task):
+            seat, now = (name, task.job, task.round, task.seat), time.monotonic()
+            self._worker_lines.append(["task", *seat, now, task.remaining, ""])
+            self._worker_lines.append(["result", *seat, now, task.round])
             return task.round
 
         @worker.on_outcome
-        def note(outcome):
-            if outcome.state == "counted":
-                self.receipts.append((name, outcome.origin, outcome.seat, outcome.round))
+        def note(told):
+            seat, now = (name, told.job, told.origin, told.seat), time.monotonic()
+            self._worker_lines.append(["outcome", *seat, now, told.state, told.round, told.reason])
+            if told.state == "counted":
+                self.receipts.append(seat)
 
         return worker

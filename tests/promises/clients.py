@@ -37,6 +37,22 @@ def fingerprint(thing):
     return hashlib.sha256(msgspec.json.encode(thing)).hexdigest()[:16]
 
 
+def describe_seal(seal, listed, aggregate, values=None):
+    value, guarded = seal.unchecked_value, False
+    try:
+        _ = seal.value
+    except th.ShortRound:
+        guarded = True
+    return msgspec.structs.asdict(seal.record) | {
+        "print": fingerprint(seal.record),
+        "list_print": fingerprint(listed),
+        "listed": listed,
+        "value": None if value is None else AGGREGATES[aggregate][1](value),
+        "values": values,
+        "guarded": guarded,
+    }
+
+
 class Clients:
     def __init__(self, folder, write):
         self.folder, self.write = folder, write
@@ -190,19 +206,9 @@ class Clients:
                 await asyncio.gather(*(fetch(name, seal) for seal in seals))
 
     async def describe(self, name, seal, listed):
-        plan, value, guarded = self.plan["jobs"][name], seal.unchecked_value, False
-        try:
-            _ = seal.value
-        except th.ShortRound:
-            guarded = True
-        return msgspec.structs.asdict(seal.record) | {
-            "print": fingerprint(seal.record),
-            "list_print": fingerprint(listed),
-            "listed": listed,
-            "value": None if value is None else AGGREGATES[plan["aggregate"]][1](value),
-            "values": await seal.values() if plan.get("keep_values") else None,
-            "guarded": guarded,
-        }
+        plan = self.plan["jobs"][name]
+        values = await seal.values() if plan.get("keep_values") else None
+        return describe_seal(seal, listed, plan["aggregate"], values)
 
 
 async def _main(folder):

@@ -1,11 +1,12 @@
 """Workers that are real processes get real signals while the leader is killed."""
 
 import time
-from collections import defaultdict
 from contextlib import ExitStack
 
 import tallyhouse as th
+from tests.promises import history
 from tests.promises.child import read_lines
+from tests.promises.clients import fingerprint
 from tests.promises.fleet import HANDLER, Fleet, question
 
 WORKERS = 8
@@ -17,6 +18,7 @@ def test_every_receipt_is_in_one_seal_on_every_node(cluster, tmp_path):
         for fleet in fleets:
             cleanup.callback(fleet.kill)
         client.wait_for_workers(WORKERS, timeout=60)
+        began = time.monotonic()
         job = client.job(
             "sum", handler=HANDLER, aggregate=th.Sum(), fanout=WORKERS, quorum=0.7, every=0.05, deadline=1,
             late="carry", input=question("same", work_s=0.3),
@@ -36,28 +38,14 @@ def test_every_receipt_is_in_one_seal_on_every_node(cluster, tmp_path):
         cluster.restart(leader)
         job.seal(job.info().opened + 40)
         job.close()
-        last = list(job.seals())[-1].round
+        reads = [
+            ["read", "reader", "sum", seal.round, began, fingerprint(seal.record)] for seal in job.seals()
+        ]
 
     lines = [line for fleet in fleets for line in read_lines(fleet.log) if line[0] != "connected"]
-    sent = {(w, origin, seat): rest[1] for kind, w, _, origin, seat, *rest in lines if kind == "result"}
     told = {(w, origin, seat): rest for kind, w, _, origin, seat, *rest in lines if kind == "outcome"}
     receipts = {who: at for who, (at, state, _, _) in told.items() if state == "counted"}
     assert min(receipts.values()) < killed_at < max(receipts.values())
     assert {"w1-0", "w3-0"} <= {worker for (worker, _, _), at in receipts.items() if at > thawed_at}
 
-    digests = set()
-    for node in cluster.names:
-        with th.connect(cluster.profile(), node=node) as client:
-            seals = list(client.job("sum").seals())
-            assert [seal.round for seal in seals] == list(range(1, last + 1))
-            holders = defaultdict(list)
-            for seal in seals:
-                contributors = seal.contributors()
-                assert (seal.unchecked_value or 0) == sum(sent[who] for who in contributors)
-                for who in contributors:
-                    holders[who].append(seal.round)
-        assert all(len(rounds) == 1 for rounds in holders.values())
-        for who, (_, state, round, _) in told.items():
-            assert holders[who] == ([round] if state == "counted" else []), who
-        digests.add(tuple(seal.digest for seal in seals))
-    assert len(digests) == 1
+    assert not history.broken([*lines, *reads, *history.history_lines(cluster, "sum", began)])
