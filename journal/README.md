@@ -103,6 +103,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Exhaustive search](exhaustive-search.md) | Every pair of faults is tried on the real cores, and only seals are judged. | Yes |
 | [The drill](drill.md) | A synthetic fleet on the real worker core, with an audit of its records. | Yes, with [a stricter audit](drill-audit.md) |
 | [The drill's audit](drill-audit.md) | A living worker's seat must be owed, except as the promises allow. | Yes |
+| [One record](one-record.md) | Tests on real processes share one checker. Three checkers remain, against an aim of two. | Yes |
 | [An independent check](independent-check.md) | A checker written from the promises alone, with real workers in processes. | Yes |
 
 ## Records of runs and reviews
