@@ -1,6 +1,7 @@
 """A job's pace under its provider's trouble, on the made-up clock."""
 
 from random import Random
+from statistics import mean
 
 import pytest
 
@@ -10,6 +11,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.throttle import Throttle
 from tallyhouse.wire.calls import ChangeJob
+from tests.seats import provider_model
 from tests.seats.bench import FAIL, Bench
 
 
@@ -86,3 +88,11 @@ def test_refusals_that_speed_does_not_cause_cost_little_speed(share, seed):
                 throttle.note_trouble(len(starts), [31], refused, 0, clock)
             throttle.note_answers(len(starts) - 3, [31], 31, clock)
     assert len(starts) > 0.75 * 6000
+
+
+@pytest.mark.parametrize("limiter", [1, 0.2, "sliding", "fixed"])
+@pytest.mark.parametrize(("limit", "fanout", "after"), [(50, 5, 1), (50, 5, 0.2), (50, 1, 1), (120, 3, 1)])
+def test_any_kind_of_limit_is_used_well_with_few_refusals(limiter, limit, fanout, after):
+    runs = [provider_model.run(seed, limit, limiter, fanout, after) for seed in range(4)]
+    assert min(run.full for run in runs) >= 0.99
+    assert mean(run.used for run in runs) >= 0.85 and mean(run.refused for run in runs) < 0.1

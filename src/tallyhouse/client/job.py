@@ -18,6 +18,7 @@ from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, plain, seconds_until
 from tallyhouse.client.judges import Named
 from tallyhouse.client.mapping import PAGE, Mapper, Options, check_retry
+from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window, pairs
@@ -286,7 +287,8 @@ class Job:
 
     def _mapper(self, window: Window, retry: AskAgain, replace: bool, version: str | None) -> Mapper:
         options = Options(self._named.at(version), check_retry(retry), bool(replace))
-        return Mapper(self.id, self.name, window, options, self._forward, partial(self._next, timeout=None))
+        ramp, read = Ramp(self.spec.fanout), partial(self._next, timeout=None)
+        return Mapper(self.id, self.name, window, ramp, options, self._forward, read)
 
     async def _whole(self, record: SealRecord) -> "Seal":
         """A large result is fetched only now, so that a page of seals never holds more than one."""

@@ -14,6 +14,7 @@ from time import monotonic
 from typing import Any, NamedTuple
 
 from tallyhouse.client.judges import Named
+from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window
@@ -34,7 +35,6 @@ from tallyhouse.wire.calls import (
 
 PAGE = 256
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
-GROWTH_GAP_S = 0.1  # between doublings of the window, so that a provider's refusals come before a flood
 QUIET_S = 1.0  # a shorter wait is not worth a message
 REMIND_S = 60.0
 
@@ -59,12 +59,13 @@ class Mapper:
         job_id: int,
         name: str,
         window: Window,
+        ramp: Ramp,
         options: Options,
         ask: Callable[[SubmitMany | FindVersions, Any], Awaitable[Any]],
         read: Callable[[int, int], Awaitable[list[SealRecord]]],
     ) -> None:
         """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
-        self._job_id, self._name, self._window = job_id, name, window
+        self._job_id, self._name, self._window, self._ramp = job_id, name, window, ramp
         self._options, self._ask, self._read = options, ask, read
         self._retries = Retries(bool(options.retry))
         self._trial = Trial()
@@ -75,7 +76,6 @@ class Mapper:
         self._awaited: dict[int, list[Item]] = {}  # by round
         self._reader: asyncio.Task[None] | None = None
         self._reading_from = 0
-        self._may_grow_at: float | None = None
         self._has_work = asyncio.Event()
         self._progressed = asyncio.Event()
         self._error: Exception | None = None
@@ -116,7 +116,9 @@ class Mapper:
                 await self._choose_judges()
             if self._error:
                 return
-            most = 0 if self._judges.version == UNDECIDED else 1 if refusal else BATCH_INPUTS
+            while (room := self._ramp.room(monotonic())) <= 0:
+                await asyncio.sleep(PAUSE_S[0])
+            most = 0 if self._judges.version == UNDECIDED else 1 if refusal else min(room, BATCH_INPUTS)
             batch = self._retries.take(most, BATCH_BYTES)
             refusal, changed = await self._exchange(batch)
             pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
@@ -182,19 +184,11 @@ class Mapper:
             refusal = taken.lacks_workers
         has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
         self._notice.update(refusal or (taken.lacks_workers if has_unsealed else "") or taken.slowdown)
+        self._ramp.spend(sum(isinstance(n, int) and n > taken.sealed for n in taken.answers), monotonic())
         replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
-        grew = self._resize(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
+        grew = self._window.follow(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
         self._moved()
         return refusal, grew or (bool(batch) and not refusal)
-
-    def _resize(self, open_rounds: int, replaying: bool) -> bool:
-        """Returns whether the window grew, or may be about to."""
-        now = monotonic()
-        is_early = self._may_grow_at is None or now < self._may_grow_at
-        grew = self._window.follow(open_rounds, replaying, may_grow=not is_early)
-        if grew or self._may_grow_at is None:
-            self._may_grow_at = now + GROWTH_GAP_S
-        return grew or is_early
 
     def _call(self, item: Item) -> Submit:
         retry = self._options.retry

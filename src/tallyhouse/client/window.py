@@ -76,7 +76,7 @@ class Window:
                 self._input_bytes -= len(self._items[0].input)
                 yield self._items.popleft()
 
-    def follow(self, open_rounds: int, replaying: bool, may_grow: bool = True) -> bool:
+    def follow(self, open_rounds: int, replaying: bool) -> bool:
         """Resize, and return whether it grew.
 
         A shard opens rounds only as slots come free. So a window that keeps as many inputs queued as there
@@ -86,7 +86,6 @@ class Window:
             return False
         wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED)
         before, self._open_rounds = self._size, open_rounds
-        wanted = wanted if may_grow else min(wanted, before)
         self._size = max(wanted, READ_AHEAD if replaying else 0, before * 7 // 8)
         return self._size > before
 

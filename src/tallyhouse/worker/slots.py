@@ -27,9 +27,9 @@ Runners = dict[tuple[str, str | None], Runner]  # by handler and version
 _random = random.SystemRandom()  # a handler may seed the shared one
 
 
-def _backoff_s(wait_s: float, retries: int, remaining_s: float) -> float:
+def most_backoff_s(wait_s: float, retries: int, remaining_s: float) -> float:
     """Tasks that were refused together would otherwise keep calling together."""
-    return _random.uniform(0, min(wait_s * 2 * retries, BACKOFF_S, (remaining_s - wait_s) * BACKOFF_SHARE))
+    return min(wait_s * 2 * retries, BACKOFF_S, (remaining_s - wait_s) * BACKOFF_SHARE)
 
 
 class Slots:
@@ -116,7 +116,9 @@ class Slots:
             task.forget_input()
             before = self._retries.get(task, 0)
             self._retries[task] = before + 1
-            self._start_later(task, wait_s + _backoff_s(wait_s, before, task.remaining))
+            self._start_later(
+                task, wait_s + _random.uniform(0, most_backoff_s(wait_s, before, task.remaining))
+            )
             self._core.rest(task, b"" if before else failure[2] or b"", monotonic())
             self._changed()
         else:

@@ -5,8 +5,8 @@ one tag's in a panel, have been refused or have failed. A job is in one of three
 
     free     It is not held back, until several inputs and a fifth of recent seats are refused.
     slowed   It starts tasks at a rate, which is cut after a second with refusals and grows after one without.
-             A refused task will call again, so it counts as one more start. The job is free again once it
-             uses little of its rate.
+             A cut is to the rate that the provider accepts. A refused task will call again, so it counts as
+             one more start. The job is free again once it uses little of its rate.
     probing  Several rounds in a row were spoilt. It starts a round now and then, until one gets an answer.
 
 Failures alone may be the inputs' fault, so they count as refusals only in a job that is already held back.
@@ -17,6 +17,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from tallyhouse.rounds.leading.accepted_calls import AcceptedCalls
 from tallyhouse.wire.bitmaps import Bitmap
 
 MANY_INPUTS = 4  # with refusals, before the rate is cut at once
@@ -31,11 +32,15 @@ GUESS_GROWTH = 0.25  # of a rate that is only a guess, in its first clean step,
 FEW_ROUNDS = 4  # unless it is of so few rounds a step, and doubles
 FIRST_GROWTH = 0.02  # of a rate that has been cut, in its first clean step,
 GROWTH_RISE = 1.4  # which rises by this factor in each, until the rate doubles
+RETURN_SHARE = 0.9  # of its ceiling, to which a rate that was cut too far doubles back
 FREE_AFTER_STEPS = 3  # that are clean,
 FREE_UNDER_SHARE = 1 / 3  # if it uses less than this share of its rate
-FUTILE_CUTS = 5  # after which their share of refusals is tolerated,
+FUTILE_CUTS = 7  # after which their share of refusals is tolerated,
 MOST_TOLERATED = 0.5  # unless it is over this,
 CLEAN_STARTS = 40  # or there have been so many starts in steps without a refusal
+FLAT_GAIN = (
+    1.25  # times the ceiling. If the rate passes that and the accepted calls do not, none is tolerated.
+)
 PROBE_GAP_S = 0.25, 3.0  # the least and the most, between which it is
 PROBE_GAP_SHARE = 1 / 3  # this share of the time for which the job has probed
 RESUME_S = 2.0  # after a probe's answer, by when the job starts tasks again
@@ -76,7 +81,8 @@ class Throttle:
         self.message = ""  # the latest from a task in trouble
         self.active_at = -math.inf  # of its last trouble, or of its last start while held back
         self._fanout, self._latest, self._rounds_since = fanout, latest_round, rounds_since
-        self._pace = Pace()
+        self._pace, self._calls = Pace(), AcceptedCalls()
+        self._ceiling = 0.0  # the best rate that the provider has taken, and has not refused since
         self._refused: dict[int, Bitmap] = {}  # by round
         self._troubled: dict[int, Bitmap] = {}  # likewise: refused or failed
         self._spoilt: set[tuple[int, int]] = set()  # rounds, each with the place of a tag that spoils it
@@ -105,6 +111,7 @@ class Throttle:
 
     def started(self, number: int, fanout: int, clock: float) -> None:
         self._latest, self._fanout = number, fanout
+        self._calls.started(fanout)
         if self.is_free:
             return
         self.active_at = clock
@@ -124,7 +131,10 @@ class Throttle:
         troubled = self._troubled[number] = self._troubled.get(number, 0) | refused | failed
         tags = [tag for tag, part in enumerate(parts) if _is_most(troubled, part)]
         self._spoilt.update((number, tag) for tag in tags)
-        if not self.is_free and (repeats := refused & self._refused.get(number, 0)):
+        repeats = refused & self._refused.get(number, 0)
+        if refused:
+            self._calls.refused(refused.bit_count(), bool(repeats), clock)
+        if repeats and not self.is_free:
             self._pace.yield_to(repeats.bit_count(), self.rate, clock)
         if new := (refused if self.is_free else troubled) & ~self._refused.get(number, 0):
             self._count_refusals(number, new, clock)
@@ -183,9 +193,12 @@ class Throttle:
 
     def _end_step(self, clock: float) -> None:
         share = self._step_refusals / self._step_starts
-        if len(self._step_rounds) > 1 and share > CLEAN_SHARE + self._tolerated:
-            self._cut(share, clock)
-            return
+        if share > CLEAN_SHARE + self._tolerated:
+            if len(self._step_rounds) > 1:
+                self._cut(share, clock)
+                return
+            if clock < self._step_at + 2 * STEP_S:  # one round may be a bad input, so wait for another
+                return
         used = self._step_starts / (clock - self._step_at)
         self._clean_steps += 1
         self._clean_starts = 0 if self._step_refusals else self._clean_starts + self._step_starts
@@ -194,24 +207,22 @@ class Throttle:
         if self._clean_steps >= FREE_AFTER_STEPS and used < self.rate * FREE_UNDER_SHARE:
             self.rate = math.inf
         self._guessed_from = range(0)
-        self.rate *= 1 + self._growth
+        self.rate = max(self.rate * (1 + self._growth), min(2 * self.rate, RETURN_SHARE * self._ceiling))
         self._growth = min(1.0, self._growth * GROWTH_RISE)
         self._begin_step(clock)
 
     def _cut(self, share: float, clock: float) -> None:
         """The first rate is a guess from a moment's work, so it grows fast until the next cut."""
-        last_step = range(self._latest - self._rounds_since(clock - STEP_S) + 1, self._latest + 1)
         if self.is_free:
-            self._guessed_from, self._slowed_at = last_step, clock
+            self._guessed_from, self._slowed_at = self._last_step(clock), clock
             self._guess_rate()
         else:
-            span_s = min(MEASURE_S, clock - self._slowed_at + STEP_S)
-            starts = self._rounds_since(clock - span_s) * self._fanout
-            accepted = (starts - self._refusals_in(last_step)) / span_s
-            if share >= MOST_TOLERATED:  # the provider has changed, so only the last moment tells
-                accepted = min(
-                    accepted, (len(last_step) * self._fanout - self._refusals_in(last_step)) / STEP_S
-                )
+            accepted = self._calls.rate(clock) or self._unrefused_starts(share, clock)
+            if (
+                accepted < FLAT_GAIN * self._ceiling < self.rate
+            ):  # more speed bought nothing, so it is a limit
+                self._tolerated = 0.0
+            self._ceiling = min(self.rate, max(self._ceiling, accepted))
             least, most = (self.rate * part for part in CUT)
             self.rate = max(self._fanout / PROBE_GAP_S[1], least, min(most, accepted))
             self._growth, self._guessed_from = FIRST_GROWTH, range(0)
@@ -223,10 +234,25 @@ class Throttle:
             self._run = _RunOfCuts()
         self._begin_step(clock)
 
+    def _unrefused_starts(self, share: float, clock: float) -> float:
+        """A rougher measure of the accepted calls a second, which needs only one moment's refusals."""
+        last_step = self._last_step(clock)
+        refusals = self._refusals_in(last_step)
+        span_s = min(MEASURE_S, clock - self._slowed_at + STEP_S)
+        rate = (self._rounds_since(clock - span_s) * self._fanout - refusals) / span_s
+        if share < MOST_TOLERATED:
+            return rate
+        return min(rate, (len(last_step) * self._fanout - refusals) / STEP_S)  # the provider has changed
+
+    def _last_step(self, clock: float) -> range:
+        """The rounds that started in it."""
+        return range(self._latest - self._rounds_since(clock - STEP_S) + 1, self._latest + 1)
+
     def _guess_rate(self) -> None:
         """It is made again as more of those rounds' refusals are heard."""
         refusals = self._refusals_in(self._guessed_from)
         self.rate = max(self._fanout, len(self._guessed_from) * self._fanout - refusals) / STEP_S
+        self._ceiling = self.rate
         self._growth = GUESS_GROWTH if self.rate * STEP_S > FEW_ROUNDS * self._fanout else 1.0
         self._pace.next_at = max(self._pace.next_at, self._slowed_at + refusals / self.rate)
 
