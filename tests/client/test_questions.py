@@ -352,3 +352,19 @@ def test_http_insists_on_judges_replaces_and_retries_as_python_does(shared, crew
     for insisting in {"version": "r1"}, {"needs": ["gpu"]}:
         assert "this call is for" in post(409, **insisting)["message"]
     post(400, version="")
+
+
+def test_a_batch_over_http_gets_one_versions_grades_and_names_it(shared, crew, release):
+    api, job, path = Api(shared), panel(crew), JOB + "/batch"
+    rounds = [{"key": key, "input": input} for key, input in ITEMS.items()]
+    assert "no live worker" in api("POST", path, {"rounds": rounds}, 429, job=job.name)["message"]
+    scores = {"r1": 1, "r2": 2}
+    for version, score in scores.items():
+        release(version, gives(score, 0.05), slots=4)
+    first = api("POST", path, {"rounds": rounds}, job=job.name)
+    chosen = first["version"]
+    assert grades(job.seal(n, timeout=30) for n in first["rounds"]) == {(chosen, scores.pop(chosen)): 60}
+    assert api("POST", path, {"rounds": rounds}, job=job.name)["rounds"] == first["rounds"]
+    [(other, score)] = scores.items()
+    second = api("POST", path, {"rounds": rounds, "version": other}, job=job.name)
+    assert grades(job.seal(n, timeout=30) for n in second["rounds"]) == {(other, score): 60}

@@ -10,7 +10,7 @@ from tallyhouse.client.ramp import Ramp
 from tallyhouse.rounds.leading.throttle import Throttle
 from tallyhouse.worker.slots import most_backoff_s
 
-TICK_S, SLOTS, DEADLINE_S = 0.01, 640, 30
+TICK_S, SLOTS, DEADLINE_S, ATTEMPTS = 0.01, 640, 30, 3
 
 
 class Figures(NamedTuple):
@@ -43,6 +43,7 @@ class Provider:
 
 
 def run(seed, limit=50, limiter=1, fanout=5, after=1, refusal_s=0.02, seconds=50):
+    """With `after` None, a refused task fails, and its seat goes to another worker."""
     random, items = Random(seed), round(seconds * limit / fanout)
     provider, ramp, throttle = Provider(limit, limiter, random.random()), Ramp(fanout), None
     starts, events, answered, tries = [], [], defaultdict(int), Counter()
@@ -73,11 +74,16 @@ def run(seed, limit=50, limiter=1, fanout=5, after=1, refusal_s=0.02, seconds=50
                     throttle.note_answers(number, seats, answered[number], now)
                 continue
             throttle = throttle or Throttle(fanout, len(starts), lambda t: len(starts) - bisect(starts, t))
-            if after < (remaining := starts[number - 1] + DEADLINE_S - at):
-                backoff = random.uniform(0, most_backoff_s(after, tries[number, seat], remaining))
-                heapq.heappush(events, (at + after + backoff, "call", number, seat))
-                tries[number, seat] += 1
+            remaining, before = starts[number - 1] + DEADLINE_S - at, tries[number, seat]
+            tries[number, seat] += 1
+            if after is not None and after < remaining:
                 throttle.note_trouble(number, seats, seat, 0, now)
+                backoff = random.uniform(0, most_backoff_s(after, before, remaining))
+                heapq.heappush(events, (at + after + backoff, "call", number, seat))
+                continue
+            throttle.note_trouble(number, seats, 0, seat, now)
+            if before + 1 < ATTEMPTS:
+                heapq.heappush(events, (now + TICK_S, "call", number, seat))
     accepted = provider.accepted
     full = sum(each == seats[0] for each in answered.values()) / items
     used = len(accepted) / (accepted[-1] - accepted[0]) / limit

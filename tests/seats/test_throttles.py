@@ -96,3 +96,15 @@ def test_any_kind_of_limit_is_used_well_with_few_refusals(limiter, limit, fanout
     runs = [provider_model.run(seed, limit, limiter, fanout, after) for seed in range(4)]
     assert min(run.full for run in runs) >= 0.99
     assert mean(run.used for run in runs) >= 0.85 and mean(run.refused for run in runs) < 0.1
+
+
+def test_a_lull_in_the_inputs_does_not_lift_a_limit():
+    starts = [0.0] * 20
+    throttle = Throttle(5, 20, lambda since: sum(at > since for at in starts))
+    for number in range(11, 16):
+        throttle.note_trouble(number, [31], 31, 0, 0.1)
+    for clock in range(2, 12, 2):
+        assert not throttle.holds(clock)
+        starts.append(clock)
+        throttle.started(len(starts), 5, clock)
+    assert not throttle.is_free

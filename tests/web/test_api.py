@@ -69,7 +69,7 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     api("PATCH", JOB, {"state": "paused"}, job=name)
     api("POST", ROUNDS, {"input": 0}, job=name)
     assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
-    assert api("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=name)["rounds"] == [3]
+    assert api("POST", JOB + "/batch", {"rounds": [{"input": 0}], "version": "1"}, job=name)["rounds"] == [3]
     api("POST", JOB + "/cancel", {"keys": ["none of these"]}, job=name)
     assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
     api("POST", JOB + "/cancel", {}, job=name)

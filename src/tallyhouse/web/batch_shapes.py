@@ -4,14 +4,15 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from tallyhouse.web.shapes import NewRound, Problem, Strict
+from tallyhouse.web.shapes import NewRound, Problem, Strict, Version
 from tallyhouse.wire.calls import BATCH_INPUTS
 
 
 class NewBatch(Strict):
-    """Their inputs may come to 1 MiB in all, once encoded."""
+    """Their inputs may come to 1 MiB in all, once encoded. `version` is for the rounds that name none."""
 
     rounds: Annotated[list[NewRound], Meta(max_length=BATCH_INPUTS)]
+    version: Version = None
 
 
 class Batch(Struct):
@@ -19,3 +20,4 @@ class Batch(Struct):
 
     rounds: list[int | Problem]
     sealed: Annotated[int, Meta(description="The job's latest sealed round.")]
+    version: Annotated[str | None, Meta(description="That of the rounds that named none.")]

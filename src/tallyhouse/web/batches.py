@@ -4,26 +4,45 @@ from msgspec.json import encode
 from msgspec.structs import asdict
 
 from tallyhouse import limits
+from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.web.batch_shapes import Batch
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import on_job
 from tallyhouse.web.shapes import NewRound, Problem
 from tallyhouse.wire.api import Forward
-from tallyhouse.wire.calls import BATCH_BYTES, Submit, SubmitMany, Taken, new_request
+from tallyhouse.wire.calls import BATCH_BYTES, FindVersions, Submit, SubmitMany, Taken, Versions, new_request
 from tallyhouse.wire.link import decoder
+
+SAMPLE_KEYS = 16  # whose stored grades choose a batch's version
 
 
 @on_job
 async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
-    """Submit several rounds. Each is taken or refused as it would be alone, in order."""
+    """Submit several rounds. Each is taken or refused in order, and all that name no version get the same one."""
     submits = [as_submit(job, new) for new in x.body.rounds]
     size = sum(len(submit.input) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
+    unnamed = [submit for submit in submits if submit.version == UNDECIDED]
+    version = x.body.version or (await _choose_version(x, job, unnamed) if unnamed else None)
+    for submit in unnamed:
+        submit.version = version
     call = SubmitMany(job=job.id, submits=submits)
     taken: Taken = decoder(Taken).decode(await x.ask(Forward(shard=job.shard, call=call)))
     rounds = [each if isinstance(each, int) else Problem(each.error, each.message) for each in taken.answers]
-    return encode(Batch(rounds, taken.sealed))
+    return encode(Batch(rounds, taken.sealed, version))
+
+
+async def _choose_version(x: Exchange, job: JobInfo, submits: list[Submit]) -> str | None:
+    """The best that is served, or else the one whose grades are stored."""
+    call = FindVersions(job=job.id, keys=[submit.key for submit in submits[:SAMPLE_KEYS] if submit.key])
+    found: Versions = decoder(Versions).decode(await x.ask(Forward(shard=job.shard, call=call)))
+    if not found.served and found.stored == UNDECIDED:
+        raise Overloaded(
+            f"job {job.name!r} has no live worker, so no version can be chosen for the batch. "
+            "Start its workers, or name a version"
+        )
+    return found.served[0] if found.served else found.stored
 
 
 def as_submit(job: JobInfo, new: NewRound) -> Submit:

@@ -199,7 +199,7 @@ class Throttle:
                 return
             if clock < self._step_at + 2 * STEP_S:  # one round may be a bad input, so wait for another
                 return
-        used = self._step_starts / (clock - self._step_at)
+        used = max(self._step_starts / (clock - self._step_at), self._ceiling)  # a lull proves nothing
         self._clean_steps += 1
         self._clean_starts = 0 if self._step_refusals else self._clean_starts + self._step_starts
         if self._clean_starts >= CLEAN_STARTS:
