@@ -26,6 +26,7 @@ from tallyhouse.errors import Invalid
 
 QUESTIONS = [{"question": f"What is {n} times 2, in base ten?", "answer": str(2 * n)} for n in range(12)]
 TEXTS = [row["question"] for row in QUESTIONS]
+TWO_CLAUSES = ["First wash it; then dry it.", "It rained; we stayed in."]
 CHAT = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": "Hello"}]
 COMPRESSORS = {"gz": gzip.compress, "bz2": bz2.compress, "xz": lzma.compress}
 COMPRESSORS["zst"] = zstandard.ZstdCompressor(write_checksum=True).compress
@@ -179,6 +180,11 @@ def test_a_header_is_read_and_its_absence_or_a_title_is_noticed(read, rows, deli
                 read("a.csv", table([*above, header, *body], delimiter))
 
 
+def test_a_header_may_hold_another_delimiter_or_stand_above_another_script(read):
+    assert read("a.csv", "score; raw\n1\n2\n") == [{"score; raw": "1"}, {"score; raw": "2"}]
+    assert read("a.csv", "zh,ja\n你好,こんにちは\n") == [{"zh": "你好", "ja": "こんにちは"}]
+
+
 def test_a_doubtful_header_is_settled_by_an_option_that_names_it(read):
     text = "Land,2023\nPeru,4\n"
     with pytest.raises(Invalid, match=r"line 1, \['Land', '2023'\], may be a record.*--header"):
@@ -203,8 +209,9 @@ def test_a_doubtful_header_is_settled_by_an_option_that_names_it(read):
         ("a.tsv", 'id\ttext\n1\t"Say ""hi"""\n2\t"a, b"\n', ['Say "hi"', "a, b"]),
         ("a.tsv", '"id"\t"text"\n"1"\t"Hi"\n', ["Hi"]),
         ("a.txt", 'id\ttext\r\n1\t"a, b"\r\n'.encode("utf-16"), ["a, b"]),
+        ("a.csv", "text\nFirst wash it; then dry it.\nIt rained; we stayed in.\n", TWO_CLAUSES),
     ],
-    ids=range(12),
+    ids=range(13),
 )
 def test_a_table_with_one_sound_reading_is_read(read, name, content, texts):
     assert read(name, content, input_field="text") == texts
@@ -221,8 +228,11 @@ def test_a_table_with_one_sound_reading_is_read(read, name, content, texts):
         ("a.csv", "Essays, class B\nStudent,Thema\nAnna,Der Mond.\n", "line 2, .* seems to be the header"),
         ("a.txt", "Name a colour\nName a fruit\n", "bad JSON.*--format csv"),
         ("stdin", '{"a": 1, "b": 2,}\n{"a": 1, "b": 2,}\n', "bad JSON"),
+        ("a.csv", "score, mean\n3,5\n4,25\n", "--delimiter ',' or --delimiter ';'"),
+        ("a.csv", "results\nid;text\n1;a\n2;b\n", "above the header"),
+        ("a.csv", "id;text\n1;a\n2\n", "line 3: its 1 cell"),
     ],
-    ids=range(8),
+    ids=range(11),
 )
 def test_any_other_table_is_refused_with_the_cause(read, name, content, told):
     with pytest.raises(Invalid, match=told):

@@ -24,7 +24,7 @@ ENOUGH = 2
 _USUAL_NAMES = frozenset(
     """
     a abstract address age answer antwort article author body candidate caption category choice city class
-    code comment completion content context correct country date description difficulty doc document domain
+    code col column comment completion content context correct country date description difficulty doc document domain
     email essay example expected explanation file frage gold grade hypothesis id idx index input instruction
     item key label lang language mark message model n name note nr option output passage path pregunta
     premise problem prompt q query question rating reason reference response respuesta result review rubric
@@ -165,6 +165,7 @@ def _stands_out(name: str, column: list[str], kinds: list[Kind]) -> bool:
         (kind is not Kind.NAME and name.count(" ") < 2)
         or (bool(_DIGITS.search(cell)) and not _DIGITS.search(name))
         or (name.islower() and cell[0].isupper())
+        or (name.isascii() and not any(map(str.isascii, cell)))
         or ("_" in name and "_" not in cell)
         or (len(name) == 1 and name.isascii() and len(cell) > 1)
         for cell, kind in zip(column, kinds, strict=True)

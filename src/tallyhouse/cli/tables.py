@@ -11,7 +11,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple
 
-from tallyhouse.cli.headers import ROWS_WEIGHED, check_header, is_header, is_number
+from tallyhouse.cli.headers import ROWS_WEIGHED, check_header, is_header, is_number, is_usual_name
 from tallyhouse.cli.records import Record
 from tallyhouse.cli.rows import QUOTED_CELL, Row, first_line, is_blank, split_rows
 from tallyhouse.errors import Invalid
@@ -21,6 +21,8 @@ from tallyhouse.values import shown
 _DELIMITERS = {",": "','", "\t": "tab", ";": "';'", "|": "'|'"}  # and how each is given as an option
 _DECLARATION = re.compile(r'sep=([^"\r\n])(?=[\r\n])')  # a first line that spreadsheets write and obey
 _TOTAL = re.compile(r"(grand |sub)?totals?:?|sum|summe|gesamt", re.IGNORECASE)
+# One column of numbers with decimal commas, such as `mass, kg` above `3,5`.
+_DECIMAL_COLUMN = re.compile(r'[^,"\r\n]+, [^,"\r\n]+(?:[\r\n]+-?\d+,\d+)+\s*')
 _SAMPLE_CHARS = 1 << 20
 
 
@@ -70,6 +72,7 @@ def has_delimiter(text: str) -> bool:
 def _only_reading(text: str, dialect: Dialect, hints: Hints) -> Reading:
     usual = hints.usual_delimiter
     splitting = [each for each in dict.fromkeys([usual, *_DELIMITERS]) if _splits_first_row(text, each)]
+    splitting = [each for each in splitting if each == usual or not _is_only_in_first_row(text, each)]
     if not splitting or len(dialect.columns or "") == 1:
         if dialect.columns is None:
             _check_one_column(text, usual)
@@ -87,6 +90,8 @@ def _only_reading(text: str, dialect: Dialect, hints: Hints) -> Reading:
     rivals = list(fitting)
     if usual not in splitting and rivals == [","] and ", " in first_line(text):
         rivals.append(usual)  # it may be one column of phrases
+    elif rivals == [","] and _DECIMAL_COLUMN.fullmatch(text):
+        rivals.append(";")
     if len(rivals) > 1:
         options = " or ".join(f"--delimiter {_DELIMITERS[delimiter]}" for delimiter in rivals)
         raise Invalid(
@@ -98,6 +103,12 @@ def _only_reading(text: str, dialect: Dialect, hints: Hints) -> Reading:
 def _splits_first_row(text: str, delimiter: str) -> bool:
     """A cell after the first must have text, so that a line that merely ends in a semicolon is not split."""
     return any(not is_blank(cells[1:]) for cells in _sample(text, delimiter, 1))
+
+
+def _is_only_in_first_row(text: str, delimiter: str) -> bool:
+    """It is then part of a name, as in `notes; all` above one column."""
+    rows = _sample(text, delimiter, ROWS_WEIGHED)[1:]
+    return bool(rows) and all(len(cells) == 1 for cells in rows)
 
 
 def _sample(text: str, delimiter: str, count: int) -> list[list[str]]:
@@ -112,10 +123,13 @@ def _sample(text: str, delimiter: str, count: int) -> list[list[str]]:
 
 def _check_one_column(text: str, usual: str) -> None:
     """Refuse a title above a table with another delimiter, which would pass for the name of one column."""
+    name = first_line(text).strip()
+    is_no_title = name.islower() and is_usual_name(name)
     for delimiter, option in _DELIMITERS.items():
         rows = _sample(text, delimiter, ROWS_WEIGHED)[1:]
         split = [cells for cells in rows if not is_blank(cells[1:])]
-        is_table = 2 * len(split) > len(rows) and (delimiter != "," or is_header(split[0], split[1:]))
+        may_be_text = delimiter == "," or (is_no_title and all(row[1].startswith(" ") for row in split))
+        is_table = 2 * len(split) > len(rows) and (not may_be_text or is_header(split[0], split[1:]))
         if is_table and delimiter != usual:
             raise Invalid(
                 f"most lines have a {delimiter!r}, but the first ({shown(first_line(text))}) has none. "

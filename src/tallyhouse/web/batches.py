@@ -19,7 +19,7 @@ SAMPLE_KEYS = 16  # whose stored grades choose a batch's version
 
 @on_job
 async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
-    """Submit several rounds. Each is taken or refused in order, and all that name no version get the same one."""
+    """Submit several rounds. Each is taken or refused in order. All that name no version get one."""
     submits = [as_submit(job, new) for new in x.body.rounds]
     size = sum(len(submit.input) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
