@@ -25,10 +25,10 @@ Rows marked "model" are from a tick-by-tick model of the same run around the rea
 | The same, with a bucket of 5 (model) | 97% | 21% | 78% |
 | Repeated refusals also delay starts, with a bucket of 5 (model) | 97% | 19% | 72% |
 | Workers add a random delay to repeated retries, with a bucket of 5 (model) | 100% | 8% | 80% |
-| As it stands, with a deadline of 30 s | 100% | 5.0% | 100% |
-| As it stands, with a deadline of 10 s | 100% | 4.1% | 101% |
+| On real processes, with a deadline of 30 s | 100% | 5.0% | 100% |
+| On real processes, with a deadline of 10 s | 100% | 4.1% | 101% |
 
-Nearly all of the refusals come from the first moment, before anything has been heard. So `map` now doubles its window at most every 0.1 s. A slow start
+Nearly all of the refusals come from the first moment, before anything has been heard. So `map` begins in steps. A slow start
 in the leader would also cover other drivers, but it would make inputs wait beside free slots in every healthy job, and it was not built.
 
 | A 60 s outage in 2,000 items | Short | Failing calls | Calls in each second after it, from about 575 before |
@@ -38,11 +38,46 @@ in the leader would also cover other drivers, but it would make inputs wait besi
 
 Another job on the same workers had every round complete, in 0.13 s at worst.
 
+## Other limits than the one it was tuned to
+
+That throttle met its bounds only against its own mock. Real providers also count calls in a sliding or a fixed window, so the mock gained both.
+Each row is one run on real processes, of about 50 s. The cells are the share of the allowed rate used, and the share of calls refused.
+
+| Run | Before | After |
+| --- | --- | --- |
+| A bucket of 50 | 101%, 4.3% | 102%, 4.3% |
+| A sliding window | 78%, 6.8% | 89%, 5.8% |
+| A fixed window, relayed | 93%, 9.6% | 96%, 6.1% |
+| A `window` as large as the file | 91%, 43.7% | 100%, 5.4% |
+| 120 a second and a fan-out of 3, relayed | 100%, 13.7% | 101%, 3.0% |
+| A fan-out of 20 | 85%, 26.3% | 101%, 10.2% |
+| 20 a second and a fan-out of 7 | 100%, 21.8% | 102%, 13.6% |
+| The handler fails on a 429 | 96%, 20.9% | 100%, 8.2% |
+
+`tests/seats/provider_model.py` found the causes. Its grid had five limiters and eight mixes of limit, fan-out and wait, with four seeds each.
+The last column counts the runs, of 160, with 99% full panels, 85% used and under 10% refused.
+
+| Step | Why | Runs |
+| --- | --- | --- |
+| `map` begins with 32 tasks and doubles, whatever its window | The first flood was counted in rounds, so it grew with the fan-out | 78 |
+| A cut is to the calls accepted between two refusals | Starts less refusals ignore retries, and cut a limit of 50 to 9 or 14 | 88 |
+| A rate that was cut too far doubles back to nine tenths of its ceiling | It took 10 s to climb | 94 |
+| A step with one refused round is held open | The rate grew through refusals, to twice the limit | 103 |
+| The ramp doubles in 0.15 s, not 0.1 s, and tolerance takes seven cuts and can be lost | A flood's aftermath passed for refusals at random, which were then tolerated for good | 111 |
+
+We also tried telling the leader each task's true wait. For the measure it gained nothing: 87 runs against 88. With starts paced around each
+return it reached 95, and the same pacing on assumed waits fell to 76. That did not pay for a new field in three protocols.
+
+The model missed one fault. A driver that paused for 2 s, to ask an input again, looked like a job that no longer needed its limit. The job went
+free, and 1,733 calls were refused in a second. A job now goes free only at three times its ceiling.
+
+A relay passes RETRYING on and does not keep it. Its link's protocol had changed since the last release anyway, so nothing is negotiated.
+
 ## Wrong guesses
 
-- **That refusals always mean too much speed.** With 10 to 30% refused at random, cuts took a job from 6,000 starts a minute to between 44 and 156. Five cuts
-  without a clean stretch now make that share tolerated, and a first rate is never guessed from fewer than four rounds' worth of refusals. Over 12 seeds that
-  leaves 97% of full speed at 10%, 87 to 91% at 20%, and 50 to 89% at 30%. Cutting on a single refused round, to learn sooner, was worse: two seeds fell under 1%.
+- **That refusals always mean too much speed.** With 10 to 30% refused at random, cuts took a job from 6,000 starts a minute to between 44 and 156. Seven cuts
+  without a clean stretch now make that share tolerated, and a first rate is never guessed from fewer than four rounds' worth of refusals. Over 24 seeds that
+  leaves 94% of full speed at 10%, 84 to 88% at 20%, and 82 to 86% at 30%. Cutting on a single refused round, to learn sooner, was worse: two seeds fell under 1%.
 - **That six spoilt rounds in a row are rare.** In a panel with one seat a tag and 7% failing, a fifth of rounds are spoilt for a moment, and
   the scarcest pool was 46 to 78% busy. The run must now be of one tag.
 - **That a broken version is an outage.** Inputs bound to it were probed one by one ahead of the sound version's, and a 60-item run took 103 s.
@@ -54,5 +89,6 @@ So a withdrawn input keeps its number, loses its data and its key, and seals wit
 
 ## What is left
 
-In the model, a handler that fails on a 429 instead of raising `Retry` gets 90% full panels, with 23% refused. A limit of 10 a second has 31% refused over 150 items,
-a bucket of 500 has 20 to 31%, and a fan-out of 20 has 25%. All are short runs in which the first flood counts for most. Relays do not yet carry RETRYING.
+A handler that fails on a 429 instead of raising `Retry` gets 98 to 99% full panels. In the model, a bucket of 250 has up to 22% refused,
+and a limit of 20 a second with a fan-out of 5 has 13 to 15% in a window. A bucket that is smaller than one round's seats refuses a third of
+the calls at two thirds of the rate, since a round's tasks start together.

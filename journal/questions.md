@@ -33,6 +33,9 @@ Each submit of a `map` names the version, and the queued input carries it. If th
 job's setting still wins, as it always did: that is how a mistyped version is mended without losing a queue. The caller checks each
 seal instead. `map` submits a mismatch again, and the shard then answers with a `Conflict` or a new round, so the rule is in one place.
 
+A batch over HTTP is one call too, so the front chooses its version as `map` does and returns it. It cannot hold seals back for a trial,
+so its first use of a broken version is short. With no worker and no stored grade it is refused, where `map` would wait.
+
 ## Finding the version that works
 
 Nothing but a round shows that a version is broken.

@@ -28,6 +28,11 @@ could know. The price of the change is in the first and last rows, where more ta
 stripped the indentation from code. Now one indented cell turns it off. A property test caught our first version
 emptying a cell of one space, in a table whose header had no spaces.
 
+A later run of 5,000 such tables, from a new generator, sorted the refusals of plain CSV. Of 698, 515 were doubts about the header, which
+have two readings. Another 169 were single columns with a semicolon or a bar in the name or the text. Those are now read if no row has that delimiter, or if the name is a usual one and
+the text is prose, which leaves 574 refusals. A column of decimal commas under `text, mean` is now refused. Two tables of 5,000 that were
+written with semicolons still read otherwise, such as `label,x` above `3,5`, and each is byte for byte an ordinary CSV file.
+
 ## The header
 
 No rule can tell `France,Paris` from `Country,Capital` by form alone. There were three choices.

@@ -24,12 +24,13 @@ ENOUGH = 2
 _USUAL_NAMES = frozenset(
     """
     a abstract address age answer antwort article author body candidate caption category choice city class
-    code col column comment completion content context correct country date description difficulty doc document domain
-    email essay example expected explanation file frage gold grade hypothesis id idx index input instruction
-    item key label lang language mark message model n name note nr option output passage path pregunta
-    premise problem prompt q query question rating reason reference response respuesta result review rubric
-    score sentence solution source split src status student subject summary system tag target task term text
-    texte texto tgt time timestamp title topic translation tweet type uid url user uuid value word
+    code col column comment completion content context correct country date description difficulty doc
+    document domain email essay example expected explanation file frage gold grade hypothesis id idx index
+    input instruction item key label lang language mark message model n name note nr option output passage
+    path pregunta premise problem prompt q query question rating reason reference response respuesta result
+    review rubric score sentence solution source split src status student subject summary system tag target
+    task term text texte texto tgt time timestamp title topic translation tweet type uid url user uuid value
+    word
     """.split()  # noqa: SIM905
 )
 _NUMBER = re.compile(r"[-+($€£]*[.,]?\d[\d\s.,:/+\-TZ]*(?:[eE][-+]?\d+)?[%)]?")  # or a date
