@@ -92,3 +92,7 @@ So a withdrawn input keeps its number, loses its data and its key, and seals wit
 A handler that fails on a 429 instead of raising `Retry` gets 98 to 99% full panels. In the model, a bucket of 250 has up to 22% refused,
 and a limit of 20 a second with a fan-out of 5 has 13 to 15% in a window. A bucket that is smaller than one round's seats refuses a third of
 the calls at two thirds of the rate, since a round's tasks start together.
+
+Late news costs refusals, since the ramp goes on doubling. With 80 calls a second in a sliding window, the model refuses 4% when a refusal takes
+20 ms, and about 21% when it takes 0.3 s. Real runs of that limit, on a machine with five times more work than cores, refused 4, 18 and 57% and used 82 to 84%.
+The ramp then still grew through stalls.

@@ -51,7 +51,7 @@ def run(seed, limit=50, limiter=1, fanout=5, after=1, refusal_s=0.02, seconds=50
     while events or len(starts) < items:
         now += TICK_S * random.uniform(0.5, 2.5)
         batch = min(items - submitted, ramp.room(now))
-        ramp.spend(batch, now)
+        ramp.spend(batch)
         submitted += batch
         while len(starts) < submitted and busy + fanout <= SLOTS and not (throttle and throttle.holds(now)):
             starts.append(now)

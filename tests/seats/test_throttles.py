@@ -7,6 +7,7 @@ import pytest
 
 from tallyhouse import values
 from tallyhouse.aggregates import Sum
+from tallyhouse.client.ramp import Ramp
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.throttle import Throttle
@@ -108,3 +109,9 @@ def test_a_lull_in_the_inputs_does_not_lift_a_limit():
         starts.append(clock)
         throttle.started(len(starts), 5, clock)
     assert not throttle.is_free
+
+
+def test_a_maps_ramp_doubles_only_once_through_a_stall():
+    ramp = Ramp(fanout=4)
+    ramp.spend(first := ramp.room(100.0))
+    assert (first, ramp.room(100.0), ramp.room(160.0)) == (8, 0, 8)

@@ -184,7 +184,7 @@ class Mapper:
             refusal = taken.lacks_workers
         has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
         self._notice.update(refusal or (taken.lacks_workers if has_unsealed else "") or taken.slowdown)
-        self._ramp.spend(sum(isinstance(n, int) and n > taken.sealed for n in taken.answers), monotonic())
+        self._ramp.spend(sum(isinstance(n, int) and n > taken.sealed for n in taken.answers))
         replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
         grew = self._window.follow(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
         self._moved()

@@ -14,16 +14,16 @@ LONGEST_S = 3.0  # after which it holds nothing back
 class Ramp:
     def __init__(self, fanout: int) -> None:
         self._first = math.ceil(FIRST_TASKS / fanout)
-        self._began: float | None = None
         self._rounds = 0
+        self._age_s = self._looked_at = 0.0
 
     def room(self, now: float) -> int:
-        """How many more rounds may be asked for now."""
-        age_s = 0.0 if self._began is None else min(now - self._began, LONGEST_S)
-        allowed = int(self._first * 2 ** (age_s / DOUBLING_S))
-        return allowed if age_s == LONGEST_S else allowed - self._rounds
+        """How many more rounds may be asked for now. A stall of any length counts as one step."""
+        if self._rounds:
+            self._age_s = min(self._age_s + min(now - self._looked_at, DOUBLING_S), LONGEST_S)
+        self._looked_at = now
+        allowed = int(self._first * 2 ** (self._age_s / DOUBLING_S))
+        return allowed if self._age_s == LONGEST_S else allowed - self._rounds
 
-    def spend(self, rounds: int, now: float) -> None:
+    def spend(self, rounds: int) -> None:
         self._rounds += rounds
-        if rounds and self._began is None:
-            self._began = now
