@@ -44,8 +44,18 @@ Replicas move only when their counts are uneven, since a move copies history and
 
 ## Runs
 
-Both were on one machine of 32 cores that was busy with other work, at a load average of 50 to 200. The fleet lagged by 400 to 600 ms at p99, so their times
-say nothing of balancing, and neither has a control. The aims, of no late round and of a p99 within 10% of the even case, have **not been shown**.
+Each is one run on one machine of 32 cores that was busy with other work. None has been repeated, or run on the code before balancing, or on separate machines.
+These three had a load average of 35 to 55, and the fleet lagged by under 40 ms at p99. Each completed every round, skipped no start and broke no promise.
+
+| Run, with `--relay 100` | What moved | p50, p99, worst ms |
+| --- | --- | --- |
+| `scenarios/slow-node.toml` without its event, for 30 s | Nothing | 789, 914, 992 |
+| The same for 50 s, with one node running a third of the time | That node was judged 8 times slower, and its shard was passed on 3 s later. | 836, 982, 1,075 |
+| `tools/grow.sh`: three nodes to six and back, with six shards | After 26 s each of the six led one shard and had 400 to 600 of 3,000 workers. Afterwards each of the three led two and had 1,000. | 794, 1,000, 1,091 |
+
+The slow node cost 7% at p99, against an aim of 10%. A starved node is not the same as a slow processor, which was not tried.
+
+Two earlier runs had a load average of 50 to 200. The fleet lagged by 400 to 600 ms, so their times say nothing of balancing.
 
 | Run | What moved | Violations | p99 ms |
 | --- | --- | --- | --- |
