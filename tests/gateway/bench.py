@@ -6,8 +6,10 @@ from random import Random
 import numpy as np
 
 from tallyhouse.gateway.core import Gateway
+from tallyhouse.liveness.count import SETTLE_S, LiveCount
 from tallyhouse.model.job import Need
 from tallyhouse.wire import bitmaps
+from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.mesh import RESULT, FillSeats, Terms, Update, round_key
 from tallyhouse.wire.spans import Spans
@@ -18,6 +20,13 @@ from tallyhouse.worker.core import WorkerCore
 NEED = Need("h", None, ())
 SHARD = 1
 TICK_S = 0.01
+
+
+def counted_by(gateway, now):
+    """The live count of a replica that has just linked to this gateway, and hears no other."""
+    count, census = LiveCount(now - SETTLE_S - 0.1), gateway.census_taker.for_new_link(gateway.census(now))
+    count.hear("link", ("a", 0), census, now)
+    return count.read(CountLive(), {"a"}, {"a"}, now).live.count
 
 
 class Bench:
@@ -94,7 +103,7 @@ class Bench:
         self.run(0.05)
 
     def live(self):
-        return len(self.gateway.census(self.now).workers) // 8
+        return counted_by(self.gateway, self.now)
 
     def run(self, seconds):
         for _ in range(round(seconds / TICK_S)):

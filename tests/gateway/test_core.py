@@ -354,9 +354,9 @@ def test_a_crowd_that_pauses_briefly_stays_in_the_live_count():
     bench.frozen.update(range(1, 21))
     bench.run(0.3)
     assert not bench.gateway.roster.live[1:21].any()
-    assert len(bench.gateway.census(bench.now).workers) == 40 * 8
+    assert bench.live() == 40
     bench.run(0.25)
-    assert len(bench.gateway.census(bench.now).workers) == 20 * 8
+    assert bench.live() == 20
 
 
 def sent_away(bench):

@@ -77,11 +77,10 @@ def test_a_gateway_that_hears_nobody_suspects_its_network_until_the_cap():
     assert fleet.run(CAP_S + TICK_S) == 0
 
 
-def test_workers_that_missed_a_beat_are_live_but_not_prompt():
+def test_workers_that_missed_a_beat_are_live():
     fleet = Fleet(100)
     fleet.silent = 3
     assert fleet.run(0.4) == 100
-    assert fleet.detector.prompt(100).tolist() == [False] * 3 + [True] * 97
 
 
 def test_the_native_passes_agree_with_their_plain_statements():

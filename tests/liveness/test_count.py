@@ -4,18 +4,25 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tallyhouse.front.live import WAIT_S
-from tallyhouse.liveness.count import FRESH_S, KEPT_S, Count, LiveCount, best
-from tallyhouse.liveness.detector import CAP_S, PROMPT_S
+from tallyhouse.errors import ProtocolError
+from tallyhouse.front.live import OLDEST_S
+from tallyhouse.liveness.count import Count, LiveCount, best
 from tallyhouse.wire.api import CountLive, Live
-from tallyhouse.wire.mesh import LiveWorkers
+from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, LiveWorkers, RollChange
 
 A, B = ("a", 0), ("b", 0)
 
 
-def census(ids, pools=(), **fields):
-    fields = {"zones": {}, "benched": [], "counters": {}, "stamp": 0.0, "prompt": len(ids)} | fields
-    return LiveWorkers(np.array(ids, "<u8").tobytes(), 0.02, pools=list(pools), **fields)
+def packed(ids):
+    return np.array(sorted(ids), "<u8").tobytes()
+
+
+def census(ids, pools=(), heard_s=0.3, quiet=(), movers=(), **fields):
+    """With its roll whole. `heard_s` is the age of the oldest frame on that."""
+    fields = {"stamp": 0.0, "age": 0.02} | fields
+    quiet, movers = np.array(list(quiet), QUIET).tobytes(), np.array(list(movers), MOVER).tobytes()
+    roll = RollChange(packed(ids), b"", heard_s)
+    return LiveWorkers(direct_roll=roll, quiet=quiet, movers=movers, pools=list(pools), **fields)
 
 
 class Replica:
@@ -23,7 +30,14 @@ class Replica:
 
     def __init__(self):
         self.count, self.step, self.now, self.contact = LiveCount(0.0), 0, 0.0, 0.0
-        self.running = {"a"}
+        self.running, self.told = {"a", "b"}, {}
+
+    def hear(self, gateway, whole, stamp=None):
+        before, after = self.told.get(gateway, set()), set(np.frombuffer(whole.direct_roll.joined, "<u8"))
+        self.told[gateway] = after
+        change = RollChange(packed(after - before), packed(before - after), whole.direct_roll.age)
+        sent = replace(whole, stamp=stamp or 500 + self.now, direct_roll=change)
+        self.count.hear(gateway, gateway, sent, self.now)
 
     def run(self, seconds, gateways, in_touch=True):
         counts = []
@@ -32,13 +46,17 @@ class Replica:
             self.now += 0.05
             self.contact = self.now if in_touch else self.contact
             for gateway, sent in gateways.items() if self.step % 4 == 0 else ():
-                self.count.hear(gateway, replace(sent, stamp=500 + self.now), self.now)
+                self.hear(gateway, sent)
             counts.append(self.read().live.count)
         return counts
 
     def read(self, **query):
         self.count.tick(self.now, self.now - self.contact)
         return self.count.read(CountLive(**query), {"a", "b"}, self.running, self.now)
+
+    def stall_once(self, gateway, gateways):
+        self.run(0.8, {key: sent for key, sent in gateways.items() if key != gateway})
+        self.run(0.2, gateways)
 
 
 BOTH = {A: census([1, 2, 3]), B: census([3, 4])}
@@ -56,90 +74,82 @@ def test_a_worker_that_moved_counts_once(replica):
     assert replica.read().whole
 
 
-def test_detection_a_census_s_age_and_two_tries_at_asking_fit_in_the_promised_two_seconds():
-    assert max(CAP_S + FRESH_S, PROMPT_S + KEPT_S) + 2 * WAIT_S < 2
+def test_no_answer_holds_a_worker_that_has_been_silent_for_the_promised_two_seconds():
+    assert UNHEARD_S < OLDEST_S < 2
 
 
-def test_a_silent_gateways_workers_count_until_they_may_have_been_gone_too_long(replica):
-    """Worker 5 had missed a beat when it was listed, so it may have died a second before. 4 had not."""
-    replica.run(1, {A: BOTH[A], B: census([3, 4, 5], [([("h", None)], [], 3)], prompt=2)})
-    assert set(replica.run(0.7, {A: BOTH[A]})) == {5}
-    assert set(replica.run(0.65, {A: BOTH[A]})) == {4}
-    assert 1.3 < replica.read().live.age < 1.4
-    assert not replica.read().whole
-    assert replica.read(handler="h").live.count == 1
-    assert replica.run(0.05, {A: BOTH[A]}) == [3]
+def test_a_silent_gateways_workers_count_until_their_last_frames_are_too_old(replica):
+    """Worker 5 had been silent for 0.92 s when it was listed, and 4 for 0.32 s at most."""
+    last = census([3, 4], [([("h", None)], [], 3)], heard_s=0.32, quiet=[(5, 0.92)])
+    replica.run(1, {A: BOTH[A], B: last})
+    assert set(replica.run(0.95, {A: BOTH[A]})) == {5}
+    assert set(replica.run(0.6, {A: BOTH[A]})) == {4}
+    answer = replica.read(handler="h")
+    assert (answer.live.count, answer.whole) == (1, False)
+    assert (answer.live.age, answer.unheard_s) == pytest.approx((1.57, 1.87))
+    assert set(replica.run(2, {A: BOTH[A]})) == {3}
 
 
-def test_a_silent_gateway_of_a_running_node_makes_the_count_unknown_until_its_workers_have_left(replica):
-    replica.running = {"a", "b"}
-    assert set(replica.run(2.1, {A: BOTH[A]})) == {4, None}
+def test_a_frozen_gateways_worker_counts_once_as_it_is_heard_elsewhere(replica):
+    replica.run(1.2, {A: BOTH[A]})
+    assert set(replica.run(3, {A: census([1, 2, 3, 4])})) == {4}
+
+
+def test_a_gateway_that_stalls_again_makes_the_count_unknown_until_its_workers_have_left(replica):
+    replica.stall_once(B, BOTH)
+    assert set(replica.run(2.2, {A: BOTH[A]})) == {4, None}
     assert replica.run(0.3, {A: BOTH[A]})[-1] == 3
 
 
-def test_the_count_is_known_again_once_a_silent_gateways_workers_are_heard_elsewhere(replica):
-    replica.running = {"a", "b"}
-    assert replica.run(1.6, {A: BOTH[A]})[-1] is None
-    assert replica.run(0.4, {A: census([1, 2, 3, 4])})[-1] == 4
+def test_the_count_is_known_again_once_a_starved_gateways_workers_are_heard_elsewhere(replica):
+    replica.run(1, {A: BOTH[A], B: replace(BOTH[B], is_starved=True)})
+    assert replica.run(1.8, {A: BOTH[A]})[-1] is None
+    assert replica.run(0.2, {A: census([1, 2, 3, 4])})[-1] == 4
 
 
-def test_a_dead_gateway_of_a_running_node_is_not_waited_for(replica):
-    replica.running = {"a", "b"}
-    replica.count.disconnected(B)
-    assert set(replica.run(2, {A: BOTH[A]})) == {4, 3}
+@pytest.mark.parametrize("fate", ["its link closes", "its node falls silent"])
+def test_a_gateway_that_was_behind_is_not_waited_for_once(replica, fate):
+    replica.stall_once(B, BOTH)
+    if fate == "its link closes":
+        replica.count.disconnected(B)
+    else:
+        replica.running = {"a"}
+    assert set(replica.run(2.5, {A: BOTH[A]})) == {4, 3}
 
 
-def test_a_gateway_whose_censuses_are_all_stale_keeps_the_count_unknown(replica):
-    assert set(replica.run(5, {A: BOTH[A], B: replace(BOTH[B], age=1.5)})) == {None, 4}
+def test_a_starved_gateway_whose_news_is_all_too_old_keeps_the_count_unknown(replica):
+    stale = census([3, 4], heard_s=2.5, age=1.2, is_starved=True)
+    assert set(replica.run(5, {A: BOTH[A], B: stale})[6:]) == {None}
     assert best([replica.read(), answer(3, A)]) is None
     assert replica.count.by_node(replica.now) == {"a": [3]}
 
 
-def test_workers_that_leave_a_gateway_as_it_catches_up_are_given_time_to_show_elsewhere(replica):
-    replica.run(2, {A: BOTH[A], B: replace(BOTH[B], age=1.5)})
-    assert 3 not in replica.run(0.6, {A: BOTH[A], B: census([])})
-    assert replica.run(0.4, {A: BOTH[A], B: census([])})[-1] == 3
-
-
 def test_a_node_that_thaws_after_its_workers_have_left_does_not_make_the_count_unknown(replica):
     replica.run(3, {A: BOTH[A]})
-    replica.running = {"a", "b"}
-    counts = replica.run(0.2, {A: BOTH[A], B: replace(BOTH[B], age=3.0)})
-    counts += replica.run(0.2, {A: BOTH[A], B: replace(census([]), age=3.2)})
+    counts = replica.run(0.2, {A: BOTH[A], B: census([3, 4], heard_s=3.3, age=3.0)})
     assert set(counts + replica.run(1, {A: BOTH[A], B: census([])})) == {3}
 
 
-def test_a_count_that_falls_while_most_gateways_are_starved_is_unknown(replica):
-    def starved(*lists):
-        return {gateway: census(ids, is_starved=True) for gateway, ids in zip(BOTH, lists, strict=True)}
-
-    replica.run(11, {A: census([1, 2]), B: census([3, 4])})
-    assert set(replica.run(2, starved([1, 2], [3, 4]))) == {4}
-    assert replica.count.by_node(replica.now) == {}
-    assert set(replica.run(2, starved([1, 2], []))) == {4, None}
-    assert replica.run(1.2, {A: census([1, 2]), B: census([])})[-1] == 2
-
-
-def test_a_fall_is_not_put_down_to_starvation_that_is_over(replica):
-    replica.run(2, {gateway: replace(sent, is_starved=True) for gateway, sent in BOTH.items()})
-    fading = {A: census([1, 2], is_starved=True, calm_s=0.8), B: census([], is_starved=True, calm_s=0.8)}
-    assert replica.run(1.2, fading)[-1] == 2
-
-
-@pytest.mark.parametrize("is_slow", [False, True])
-def test_a_count_without_a_worker_that_was_sent_away_is_unknown_while_a_gateway_is_slow(replica, is_slow):
-    replica.running = {"a", "b"}
-    replica.run(1, {A: census([1, 2, 3]), B: census([])})
-    others = {} if is_slow else {B: census([])}
-    replica.run(0.6, {A: census([1, 2, 3]), **others})
-    sent_away = census([1, 2], strayed=np.array([3], "<u8").tobytes())
-    assert replica.run(0.6, {A: sent_away, **others})[-1] == (None if is_slow else 2)
-
-
-def test_workers_that_were_listed_twice_as_they_moved_make_no_fall(replica):
-    replica.run(1, {A: census([1, 2, 3, 4]), B: census([3, 4])})
-    starved = {A: census([1, 2], is_starved=True), B: census([3, 4], is_starved=True)}
-    assert set(replica.run(2, starved)) == {4}
+@pytest.mark.parametrize(
+    ("gone_s", "other", "count"),
+    [
+        (0.5, census([]), 3),
+        (1.0, census([]), 2),
+        (1.0, census([], age=0.6), 3),
+        (1.0, census([], joining_s=0.6), 3),
+        (1.0, census([3], age=0.6), 3),
+        (2.0, census([], age=1.6), 2),
+        (2.0, census([], age=1.6, is_starved=True), None),
+        (2.0, census([], is_starved=True), 2),
+    ],
+)
+def test_a_worker_that_was_sent_away_counts_until_all_gateways_have_reported(replica, gone_s, other, count):
+    sender = census([1, 2], movers=[(3, gone_s, 0.75 - gone_s)])
+    replica.run(1, {A: sender, B: other})
+    replica.now += 0.1
+    replica.hear(A, sender)
+    replica.hear(B, other)
+    assert replica.read().live.count == count
 
 
 def test_no_worker_is_sent_to_a_node_that_has_a_slow_gateway(replica):
@@ -182,7 +192,7 @@ def test_an_election_leaves_no_gap(replica):
 def test_a_census_that_waited_out_a_stall_is_not_passed_off_as_new(replica):
     replica.now += 10
     replica.contact = replica.now
-    replica.count.hear(A, BOTH[A], replica.now)
+    replica.hear(A, BOTH[A], stamp=490 + replica.now)
     assert replica.read().live.count is None
     assert set(replica.run(1, {A: census([1]), B: census([])})) == {None, 1}
 
@@ -211,32 +221,40 @@ def test_filters_and_detail(replica):
 
 
 def test_a_census_that_a_partition_held_up_is_not_taken_for_a_new_one(replica):
-    held = census([3, 4], stamp=500 + replica.now)
+    stamp, replica.running = 500 + replica.now, {"a"}
     replica.run(2, {A: BOTH[A]})
-    replica.count.hear(B, held, replica.now)
+    replica.hear(B, BOTH[B], stamp)
     assert set(replica.run(0.5, {A: BOTH[A]})) == {3}
     assert replica.run(0.5, BOTH)[-1] == 4
 
 
 def test_a_gateway_that_connects_again_may_have_another_clock(replica):
-    replica.count.connected(B)
-    replica.count.hear(B, census([7, 8, 9], stamp=0.0), replica.now)
+    replica.count.hear("a new link", B, census([3, 7, 8], stamp=0.0), replica.now)
     assert replica.run(0.3, {A: BOTH[A]})[-1] == 6
+    replica.count.disconnected(B)
+    replica.run(1.4, {A: BOTH[A]})
+    replica.count.hear("a new link", B, census([], stamp=1.7), replica.now)
+    assert replica.run(0.4, {A: BOTH[A]})[-1] == 5
+    assert replica.count.by_node(replica.now) == {"a": [3], "b": [3]}
 
 
 def test_the_count_is_known_as_soon_as_a_relay_has_caught_up():
     replica = Replica()
-    assert replica.run(1, {A: census([1], unjudged=np.array([2], "<u8").tobytes())})[-1] is None
-    replica.count.hear(A, census([1, 2], stamp=500 + replica.now), replica.now)
+    assert replica.run(1, {A: census([1], unjudged=packed([2]))})[-1] is None
+    replica.hear(A, census([1, 2]))
     assert replica.read().live.count == 2
 
 
-def test_a_gateway_that_thaws_after_its_workers_have_left_never_makes_the_count_unknown():
-    """At first it lists worker 2, which died during the freeze, on the strength of old frames."""
-    replica = Replica()
-    replica.run(1, {A: census([1]), B: census([2])})
-    replica.run(5, {A: census([1])})
-    replica.running = {"a", "b"}
-    counts = replica.run(0.6, {A: census([1]), B: replace(census([2]), age=5.0)})
-    counts += replica.run(1, {A: census([1]), B: census([])})
-    assert set(counts) == {1}
+@pytest.mark.parametrize(("unjudged", "count"), [(10, 1000), (11, None)])
+def test_a_relay_that_is_behind_makes_the_count_unknown_if_it_has_over_a_hundredth(unjudged, count):
+    sent = census(range(1, 1001), unjudged=packed(range(2000, 2000 + unjudged)))
+    assert Replica().run(1, {A: sent})[-1] == count
+
+
+@pytest.mark.parametrize("field", ["quiet", "movers", "unjudged", "direct_roll", "relayed_roll"])
+def test_a_census_with_part_of_a_row_is_refused_and_changes_nothing(replica, field):
+    damaged = replace(census([9]), **{field: RollChange(b"", b"\1") if "roll" in field else b"\1"})
+    for link in B, "a new link":
+        with pytest.raises(ProtocolError):
+            replica.count.hear(link, B, damaged, replica.now)
+    assert set(replica.run(0.5, {A: BOTH[A]})) == {4}

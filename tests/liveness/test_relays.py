@@ -4,7 +4,7 @@ import pytest
 
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.wire.api import CountLive
-from tallyhouse.wire.mesh import CENSUS_S
+from tallyhouse.wire.census import CENSUS_S
 from tests.relay.bench import STEP_S, Machine
 
 
@@ -23,7 +23,7 @@ class Counted:
             if machine.now >= self._census_at:
                 self._census_at += CENSUS_S
                 for name, node in machine.nodes.items():
-                    self._count.hear((name, 0), node.gateway.census(machine.now), machine.now)
+                    self._count.hear(name, (name, 0), node.gateway.census(machine.now), machine.now)
             self._count.tick(machine.now, 0.0)
             counts.append(self._count.read(CountLive(), {"a", "b"}, {"a", "b"}, machine.now).live.count)
         return counts
@@ -80,3 +80,12 @@ def test_a_hello_that_waited_out_a_freeze_does_not_count_a_worker_that_has_died_
     machine.until(lambda: len(machine.active.gateway.roster.hellos) == 5)
     machine.kill(number)
     assert set(counted.run(1)) <= {0, 4, None}
+
+
+@pytest.mark.parametrize("frozen", [{"relay"}, {"relay", 1, 2, 3, 4}])
+def test_a_machine_that_thaws_after_long_returns_to_the_count_and_never_makes_it_unknown(frozen):
+    counted = Counted()
+    counted.machine.frozen |= frozen
+    counted.run(3)
+    counted.machine.frozen -= frozen
+    assert None not in counted.run(2)

@@ -14,7 +14,7 @@ from tests.liveness.test_count import census
 def answer(hears, settled):
     count = LiveCount(-SETTLE_S if settled else 0.0)
     for node in hears:
-        count.hear((node, 0), census([ord(node)]), 0.0)
+        count.hear(node, (node, 0), census([ord(node)]), 0.0)
     return count.read(CountLive(), set("abc"), (), 0.0)
 
 

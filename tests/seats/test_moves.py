@@ -5,6 +5,7 @@ import pytest
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import HELD, NUMBERS
 from tallyhouse.worker.results import pack_row
+from tests.gateway.bench import counted_by
 from tests.seats.bench import FAIL, Bench, counts
 
 
@@ -457,4 +458,4 @@ def test_a_worker_that_is_sent_away_is_in_a_census_taken_before_the_gateways_nex
     gateway = bench.nodes["a"].gateway
     gateway.connections.shut = "the node is stopping"
     gateway.connections.move(mover.connection, [], bench.now)
-    assert (len(gateway.roster.hellos), len(gateway.census(bench.now).workers)) == (0, 8)
+    assert (len(gateway.roster.hellos), counted_by(gateway, bench.now)) == (0, 1)

@@ -9,11 +9,11 @@ from tallyhouse.front.router import Router
 from tallyhouse.liveness.count import Count, best
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import CountLive, Live
+from tallyhouse.wire.census import CENSUS_S
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import CENSUS_S
 
-WAIT_S = 0.1  # for each of two tries; both come out of the promised two seconds
-OLDEST_S = 2.0  # an answer that is older, as after a stall of this process, is asked for again
+WAIT_S = 0.1  # for each of two tries
+OLDEST_S = 1.95  # an answer with older news, as after a slow try or a stall here, is asked for again
 DISPUTES = 4  # times that the replicas may disagree before the count is unknown
 
 _UNKNOWN = Count(Live(count=None, age=0.0))
@@ -25,11 +25,12 @@ async def count_live(router: Router, query: CountLive) -> Live:
         began = monotonic()
         counts = await _gather(router, query)
         count, took_s = best(counts), monotonic() - began
-        if count and count.live.age + took_s <= OLDEST_S:
+        if count and max(count.live.age, count.unheard_s) + took_s <= OLDEST_S:
             return replace(count.live, age=count.live.age + took_s)
         if all(count.live.count is None for count in counts):
             break
-        await asyncio.sleep(CENSUS_S)
+        if not count:
+            await asyncio.sleep(CENSUS_S)
     return _UNKNOWN.live
 
 

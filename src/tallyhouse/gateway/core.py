@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from tallyhouse.gateway.census import CensusTaker
 from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.dispatch import Dispatch
 from tallyhouse.gateway.intake import Intake
@@ -26,12 +27,12 @@ from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import STALL_S
 from tallyhouse.periods import EARLY_S
 from tallyhouse.timers import GATEWAY_BEAT_S, GATEWAY_SILENT_S
+from tallyhouse.wire.census import UNHEARD_S, LiveWorkers
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LOAD_HALF_LIFE_S,
     TICK_S,
     TICK_SLACK_S,
-    LiveWorkers,
     Load,
     Report,
     Update,
@@ -42,7 +43,6 @@ from tallyhouse.wire.spans import Spans
 CONNECTIONS = 1 << 16
 JUDGE_S = 0.013
 UPKEEP_S = 0.1
-PAUSE_S = 0.5  # of silence, through which a worker stays in the live count
 UNSTEADY_S = GATEWAY_SILENT_S - GATEWAY_BEAT_S - UPKEEP_S  # a longer stall may make workers leave
 TICKING_S = 0.2  # since a shard last named a tick, in which relays keep to its ticks
 GATHER_S = 0.25  # for changes that no seal is waiting for, at most,
@@ -74,6 +74,7 @@ class Gateway:
         self.connections = Connections(node, roster, self.leases, self.outbox, relays, tickets, authorize)
         self.rebalancer = Rebalancer(node, roster, self.connections, relays, rng)
         self.standbys = Standbys(node, relays, rng)
+        self.census_taker = CensusTaker(roster, self.leases, relays)
         joins = Joins(relays, roster, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
         self._awake: dict[
@@ -153,10 +154,10 @@ class Gateway:
             self.leases.excuse_until = now + GATEWAY_SILENT_S
         if has_stalled or self.connections.shut:
             self._opened = now
-        self._stepped = now
         if now >= self._rouse_at - EARLY_S:
             self._awake, self._rouse_at = dict(self.sessions), math.inf
         has_news = self._hear(now) or self._intake.has_relayed_news
+        self._stepped = now
         # After `_hear`, so that a frame from a number's earlier worker is not taken for the new one's.
         hellos, self._intake.hellos = self._intake.hellos, []
         self._greet(hellos, now)
@@ -180,21 +181,14 @@ class Gateway:
         return writes, drops
 
     def census(self, now: float) -> LiveWorkers:
-        counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
-        census = self.roster.census(self.leases.in_transit(now) + self._paused(now), counters, now)
-        census.unjudged = self.relays.unjudged(now).tobytes()
-        census.strayed = np.array(self.leases.strayed(now), "u8").tobytes()
-        self.relays.describe(census, now)
+        """Take it just after a step. It has the changes since the last."""
+        census = self.census_taker.take(self._judged, now)
+        unanswered_since = self.connections.inventories.unanswered_since(now)
+        joining_since = min(self.connections.joining_since(now), unanswered_since, self.queued_since, now)
+        census.joining_s = now - joining_since
+        census.counters = {**self.connections.counters, "tasks": self._dispatch.tasks}
+        census.is_shut = bool(self.connections.shut)
         return census
-
-    def _paused(self, now: float) -> list[int]:
-        """Direct workers that were judged silent with a crowd, sooner than the live count needs to know."""
-        roster, top = self.roster, slice(self.roster.top)
-        is_suspect = roster.ready[top] & ~roster.live[top] & ~self.relays.is_relayed[top]
-        paused: list[int] = roster.worker[top][
-            is_suspect & (roster.detector.heard[top] > now - PAUSE_S)
-        ].tolist()
-        return paused
 
     def _rhythm(self, now: float) -> Rhythm:
         sessions = self._awake.values() if self.relays.hellos else ()
@@ -210,6 +204,9 @@ class Gateway:
         roster, heard = self.roster, np.concatenate(self._intake.heard)
         self._intake.heard = []
         roster.detector.hear(heard, max(now, self._received))
+        # These frames came after the last step began. If that was long ago, their workers have left since.
+        came_after = self._stepped if now - self._stepped < UNHEARD_S else -math.inf
+        roster.heard_within[heard] = roster.detector.heard[heard] - came_after
         were_ready = roster.ready[heard].all()
         roster.ready[heard] = roster.worker[heard] != 0
         return not were_ready

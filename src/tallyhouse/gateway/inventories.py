@@ -47,6 +47,13 @@ class Inventories:
             self._is_awaited[connection] = False
             self.cut_short += int(self._rows_due[connection] > 0)
 
+    def unanswered_since(self, now: float) -> float:
+        """When the first came of the returners that have yet to answer their welcomes, whatever they hold."""
+        roster, top = self._roster, slice(self._roster.top)
+        is_unanswered = (roster.worker[top] != 0) & roster.has_returned[top] & ~roster.ready[top]
+        is_unanswered &= self._stirred[top] > now - MOST_PATIENCE_S
+        return float(self._came[top].min(where=is_unanswered, initial=math.inf))
+
     def brought(self, results: Column) -> Column:
         """Those of these RESULT rows that are part of an inventory."""
         if self.oldest == math.inf:

@@ -46,11 +46,18 @@ class Closing:
     acknowledged: int  # see `Roster.acknowledged`
 
 
+class Mover(NamedTuple):
+    """What the live count needs of a worker that has gone."""
+
+    worker: int
+    heard: float  # its last frame was no older
+    due: float  # at another gateway, if it lives
+
+
 class _Absentee(NamedTuple):
     until: float
-    worker: int
     kind: Kind
-    counted_until: float  # in the live count
+    mover: Mover
 
 
 class Changes(NamedTuple):
@@ -73,7 +80,7 @@ class Leases:
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
         self._roster = roster
         self._serial = 0
-        self._just_closed: list[tuple[int, int, Kind, float]] = []  # a lease, and the rest of its _Absentee
+        self._just_closed: list[tuple[int, Kind, Mover]] = []  # a lease, and the rest of its _Absentee
         self._forget_at: deque[tuple[float, int]] = deque()  # each closing
         self._absentees: dict[Cause, deque[_Absentee]] = {cause: deque() for cause in self.absent}
         self._missed_anew: set[int] = set()
@@ -100,12 +107,10 @@ class Leases:
             cause = Cause.SILENCE
         since = min(since, float(self.missed_since[connection]))
         self.closings[lease] = Closing(cause, since, roster.acknowledged(connection))
-        # Promise 6 counts from a worker's last frame, and only one that was sent away is likely to live.
         # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
-        is_in_transit = roster.moving[connection] and roster.ready[connection]
-        counted_until = heard + RECONNECT_S if is_in_transit else -math.inf
-        kind = Kind.of(roster.hellos[connection])
-        self._just_closed.append((lease, int(roster.worker[connection]), kind, counted_until))
+        earliest = heard - float(roster.heard_within[connection]) if roster.ready[connection] else -math.inf
+        mover = Mover(int(roster.worker[connection]), earliest, heard + RECONNECT_S)
+        self._just_closed.append((lease, Kind.of(roster.hellos[connection]), mover))
         self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
@@ -155,36 +160,30 @@ class Leases:
         """`Roster.able`, as of the last review."""
         return self._able[: self._roster.top]
 
-    def in_transit(self, now: float) -> list[int]:
-        """Live workers just sent elsewhere, which their next gateway may not have counted yet."""
-        roster = self._roster
-        absentees = (absentee for queue in self._absentees.values() for absentee in queue)
-        counted = {absentee.worker for absentee in absentees if absentee.counted_until >= now}
-        counted |= {
-            worker
-            for lease, worker, _, counted_until in self._just_closed
-            if counted_until >= now and self.closings[lease].cause in self.absent
-        }
-        return sorted(worker for worker in counted if not roster.live[roster.connection_of.get(worker, 0)])
+    def movers(self, now: float) -> list[Mover]:
+        """Those that lately left through the cluster's doing. A slow gateway may not have listed them yet."""
+        movers = [absentee.mover for absentee in self._absentees[Cause.EXCUSED]]
+        movers += [mover for lease, _, mover in self._just_closed if self._cause(lease, now) is Cause.EXCUSED]
+        return [mover for mover in movers if mover.due > now - GATEWAY_SILENT_S and mover.heard > -math.inf]
 
-    def strayed(self, now: float) -> list[int]:
-        """Those that were lately in transit. A slow gateway may have them, and not have said so."""
-        absentees = self._absentees[Cause.EXCUSED]
-        return [each.worker for each in absentees if now - GATEWAY_SILENT_S < each.counted_until < now]
+    def has_any_in_transit(self, now: float) -> bool:
+        return any(mover.due >= now for mover in self.movers(now))
+
+    def _cause(self, lease: int, now: float) -> Cause:
+        cause = self.closings[lease].cause
+        return Cause.EXCUSED if cause is Cause.OWN and now < self.excuse_until else cause
 
     def _date_closings(self, now: float) -> set[int]:
         """Returns the leases that have closed since the last review."""
         closed, self._just_closed = self._just_closed, []
-        for lease, worker, kind, counted_until in closed:
+        for lease, kind, mover in closed:
             closing = self.closings[lease]
-            closing.since = min(closing.since, now)
-            if closing.cause is Cause.OWN and now < self.excuse_until:
-                closing.cause = Cause.EXCUSED
+            closing.since, closing.cause = min(closing.since, now), self._cause(lease, now)
             if closing.cause is Cause.EXCUSED:
                 self.excused_since = max(self.excused_since, closing.since)
             if closing.cause in self.absent:
                 until = now + (RECONNECT_S if closing.cause is Cause.OWN else KEPT_S)
-                self._absentees[closing.cause].append(_Absentee(until, worker, kind, counted_until))
+                self._absentees[closing.cause].append(_Absentee(until, kind, mover))
                 self.absent[closing.cause][kind] += 1
             self._forget_at.append((now + KEPT_S, lease))
         return {lease for lease, *_ in closed}

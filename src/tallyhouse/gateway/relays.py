@@ -19,12 +19,12 @@ from tallyhouse.errors import Overloaded
 from tallyhouse.gateway import _relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.liveness.count import DESERTED_S
 from tallyhouse.liveness.detector import CAP_S
+from tallyhouse.liveness.listing import DESERTED_S
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire import relay as wire
+from tallyhouse.wire.census import LAGGING_RELAYS, LiveWorkers
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import LAGGING_RELAYS, LiveWorkers
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
@@ -85,6 +85,7 @@ class Relays:
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
         self._links = np.zeros(self._link_numbers.limit, LINK)
         self._members = np.zeros((self._link_numbers.limit, limits.RELAY_WORKERS + 1), "u2")
+        self._deserted_at = np.full(len(self._links), -math.inf)  # when each had last been silent for long
         self._outboxes = [bytearray()]
         self._link_at = np.zeros(numbers.limit, "u2")  # the link that a socket carries
         self._routes = np.zeros(numbers.limit, ROUTE)
@@ -101,6 +102,7 @@ class Relays:
         if link == len(self._outboxes):
             self._outboxes.append(bytearray())
         self.hellos[connection], self._link_at[connection] = hello, link
+        self._deserted_at[link] = -math.inf
         self._links[link] = (
             math.inf,
             now + wire.LONGEST_PROMISE_S,
@@ -194,11 +196,15 @@ class Relays:
     def unjudged(self, now: float) -> Column:
         """The ids of workers that may be live, on relays that still run but are too far behind to say.
 
-        A link that has only fallen silent has none, since its machine may have died.
+        A link that has only fallen silent has none, since its machine may have died. Nor has one that is
+        back from so long a silence that its workers were gone: they have 2 s to return to the count.
         """
         roster, top = self._roster, slice(self._roster.top)
         links = self._links[: self._link_numbers.top]
+        deserted_at = self._deserted_at[: len(links)]
+        deserted_at[links["arrived"] < now - GATEWAY_SILENT_S] = now
         is_behind = _is_lagging(links, now) & (links["arrived_late"] > now - DESERTED_S)
+        is_behind &= deserted_at < now - GATEWAY_SILENT_S
         if not is_behind.any():
             return roster.worker[:0]
         long_silent = np.where(is_behind, links["promised"] - GATEWAY_SILENT_S, math.inf)

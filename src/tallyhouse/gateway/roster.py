@@ -12,11 +12,12 @@ from tallyhouse.gateway.benching import Benching
 from tallyhouse.gateway.claims import Claims
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need, check_name
+from tallyhouse.wire.census import BENCHED, LiveWorkers
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import BENCHED, LiveWorkers
 from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
 
 ZONES = 200
+RELAY_LOOK_S = 0.1  # that a frame may wait for a relay to read it
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
 
@@ -42,6 +43,7 @@ class Roster:
         self.versions: dict[str, Counter[str | None]] = defaultdict(Counter)  # workers, by handler
         self.detector = Detector(size)
         self.worker = np.zeros(size, "u8")  # 0 for a number that is not in use
+        self.heard_within = np.zeros(size)  # how much older its last frame may be than the detector has it
         self.ready = np.zeros(size, bool)  # it has answered the welcome
         self.live = np.zeros(size, bool)
         self.unsure = np.zeros(size, bool)  # it cannot be judged, since its relay is behind
@@ -86,6 +88,7 @@ class Roster:
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
+        self.heard_within[connections] = RELAY_LOOK_S  # until it is heard directly
         self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
         for kind, members in by_kind.items():
             self._last_pool += 1
@@ -169,37 +172,35 @@ class Roster:
         self.given[connections] += 1
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
 
-    def census(self, moving: list[int], counters: dict[str, float], now: float) -> LiveWorkers:
+    def describe(self, census: LiveWorkers, listed: Column) -> None:
+        """Fill in its zones and its bench, and the pools of the workers in a mask."""
         top = slice(self.top)
         live, suspect = self.live[top], self.ready[top] & ~self.live[top]
         counts = (
             np.bincount(self.zone[top][which], minlength=len(self.zones)).tolist()
             for which in (live, suspect)
         )
-        zones = {zone: (up, down) for zone, up, down in zip(self.zones, *counts, strict=True) if up or down}
+        zones = zip(self.zones, *counts, strict=True)
+        census.zones = {zone: (up, down) for zone, up, down in zones if up or down}
         causes = self.benching.causes
         benched = [(self.hellos[number].name, cause) for number, cause in causes.items() if live[number]]
+        census.benched = benched[:BENCHED]
         present = set(np.unique(self._pool[top][self.worker[top] != 0]).tolist())
         self._pools = {kind: number for kind, number in self._pools.items() if number in present}
-        sizes = self._pool_sizes()
+        sizes = self._pool_sizes(listed)
         kinds = [(kind, sizes[number]) for kind, number in self._pools.items() if number in sizes]
-        pools = [(list(kind.handlers), list(kind.tags), size[0]) for kind, size in kinds]
-        prompt = live & self.detector.prompt(self.top)
-        ids = self.worker[top][prompt], self.worker[top][live & ~prompt], np.array(moving, "u8")
-        workers, age = np.concatenate(ids).tobytes(), max(0.0, now - self.detector.current_at)
-        census = LiveWorkers(workers, age, zones, pools, benched[:BENCHED], counters, now, prompt=len(ids[0]))
+        census.pools = [(list(kind.handlers), list(kind.tags), size[0]) for kind, size in kinds]
         census.slots = [size[1:] for _, size in kinds]
-        return census
 
-    def _pool_sizes(self) -> dict[int, tuple[int, int, int]]:
-        """Each pool's live workers, their slots, and the free slots of those that are taking work."""
+    def _pool_sizes(self, listed: Column) -> dict[int, tuple[int, int, int]]:
+        """Each pool's listed workers, their slots, and the free slots of those that are taking work."""
         top = slice(self.top)
-        live, slots = self.live[top], self.capacity[top].view("i2")
+        slots = self.capacity[top].view("i2")
         free = np.clip(slots - self.busy_slots(top), 0, slots) * self.unbenched(self.able(), None)
-        pools = self._pool[top][live]
+        pools = self._pool[top][listed]
         numbers, workers = np.unique(pools, return_counts=True)
         places = np.searchsorted(numbers, pools)
-        sums = (np.bincount(places, column[live]).astype(int).tolist() for column in (slots, free))
+        sums = (np.bincount(places, column[listed]).astype(int).tolist() for column in (slots, free))
         return dict(zip(numbers.tolist(), zip(workers.tolist(), *sums, strict=True), strict=True))
 
     def _zone_number(self, name: str) -> int:

@@ -18,13 +18,15 @@ from tallyhouse.gateway.results import ResultQueue
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
 from tallyhouse.patience import STALL_S
+from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.wire.calls import Recall
+from tallyhouse.wire.census import CENSUS_S
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import CENSUS_S, IDLE_BEAT_S, Slow, Update, WorkerCounts
+from tallyhouse.wire.mesh import IDLE_BEAT_S, Slow, Update, WorkerCounts
 from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
-ADRIFT_LOOKS = 4  # censuses in a row with no leader, after which workers are sent elsewhere
+ADRIFT_LOOKS = 4  # in a row with no leader, after which workers are sent elsewhere
 
 
 class Server:
@@ -42,6 +44,8 @@ class Server:
         self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks in a row
         self._ran_at = math.inf  # as of the last write to workers
+        self._census_at = 0.0
+        self._census_links: set[Link] = set()  # that had the last one
         self._wake = asyncio.Event()
         self._view(self.mesh.view)
 
@@ -49,9 +53,11 @@ class Server:
         loop = asyncio.get_running_loop()
         while True:
             began, reads = self._step()
+            if monotonic() >= self._census_at - EARLY_S:
+                self._send_census()
             pause = self.core.next_step(began) - monotonic()
             await asyncio.sleep(pause if pause >= 0.001 else 0)
-            idle = self.core.wake_at - monotonic()
+            idle = min(self.core.wake_at, self._census_at) - monotonic()
             if self._wake.is_set() or reads > BUSY_READS or (idle <= 0 and pause >= 0.001):
                 continue
             timer = loop.call_later(0.001 if self.sockets.busy else max(0.001, idle), self._wake.set)
@@ -60,19 +66,11 @@ class Server:
             self.sockets.watch(None)
             timer.cancel()
 
-    async def take_census(self) -> None:
+    async def mind_leaders(self) -> None:
         while True:
             before = monotonic()
             await next_beat(CENSUS_S)
-            now = monotonic()
-            census = self.core.census(now)
-            census.siblings, census.is_starved = self._config.gateways, self.mesh.patience.is_starved
-            census.calm_s = now - self.mesh.patience.stalled_at if census.is_starved else 0.0
-            census.is_shut = bool(self.core.connections.shut)
-            for (group, _), link in self.mesh.links.items():
-                if group == CATALOG:
-                    link.send(census)
-            if now - before < 2 * CENSUS_S:  # after a stall of our own, the links have yet to be read
+            if monotonic() - before < 2 * CENSUS_S:  # after a stall of our own, the links have yet to be read
                 self.open_or_close()
 
     async def recall(self) -> None:
@@ -124,6 +122,17 @@ class Server:
                 if group != CATALOG:
                     link.send(Slow())
 
+    def _send_census(self) -> None:
+        """From the pump, since a timer of its own would wait several steps of a starved gateway."""
+        now = monotonic()
+        self._census_at = next_multiple(CENSUS_S, now)
+        census = self.core.census(now)
+        census.siblings, census.is_starved = self._config.gateways, self.mesh.patience.is_starved
+        links = [link for (group, _), link in self.mesh.links.items() if group == CATALOG]
+        for link in links:
+            link.send(census if link in self._census_links else self.core.census_taker.for_new_link(census))
+        self._census_links = set(links)
+
     def _write(self) -> None:
         sockets = self.sockets
         writes, drops = self.core.take_writes()
@@ -169,11 +178,10 @@ class Server:
 
 async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
     server = Server(config, index)
-    async with running(server.mesh.run(), server.pump(), server.take_census(), server.recall()):
+    async with running(server.mesh.run(), server.pump(), server.mind_leaders(), server.recall()):
         await stop.wait()
         server.stopping = True
         server.sockets.stop_listening()
         server.open_or_close()
-        await linger(
-            lambda: server.core.roster.hellos or server.core.leases.in_transit(monotonic()), 2 * EMPTY_S
-        )
+        core = server.core
+        await linger(lambda: core.roster.hellos or core.leases.has_any_in_transit(monotonic()), 2 * EMPTY_S)

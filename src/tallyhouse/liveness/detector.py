@@ -14,7 +14,6 @@ from tallyhouse.timers import BEAT_S
 from tallyhouse.wire.columns import Column
 
 CAP_S = 1.0  # no silence is forgiven past this, which leaves the live count its two seconds
-PROMPT_S = 0.35  # a worker heard this lately has missed no beat
 LEAST_MARGIN_S = 0.03
 FIRST_MARGIN_S = 0.15  # until enough beats have been seen
 LONE_BEATS = 3
@@ -78,11 +77,6 @@ class Detector:
         """There has been nobody to judge, so the time since the last look was no stall."""
         self._looked = self.current_at = now
         self._blind_until = 0.0
-
-    def prompt(self, connections: int) -> Column:
-        """Who had been heard within PROMPT_S at the last current verdict."""
-        prompt: Column = self.heard[:connections] >= self.current_at - PROMPT_S
-        return prompt
 
     def _learn(self) -> None:
         gaps, self._gaps = np.frombuffer(self._gaps), bytearray()

@@ -7,14 +7,15 @@ from tallyhouse.catalog.commands import Adopt, Command
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.config.profile import PROFILES
-from tallyhouse.errors import ProtocolError
-from tallyhouse.liveness.count import DESERTED_S, LiveCount
+from tallyhouse.liveness.count import LiveCount
+from tallyhouse.liveness.listing import DESERTED_S
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, TokenInfo
 from tallyhouse.wire.calls import ReplicaStatus
+from tallyhouse.wire.census import LiveWorkers
 from tallyhouse.wire.link import Link
-from tallyhouse.wire.mesh import ChoreTime, LiveWorkers, NewView, WorkerCounts
+from tallyhouse.wire.mesh import ChoreTime, NewView, WorkerCounts
 
 TICK_S = 0.1
 CROWD_S = 1.0
@@ -50,24 +51,19 @@ class CatalogApp(App):
 
     def opened(self, link: Link) -> None:
         self._opened[link] = monotonic()
-        if link.greeting.role == "gateway":
-            self._count.connected((link.greeting.node, link.greeting.index))
         if self._told.nodes:
             link.send(NewView(self._told))
 
     def closed(self, link: Link) -> None:
         del self._opened[link]
         self._chores_s.pop(link, None)
-        if link.greeting.role == "gateway":
-            self._count.disconnected((link.greeting.node, link.greeting.index))
+        self._count.disconnected(link)
 
     def notice(self, link: Link, message: LiveWorkers | ChoreTime) -> None:
         if isinstance(message, ChoreTime):
             self._chores_s[link] = message.seconds
-            return
-        if len(message.workers) % 8 or len(message.unjudged) % 8:
-            raise ProtocolError("a census must hold whole 64-bit ids")
-        self._count.hear((link.greeting.node, link.greeting.index), message, monotonic())
+        else:
+            self._count.hear(link, (link.greeting.node, link.greeting.index), message, monotonic())
 
     async def answer(self, link: Link, call: Command | CountLive) -> Any:
         if isinstance(call, CountLive):

@@ -34,9 +34,6 @@ TICK_S = 0.024  # between a busy shard's entries: see rounds.pace
 TICK_SLACK_S = 0.002  # ticks this close are served together
 HURRY_S = 0.05  # for a leader's hurry to reach the workers
 LOAD_HALF_LIFE_S = 1.0
-CENSUS_S = 0.2
-BENCHED = 100  # workers that a census, or a live count, lists
-LAGGING_RELAYS = 100  # likewise
 ROOM_DEPTHS = 1, 2, 4, 8, 16, 32, 64, 128, 256  # see Supply
 CLAIM_S = 0.75  # for which a Claim stands unless it is renewed
 RETELL_S = 120.0  # a gateway tells a shard a worker's name again after this long
@@ -256,29 +253,6 @@ class Report(Notice):
     service: Service | None = None  # the latest from any leader, in a session's first report
     load: Load = Load()
     retrying: list[Retrying] = []
-
-
-class LiveWorkers(Notice):
-    """From a gateway to each catalog replica, five times a second."""
-
-    workers: bytes  # 64-bit ids of its live workers
-    age: float  # seconds since the detector judged them
-    zones: dict[str, tuple[int, int]]  # live and suspect workers
-    pools: list[tuple[list[tuple[str, str | None]], list[str], int]]  # handlers, tags, live workers
-    benched: list[tuple[str, str]]  # name and cause, of the first BENCHED
-    counters: dict[str, float]  # totals since the process started, such as drained and lost workers
-    stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
-    siblings: int = 1  # gateways on its node
-    prompt: int = 0  # the first so many of its workers were heard within PROMPT_S
-    is_starved: bool = False  # of CPU, so it should be sent no more workers
-    unjudged: bytes = b""  # 64-bit ids of workers that may be live, on relays that are too far behind to say
-    slots: list[tuple[int, int]] = []  # for each of `pools`: its workers' slots, and how many are free
-    relayed: int = 0  # of its live workers
-    relays: int = 0  # whose workers are here
-    lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
-    is_shut: bool = False  # it is sending its workers away, and takes no more
-    calm_s: float = 0.0  # since it last stalled
-    strayed: bytes = b""  # 64-bit ids of workers that it sent elsewhere, too long ago to count them itself
 
 
 class WorkerCounts(Notice):

@@ -196,12 +196,14 @@ def _has_a_gateway_behind(seen, at):
     cuts = [(trouble.start, trouble.undone_at) for trouble in seen.trouble if trouble.cut]
     if _is_behind([(start, end) for start, end in intervals.union(cuts) if end <= at], at):
         return True
+    lately = seen.troubles(at - LIVE_S - CATCH_UP_S, at)
+    ran_late = any(trouble.undone_at <= at or trouble.harm == "lag" for trouble in lately)
     for node in seen.nodes:
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
         freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
         is_deserted = any(start + MOST_GRACE_S < at < end for start, end in intervals.union(freezes))
-        if not (is_silent or is_deserted) and _is_behind(freezes, at, CATCH_UP_S + LEAVERS_S):
+        if ran_late and not (is_silent or is_deserted) and _is_behind(freezes, at, CATCH_UP_S + LEAVERS_S):
             return True
     return False
 

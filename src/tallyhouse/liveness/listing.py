@@ -1,0 +1,102 @@
+"""What a catalog replica knows from one link's censuses, with ages turned into times on its own clock."""
+
+import math
+
+import numpy as np
+
+from tallyhouse.errors import ProtocolError
+from tallyhouse.liveness.rolls import Roll, Rolls
+from tallyhouse.timers import GATEWAY_SILENT_S, RECONNECT_S
+from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, WORKER_ID, LiveWorkers
+from tallyhouse.wire.columns import Column
+
+FRESH_S = 0.75  # a gateway that looked at its workers this lately is keeping up
+LATE_S = 0.6  # between two censuses
+DESERTED_S = GATEWAY_SILENT_S + RECONNECT_S  # a gateway that has been silent this long has no workers left
+DRIFT = 0.05  # how much faster than a gateway's this clock may run
+
+Gateway = tuple[str, int]  # its node and index
+
+
+class Listing:
+    census: LiveWorkers  # the latest
+
+    def __init__(self, gateway: Gateway, rolls: Rolls, first: LiveWorkers, now: float) -> None:
+        self.gateway, self.is_open = gateway, True
+        self._rolls = rolls
+        self._direct, self._relayed = Roll(), Roll()
+        self.census, self._sent, self._arrived = first, now, now
+        self._late_at = -math.inf
+
+    def hear(self, census: LiveWorkers, now: float) -> None:
+        """A partition's end lets through censuses that are seconds old, so their own stamps date them."""
+        self._sent = min(now, self._sent + (census.stamp - self.census.stamp) * (1 + DRIFT))
+        if now - self._arrived >= DESERTED_S:
+            self._late_at = -math.inf
+        elif now - self._arrived > LATE_S or census.is_starved:
+            self._late_at = now
+        self.census, self._arrived = census, now
+        self._rolls.change(self._direct, census.direct_roll.joined, census.direct_roll.left)
+        self._rolls.change(self._relayed, census.relayed_roll.joined, census.relayed_roll.left)
+
+    def forget(self) -> None:
+        self._rolls.drop(self._direct)
+        self._rolls.drop(self._relayed)
+
+    @property
+    def looked(self) -> float:
+        """When the gateway last judged its workers."""
+        return self._sent - self.census.age
+
+    @property
+    def whole_until(self) -> float:
+        """It has listed every worker that reached it before this time."""
+        return self._sent - max(self.census.age, self.census.joining_s)
+
+    @property
+    def size(self) -> int:
+        on_rolls = self._rolls.size(self._direct) + self._rolls.size(self._relayed)
+        return on_rolls + len(self.census.quiet) // QUIET.itemsize
+
+    def is_fresh(self, now: float) -> bool:
+        return now - self.looked <= FRESH_S
+
+    def is_current(self, now: float) -> bool:
+        """Whether every worker on its rolls, and every quiet one, still counts."""
+        times = [heard for _, heard in self.rolls()] + [self.quiet()[1].min(initial=now)]
+        return bool(now - min(times) <= UNHEARD_S)
+
+    def may_have_workers(self, now: float) -> bool:
+        return self.is_open and now - self._arrived < DESERTED_S
+
+    def runs_late(self, now: float) -> bool:
+        """Whether it has lately come back from a silence, so that another is no sign that it has stopped."""
+        return self.is_open and now - self._late_at < DESERTED_S
+
+    def rolls(self) -> list[tuple[Roll, float]]:
+        """Those that have workers, each with a time since which all of them have been heard."""
+        both = (self._direct, self.census.direct_roll), (self._relayed, self.census.relayed_roll)
+        return [(roll, self._sent - change.age) for roll, change in both if self._rolls.size(roll)]
+
+    def quiet(self) -> tuple[Column, Column]:
+        """Their ids, and the times of their last frames."""
+        rows = np.frombuffer(self.census.quiet, QUIET)
+        return rows["worker"], self._sent - rows["age"].astype(float)
+
+    def movers(self, due_after: float) -> tuple[Column, Column]:
+        """The same, for those that need not have reached another gateway by that time."""
+        rows = np.frombuffer(self.census.movers, MOVER)
+        rows = rows[rows["due_in"] > due_after - self._sent]
+        return rows["worker"], self._sent - rows["age"].astype(float)
+
+    def unjudged(self) -> list[int]:
+        workers: list[int] = np.frombuffer(self.census.unjudged, WORKER_ID).tolist()
+        return workers
+
+
+def check_census(census: LiveWorkers) -> None:
+    direct, relayed = census.direct_roll, census.relayed_roll
+    ids = direct.joined, direct.left, relayed.joined, relayed.left, census.unjudged
+    columns = [(census.quiet, QUIET), (census.movers, MOVER), *((each, WORKER_ID) for each in ids)]
+    if any(len(column) % row.itemsize for column, row in columns):
+        raise ProtocolError("a census must hold whole rows")

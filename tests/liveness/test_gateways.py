@@ -1,0 +1,111 @@
+"""The live count of direct workers whose gateway is in trouble, on the real cores."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.msgpack import encode
+
+from tallyhouse.gateway import server
+from tallyhouse.liveness.count import LiveCount
+from tallyhouse.wire.api import CountLive
+from tallyhouse.wire.census import CENSUS_S
+from tests.gateway.bench import TICK_S, Bench
+
+WORKERS = 20
+
+
+class Counted:
+    """A catalog replica that hears one gateway, on a node whose other processes run."""
+
+    def __init__(self):
+        self.bench = Bench(WORKERS)
+        self.now = self._census_at = self.bench.now
+        self._count = LiveCount(self.now)
+        assert self.run(1)[-1] == WORKERS
+
+    def run(self, seconds):
+        bench, counts = self.bench, []
+        for _ in range(round(seconds / TICK_S)):
+            bench.now = self.now
+            bench.run(TICK_S)
+            if bench.now >= self._census_at:
+                self._census_at = bench.now + CENSUS_S
+                self._count.hear("link", ("a", 0), bench.gateway.census(bench.now), bench.now)
+            counts += self.stall(TICK_S)
+        return counts
+
+    def stall(self, seconds):
+        counts = []
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            self._count.tick(self.now, 0.0)
+            counts.append(self._count.read(CountLive(), {"a"}, {"a"}, self.now).live.count)
+        return counts
+
+    def starve(self, stalled_s, running_s, turns):
+        return [count for _ in range(turns) for count in self.stall(stalled_s) + self.run(running_s)]
+
+
+@pytest.mark.parametrize("phase", [0.0, 0.07, 0.13, 0.19])
+def test_a_frozen_gateways_workers_count_for_most_of_two_seconds_and_the_count_is_never_unknown(phase):
+    counted = Counted()
+    counted.run(phase)
+    assert set(counted.stall(1.4)) == {WORKERS}
+    counts = counted.stall(0.5)
+    assert None not in counts and counts[-1] == 0
+
+
+@pytest.mark.parametrize("running_s", [TICK_S, 0.22])
+@pytest.mark.parametrize("stalled_s", [0.1, 0.4, 0.65, 0.75])
+def test_a_gateway_that_steps_twice_in_two_seconds_keeps_its_workers_in_the_count(stalled_s, running_s):
+    assert set(Counted().starve(stalled_s, running_s, turns=6)) == {WORKERS}
+
+
+@pytest.mark.parametrize("running_s", [TICK_S, 0.22])
+@pytest.mark.parametrize("stalled_s", [1.0, 1.28, 1.4])
+def test_a_slower_gateways_workers_are_counted_or_the_count_is_unknown(stalled_s, running_s):
+    counted = Counted()
+    assert set(counted.starve(stalled_s, running_s, turns=6)) <= {WORKERS, None}
+    assert set(counted.run(1)[-50:]) == {WORKERS}
+
+
+def test_a_frame_that_waited_out_a_stall_does_not_keep_its_worker_counted_past_two_seconds():
+    counted = Counted()
+    counted.stall(0.65)
+    counted.run(TICK_S)
+    assert counted.stall(1.3)[-1] != WORKERS
+
+
+def test_a_census_of_a_settled_fleet_names_no_worker_but_to_a_new_link():
+    bench = Bench(WORKERS)
+    bench.gateway.census(bench.now)
+    bench.run(CENSUS_S)
+    census = bench.gateway.census(bench.now)
+    whole = bench.gateway.census_taker.for_new_link(census)
+    assert len(whole.direct_roll.joined) == 8 * WORKERS
+    assert len(encode(census)) <= len(encode(whole)) - 8 * WORKERS
+
+
+def test_a_gateway_whose_steps_are_slow_sends_a_census_after_each(monkeypatch):
+    """With a census for every third step, it was taken for frozen while it still served its workers."""
+    now, steps, censuses = [100.0], [], []
+
+    def step():
+        if len(steps) == 5:
+            raise StopAsyncIteration
+        steps.append(now[0])
+        now[0] += 0.8
+        return steps[-1], 100
+
+    class Link:
+        send = staticmethod(lambda census: censuses.append(census.stamp))
+
+    gateway = object.__new__(server.Server)
+    gateway.core, gateway._step, gateway._config = Bench().gateway, step, SimpleNamespace(gateways=1)
+    gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, patience=SimpleNamespace(is_starved=True))
+    gateway._census_at, gateway._census_links, gateway._wake = 0.0, set(), asyncio.Event()
+    monkeypatch.setattr(server, "monotonic", lambda: now[0])
+    with pytest.raises(StopAsyncIteration):
+        asyncio.run(gateway.pump())
+    assert censuses == [began + 0.8 for began in steps]
