@@ -32,7 +32,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Partial partitions](partial-partitions.md) | A leader reaches a gateway through a follower when the direct link is cut. | The routes do. Its rules for a lost gateway's seats were [replaced](facts-about-seats.md) |
 | [Late work](late-work.md) | It waits in the gateway, behind fresh work. | Yes |
 | [Who is silent](detector.md) | A learned margin and a rule for crowds. A fixed timeout was built, and made more mistakes under loss. | Yes |
-| [The live count](live-count.md) | Every catalog replica merges the gateways' lists of workers, and says `unknown` when it cannot be sure. | Yes |
+| [The live count](live-count.md) | Gateways send the changes in their workers to every catalog replica. A worker counts until its last frame is 1.9 s old. | Yes |
 | [Benching](benching.md) | Strikes belong to a handler, a version and a deadline. | Yes |
 | [Panels](panels.md) | Each tag's seats follow the rules of a whole round. | Yes |
 | [Costly aggregates](costly-aggregates.md) | C scans values without decoding them, and a leader combines them in timed pieces. | Yes |

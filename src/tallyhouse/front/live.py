@@ -43,7 +43,7 @@ async def _gather(router: Router, query: CountLive) -> list[Count]:
     if count.whole:
         return [count]
     others = await asyncio.gather(*(_ask(router, link, query) for link in links if link is not first))
-    if len(mesh.view.holders(CATALOG)) > 1 and not any(other.counted for other in others):
+    if len(mesh.view.holders(CATALOG)) > 1 and not any(other.whole or other.counted for other in others):
         return []  # it misses someone, and nobody can say that they are gone
     return [count, *others]
 

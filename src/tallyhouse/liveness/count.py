@@ -34,12 +34,14 @@ class Count(Struct, array_like=True):
     live: Live
     counted: set[Gateway] = set()  # whose workers are in it
     heard: set[Gateway] = set()  # those with workers that a count must include: fresh, or behind
-    whole: bool = False  # it has a fresh census from every gateway of every node
+    whole: bool = False  # it has a fresh census from every gateway of every node, so it names none
     unheard_s: float = 0.0  # the longest that a worker in it may have been silent
 
 
 def best(counts: list[Count]) -> Count | None:
     """Replicas can only miss workers, so the highest is right, unless it lacks a gateway that one hears."""
+    if whole := next((count for count in counts if count.whole), None):
+        return whole
     heard = {gateway for count in counts for gateway in count.heard}
     full = [count for count in counts if count.live.count is not None and heard <= count.counted]
     return max(full, key=lambda count: count.live.count or 0, default=None)
@@ -105,10 +107,16 @@ class _Merged(NamedTuple):
     settled: int  # without the movers
     counted: list[Listing]
     fresh: dict[Gateway, Listing]
+    whole_nodes: set[str]  # all of whose gateways are fresh
     behind: set[Gateway]  # empty, unless the count lacks too many of their workers
     oldest_frame: float
     oldest_look: float
     until: float
+
+    def gateways(self) -> tuple[set[Gateway], set[Gateway]]:
+        """Those that are counted, and those that are heard, as in a `Count`."""
+        heard = {gateway for gateway, listing in self.fresh.items() if listing.size}
+        return {listing.gateway for listing in self.counted}, heard | self.behind
 
 
 class LiveCount:
@@ -147,19 +155,18 @@ class LiveCount:
         if not self._merged or now >= self._merged.until:
             self._merged = self._merge(running, now)
         merged, fresh = self._merged, self._merged.fresh
-        counted = {listing.gateway for listing in merged.counted}
-        heard = {gateway for gateway, listing in fresh.items() if listing.size} | merged.behind
         if merged.behind or now < self._trusted_from:  # it can still bear out another's count, or belie it
-            return Count(Live(count=None, age=0.0), counted, heard)
+            return Count(Live(count=None, age=0.0), *merged.gateways())
         live = Live(count=merged.workers, age=now - merged.oldest_look)
         if query.handler is not None or query.version is not None or query.tags:
             live.count = count_matching(query, merged.counted, merged.settled, now)
         if query.detail:
             add_detail(live, fresh.values())
-        add_slots_and_relays(live, [listing.census for listing in merged.counted], merged.workers, query)
-        siblings = Counter(node for node, _ in fresh)
-        whole = {node for (node, _), listing in fresh.items() if siblings[node] >= listing.census.siblings}
-        return Count(live, counted, heard, nodes <= whole, now - merged.oldest_frame)
+        if query.detail or query.group_by is not None:
+            add_slots_and_relays(live, [each.census for each in merged.counted], merged.workers, query)
+        if nodes <= merged.whole_nodes:
+            return Count(live, whole=True, unheard_s=now - merged.oldest_frame)
+        return Count(live, *merged.gateways(), unheard_s=now - merged.oldest_frame)
 
     def by_node(self, now: float) -> dict[str, list[int]]:
         """Workers on each gateway, for the nodes that workers may be sent to or from.
@@ -194,11 +201,14 @@ class LiveCount:
         most = count
         if sorting.behind:
             most = self._rolls.count(settled.rolls | doubted.rolls, settled.ids | movers.ids | doubted.ids)
+        fresh = self._fresh(now)
+        siblings = Counter(node for node, _ in fresh)
         return _Merged(
             count,
             without_movers,
             sorting.counted,
-            self._fresh(now),
+            fresh,
+            {node for (node, _), listing in fresh.items() if siblings[node] >= listing.census.siblings},
             sorting.behind if most - count > MISSING_SHARE * count else set(),
             sorting.oldest_frame,
             oldest_look=min((listing.looked for listing in sorting.counted), default=now),

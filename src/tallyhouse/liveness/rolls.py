@@ -1,35 +1,67 @@
-"""The workers on every gateway's rolls."""
+"""The workers on every gateway's rolls, kept so that counting them costs the same for any size of fleet.
 
-from collections.abc import Set
+Workers that are on the same rolls form a group, and each group's size is kept up to date. Most are on one
+roll. One that has just moved is on two, which makes it part of another group, and so it counts once.
+"""
 
-import numpy as np
-
-from tallyhouse.wire.census import WORKER_ID
-from tallyhouse.wire.columns import Column, among
+from collections import Counter, defaultdict
+from collections.abc import Callable, Set
 
 Roll = object  # any key
+_Group = frozenset[Roll]
+
+_NONE: _Group = frozenset()
 
 
 class Rolls:
     def __init__(self) -> None:
-        self._members: dict[Roll, Column] = {}
+        self._members: dict[Roll, set[int]] = defaultdict(set)
+        self._group_of: dict[int, _Group] = {}  # by worker
+        self._sizes: Counter[_Group] = Counter()
+        self._alone: dict[Roll, _Group] = {}  # so that most workers share one object
 
     def change(self, roll: Roll, joined: bytes, left: bytes) -> None:
-        members = self._members.setdefault(roll, np.zeros(0, WORKER_ID))
+        """Each is a column of 64-bit ids."""
         if left:
-            members = members[~among(members, np.sort(np.frombuffer(left, WORKER_ID)))]
+            leavers = _ids(left) & self._members[roll]
+            self._members[roll] -= leavers
+            self._regroup(leavers, lambda group: group - {roll})
         if joined:
-            members = np.concatenate((members, np.frombuffer(joined, WORKER_ID)))
-        self._members[roll] = members
+            joiners = _ids(joined) - self._members[roll]
+            self._members[roll] |= joiners
+            self._regroup(joiners, lambda group: group | {roll})
 
     def drop(self, roll: Roll) -> None:
-        self._members.pop(roll, None)
+        self._regroup(self._members.pop(roll, set()), lambda group: group - {roll})
+        self._alone.pop(roll, None)
 
     def size(self, roll: Roll) -> int:
         return len(self._members.get(roll, ()))
 
     def count(self, rolls: Set[Roll], others: Set[int]) -> int:
         """The workers that are on any of these rolls or among the others, each once."""
-        ids = np.concatenate([np.fromiter(others, WORKER_ID), *(self._members[roll] for roll in rolls)])
-        ids.sort()
-        return len(ids) - int(np.count_nonzero(ids[1:] == ids[:-1]))
+        on_rolls = sum(size for group, size in self._sizes.items() if not group.isdisjoint(rolls))
+        groups = Counter(map(self._group_of.get, others))
+        return on_rolls + sum(size for group, size in groups.items() if not group or group.isdisjoint(rolls))
+
+    def _regroup(self, workers: set[int], change: Callable[[_Group], _Group]) -> None:
+        known = self._group_of.keys() & workers
+        by_group: dict[_Group, list[int]] = defaultdict(list)
+        for worker in known:
+            by_group[self._group_of.pop(worker)].append(worker)
+        if len(known) < len(workers):
+            by_group[_NONE] = list(workers - known)
+        for before, members in by_group.items():
+            if before:
+                self._sizes[before] -= len(members)
+                if not self._sizes[before]:
+                    del self._sizes[before]
+            if after := change(before):
+                if len(after) == 1:
+                    after = self._alone.setdefault(next(iter(after)), after)
+                self._sizes[after] += len(members)
+                self._group_of.update(dict.fromkeys(members, after))
+
+
+def _ids(column: bytes) -> set[int]:
+    return set(memoryview(column).cast("Q"))

@@ -31,8 +31,6 @@ def add_slots_and_relays(
     live: Live, censuses: Collection[LiveWorkers], distinct: int, query: CountLive
 ) -> None:
     """A worker that has just moved is in two censuses, so sums are scaled to the `distinct` workers."""
-    if query.group_by is None and not query.detail:
-        return
     listed = sum(workers for census in censuses for _, _, workers in census.pools)
     share = min(1.0, distinct / max(1, listed))
     if query.group_by is not None:
