@@ -748,7 +748,7 @@ Such a worker has 0.75 s (`RECONNECT_S`), and half of them dial the frozen node,
 
 From about 1.3 s to 2.0 s after one gateway process freezes, all three nodes say `unknown`, though they have a majority. The count treats the
 gateway as behind until its workers have turned up elsewhere. Twice in one run, and once in another, a healthy node also said so within a second
-of a frozen node waking. No count was wrong. The checker allows `unknown` only on the faulty node, or while a
+of a frozen node waking. [The rule was replaced](live-count.md#when-a-worker-stops-counting). No count was wrong. The checker allows `unknown` only on the faulty node, or while a
 starved gateway or relay, or a relay that has just thawed, is behind. So it reports this, and `make promises` fails when it draws that fault.
 
 ### Tests and rules that were changed

@@ -8,7 +8,7 @@ may not count twice. A node that is cut off must say `unknown` rather than count
 
 ## Where it is merged
 
-Each gateway sends the ids of its live workers to every catalog replica, five times a second. Merging only
+Each gateway sends a census of its live workers to every catalog replica, five times a second. Merging only
 on the leader would send a third as much, but a new leader would know nothing until it had heard every gateway.
 That was ruled out on paper, and not built.
 
@@ -20,34 +20,73 @@ The first rule took the answer that rested on the most gateways. A node that has
 which only its own replica hears, so they outvote a full one whose link is still being redialled. That fits the one
 low count seen after a heal on separate machines: 2,247 of 3,000, which is three gateways of four.
 
-## How it is merged
+## A starved gateway's workers were left out
 
-Best of 15 runs on random ids, one core of an AMD EPYC, NumPy 2.4:
+In `starved.toml`, the count was 17,450 of 20,000 for over a second, in two runs of five. A log of censuses at full size showed a starved gateway sending
+one every 1.2 to 3.05 s, not every 0.2 s. The census had a timer of its own. A timer takes three turns of the event loop to reach its task,
+and the pump takes a whole step in each turn. So steps of 0.75 s put censuses 2.25 s apart. A replica took such a gateway for
+frozen and deserted, while it still wrote to its workers in every step and they stayed.
 
-| Method | 40,000 ids, 6 gateways | 400,000 ids, 60 gateways |
-| --- | --- | --- |
-| Join, default sort, count equal neighbours (chosen) | 0.16 ms | 2.5 ms |
-| The same with a stable sort, which could use runs that gateways had sorted | 0.45 ms | 10 ms |
-| A Python set | 2.9 ms | 65 ms |
-| `numpy.unique` | 5.2 ms | 160 ms |
+The drill did not give a low count again in three tries. The real pump and count, with 20 workers and steps of 0.8 s, gave it every time:
 
-The merge is done when someone asks, and is reused for 0.2 s unless a census in it expires. That is cheap enough
-that sending differences, with their resynchronisation, was not tried. The price is traffic: 8 bytes a worker,
-five times a second, to each replica. The catalog's CPU is mostly heartbeats: in a profile at full load, no function
-of the count was among the twelve costliest on any replica.
+| Census | Apart | Counts of 20 | Unknown | Counts of 0 |
+| --- | --- | --- | --- | --- |
+| On a timer | 2.5 s | 12 | 8 | 92 |
+| From the pump, after a step | 0.8 s | 38 | 74 | 0 |
 
-## When a census stops counting
+The simulator could not show this, since its steps take no time. My first guess was the detector's verdicts after long stalls, but no more workers were suspect than usual.
 
-No worker is counted more than 1.75 s after its last frame. A census may list a worker that has been silent for 1 s, so
-all of it counts for 0.75 s. It lists first the workers heard in the last 0.35 s, and those count for 1.4 s. Before
-that split, a gateway that stalled for 0.6 s took its workers out of the count: on separate machines, 9,000 of 10,000.
+## When a worker stops counting
 
-Age is the only rule. Dropping a census when its link closes was ruled out on paper: a dead gateway's workers are
-alive and reconnecting, and a replica whose links are all reset would report its own workers as the fleet. A replica
-that is cut off says `unknown` after 0.7 s, well before the other nodes' censuses run out.
+The first design aged whole censuses: all of one counted for 0.75 s, and its prompt workers for 1.4 s. Four rules then made the count `unknown`: a silent gateway
+on a running node, workers held over from a stale census, a fall from a peak while most gateways starved, and strays beside a slow gateway. Each was added
+for one failing seed or drill. Together they made every node say `unknown` from 1.3 to 2.0 s after one gateway froze. A frame was also dated
+from when it was read, so one that waited out a stall of 0.65 s could keep its worker counted for 2.4 s.
 
-After a start, a stall of its own or a time without a majority, a replica says `unknown` for 0.5 s. What it reads
-then may have waited in a socket, and gateways may still be redialling.
+They are replaced by one rule: **a listed worker counts until its last known frame is 1.9 s old.** A frame is dated from the start of the step before the one that read it.
+An answer says how old its oldest frame is, and a front asks again if that and its own wait pass 1.95 s. What remains is what to do about a worker that has run out:
+
+| Its gateway | The count |
+| --- | --- |
+| Has only fallen silent | Drops it. Its workers leave after 1.5 s of silence, and the cluster has not heard them for as long. |
+| Has lately come back from a silence, or says that it is starved, and its node is heard | Is unknown, if that is over 1% of the workers |
+
+So a frozen gateway's workers count for 1.4 to 1.6 s, and those that have not reached another by then drop out until they do, as with a frozen node. Keeping them
+for longer could count a worker that died over 2 s ago. A first stall that long cannot be told from a freeze.
+
+A worker that was sent away counts until every gateway has reported the time by which it should have arrived. Direct and relayed workers have separate rolls,
+each with one age. A relay's news is up to 0.3 s older, which would otherwise cut short the time that direct workers count.
+
+A link's closing drops nobody: a dead gateway's workers are alive and reconnecting, and a replica whose links are all reset would report its own workers as the fleet.
+A replica that is cut off says `unknown` after 0.7 s, well before the other nodes' workers run out. It also does for 0.5 s after a start, a stall of its own or a time without a majority.
+
+## A million workers
+
+Whole lists cost 8 bytes a worker, five times a second, to each replica.
+
+| Option | Outcome |
+| --- | --- |
+| Each node sends a number | Ruled out on paper. A frozen gateway's number holds workers that have since moved, and nobody can say which. It would count them twice, or need workers to say where they came from. |
+| One process on each node merges its gateways | Ruled out on paper. It saves three messages in four, but adds a hop to the 2 s, and one frozen process would hide a whole node's workers. |
+| Send changes; sort every id to count | Built, in SORTED. |
+| Send changes; keep the size of each group of workers that are on the same rolls | Chosen. |
+
+`tools/time_census.py` measures one replica, with four gateways and one call a second for each node. These are single runs on a machine that was several times overloaded, so CPU figures are good to a factor of two.
+
+| Nodes | Workers | Whole lists: kB/s | Changes: kB/s | Whole lists: % of a core | Changes, sorted: % | Changes, grouped: % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 40,000 | 1,611 | 25 | 0.3 | 0.8 | 0.4 |
+| 12 | 40,000 | 1,644 | 63 | 0.6 | 2.1 | 2.0 |
+| 48 | 40,000 | 1,770 | 209 | 2.5 | 5.1 | 3.6 |
+| 12 | 400,000 | 16,046 | 174 | 3.9 | 13 | 2.9 |
+| 24 | 1,000,000 | 40,091 | 410 | 12 | 30 | 13 |
+| 48 | 1,000,000 | 40,183 | 514 | 18 | 31 | 9.7 |
+
+The gain is in bytes, by 78 times at a million workers. CPU is about as before, without counting the sockets and TLS that those bytes cost.
+Neither is flat in nodes: each adds 4 kB/s and under 0.1% of a core. The rest follows the workers that come, go or miss a beat.
+
+Grouping has a price. At a million workers a replica holds 136 MB, where it held 8, and one that has just started takes 1.5 s of CPU to read every roll.
+A table in C would cut both, and was not tried.
 
 ## A relay that is behind
 
@@ -61,12 +100,12 @@ vouching for the workers, and nothing told the catalog that they were missing.
 | Say `unknown` whenever a link lags | Ruled out on paper. A dead machine looks the same, so the count would be unknown all through a death wave. |
 | Say `unknown` while a link lags that has lately delivered late | Chosen. Late bytes prove that the relay still runs. |
 
-The gateway lists those workers in its census as unjudged, and the count is unknown until each is counted somewhere. The check then gave 0 wrong
+The gateway lists those workers in its census as unjudged, and the count is unknown until they are counted somewhere. The check then gave 0 wrong
 counts of 71, in each of three runs. A relay's first stall cannot be told from its machine's death, so it still lowers the count until
 the relay next speaks. Stalls of 0.65 s had the same fault with current verdicts, which a fix in the detector alone would have missed.
 
-A fall in the count while most gateways are starved is `unknown` too. The fall was first measured from the sum of the censuses' lengths, which
-lists a moving worker twice. A count that had never fallen was then unknown for up to 10 s, as simulator seed 8631 showed. The peak is now of distinct ids, at one more sort for each 0.2 s.
+With 1,000 relays, that made the count unknown for 1.4 to 2% of a storm. By reading, one unjudged worker was enough, and a machine that thawed or was let back in looked behind.
+It now takes over 1% of the workers, so a count may lack that many. A link that was silent for 1.5 s is not behind for the next 1.5 s, since its workers were gone and have 2 s to return.
 
 ## Measured
 

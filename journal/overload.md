@@ -172,5 +172,5 @@ The price is that 29% of the calls to 20 jobs are refused, where the queue once 
 - A gateway that holds 512 MiB of results still disconnects senders of large ones, who keep them and get promise 4's grace.
   To stop reading from them, the detector would have to leave unread workers unjudged.
 - `starved.toml` does not pass at full size. Besides late seals at the onset, a few seals have live workers' seats silent, and
-  the live count left out a starved gateway's workers for over a second in at least two of five direct runs. I did not find why.
+  the live count left out a starved gateway's workers for over a second in at least two of five direct runs. [That is mended](live-count.md#a-starved-gateways-workers-were-left-out).
 - Priority is weighed within a shard. Shards that share gateways cut by the same share, whatever their jobs.
