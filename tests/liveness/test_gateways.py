@@ -77,6 +77,12 @@ def test_a_frame_that_waited_out_a_stall_does_not_keep_its_worker_counted_past_t
     assert counted.stall(1.3)[-1] != WORKERS
 
 
+def test_a_gateway_that_froze_between_its_step_and_its_census_lists_nobody():
+    bench = Bench(WORKERS)
+    census = bench.gateway.census_taker.for_new_link(bench.gateway.census(bench.now + 6))
+    assert census.direct_roll.joined == census.quiet == b""
+
+
 def test_a_census_of_a_settled_fleet_names_no_worker_but_to_a_new_link():
     bench = Bench(WORKERS)
     bench.gateway.census(bench.now)

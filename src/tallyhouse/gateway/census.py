@@ -9,12 +9,14 @@ from tallyhouse.gateway.leases import Leases
 from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.liveness.detector import CAP_S
-from tallyhouse.wire.census import MOVER, QUIET, LiveWorkers, RollChange
+from tallyhouse.timers import GATEWAY_SILENT_S
+from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, LiveWorkers, RollChange
 from tallyhouse.wire.columns import Column, true_at
 
 PAUSE_S = 0.5  # of silence, through which a direct worker stays in the count even if it is judged silent
 PROMPT_S = 0.35  # a direct worker that was heard this lately has missed no beat,
 RELAYED_PROMPT_S = 0.6  # and nor has one whose relay has yet to report
+GONE_S = UNHEARD_S + GATEWAY_SILENT_S  # news this old is from before a freeze, which the worker has left
 
 
 class _Roll:
@@ -50,7 +52,7 @@ class CensusTaker:
         silences, ages = looked - heard, now - heard + roster.heard_within[top]
         pause_s = CAP_S if roster.detector.current_at < looked else PAUSE_S  # it dates frames early then
         is_paused = roster.ready[top] & ~is_relayed & (silences < pause_s)
-        listed = (roster.live[top] | is_paused) & np.isfinite(ages)
+        listed = (roster.live[top] | is_paused) & (ages < GONE_S)
         direct = listed & ~is_relayed & (silences <= PROMPT_S)
         relayed = listed & is_relayed & (silences <= RELAYED_PROMPT_S)
         quiet = true_at(listed & ~(direct | relayed))
@@ -73,7 +75,7 @@ class CensusTaker:
         return replace(census, direct_roll=direct, relayed_roll=self._relayed.whole(census.relayed_roll.age))
 
     def _movers(self, now: float) -> bytes:
-        movers = self._leases.movers(now)
+        movers = [each for each in self._leases.movers(now) if now - each.heard < GONE_S]
         return np.array([(each.worker, now - each.heard, each.due - now) for each in movers], MOVER).tobytes()
 
 
