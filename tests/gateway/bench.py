@@ -25,6 +25,7 @@ TICK_S = 0.01
 def counted_by(gateway, now):
     """The live count of a replica that has just linked to this gateway, and hears no other."""
     count, census = LiveCount(now - SETTLE_S - 0.1), gateway.census_taker.for_new_link(gateway.census(now))
+    census.unjudged = b""  # those that it vouches for, even when the count would be unknown
     count.hear("link", ("a", 0), census, now)
     return count.read(CountLive(), {"a"}, {"a"}, now).live.count
 

@@ -150,7 +150,9 @@ def slow_takeover(lead, shard, term, now):
 
 @bug(Detector, "judge", "worker_deaths")
 def silent_workers_stay_live(judge, detector, connected, live, now):
+    """It dates their frames too, since the live count drops a worker whose last frame is old."""
     judge(detector, connected, live, now)
+    detector.heard[: len(connected)][connected] = now
     return connected.copy()
 
 
