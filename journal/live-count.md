@@ -68,7 +68,7 @@ Whole lists cost 8 bytes a worker, five times a second, to each replica.
 | --- | --- |
 | Each node sends a number | Ruled out on paper. A frozen gateway's number holds workers that have since moved, and nobody can say which. It would count them twice, or need workers to say where they came from. |
 | One process on each node merges its gateways | Ruled out on paper. It saves three messages in four, but adds a hop to the 2 s, and one frozen process would hide a whole node's workers. |
-| Send changes; sort every id to count | Built, in SORTED. |
+| Send changes; sort every id to count | Built, in `aa8aa29`. |
 | Send changes; keep the size of each group of workers that are on the same rolls | Chosen. |
 
 `tools/time_census.py` measures one replica, with four gateways and one call a second for each node. These are single runs on a machine that was several times overloaded, so CPU figures are good to a factor of two.
