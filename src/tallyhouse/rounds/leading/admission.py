@@ -21,6 +21,7 @@ waiting for ever.
 A job stands aside, and saves no slots, while its rate or its throttle holds it back: see throttles.py.
 """
 
+import bisect
 import heapq
 import itertools
 import math
@@ -28,8 +29,6 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
-
-import numpy as np
 
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
@@ -367,7 +366,16 @@ def _needed(spec: JobSpec, supply: Supply) -> int:
 
 
 def _lacking(needed: int, demand: Demand, room: Sequence[int]) -> float:
-    return demand.untried + needed - float(np.interp(demand.rounds + 1, ROOM_DEPTHS, room))
+    return demand.untried + needed - _room_at(demand.rounds + 1, room)
+
+
+def _room_at(depth: int, room: Sequence[int]) -> float:
+    """The seats that so many new rounds could have, on a straight line between two of ROOM_DEPTHS."""
+    at = bisect.bisect_right(ROOM_DEPTHS, depth) - 1
+    if at == len(ROOM_DEPTHS) - 1:
+        return room[at]
+    slope = (room[at + 1] - room[at]) / (ROOM_DEPTHS[at + 1] - ROOM_DEPTHS[at])
+    return room[at] + slope * (depth - ROOM_DEPTHS[at])
 
 
 def _has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: list[Rival]) -> bool:

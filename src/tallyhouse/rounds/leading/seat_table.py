@@ -248,7 +248,6 @@ class SeatTable:
 
     def zones(self) -> dict[str, Bitmap]:
         """Each offered seat under one zone: its fresh result's, or else that of a live worker with it."""
-        final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
         held: dict[str, Bitmap] = {}
         reported: dict[str, Bitmap] = {}
         for share in self.shares.values():
@@ -256,6 +255,9 @@ class SeatTable:
                 seats = unpack(packed)
                 held[zone] = held.get(zone, 0) | seats & share.running
                 reported[zone] = reported.get(zone, 0) | seats
+        if len(reported) <= 1 and not self._zones:  # no seat has two to choose from
+            return {zone: seats for zone, seats in reported.items() if seats}
+        final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
         zones: dict[str, Bitmap] = {}
         placed = 0
         for source in final, held, reported, self._zones:
