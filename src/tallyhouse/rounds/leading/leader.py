@@ -33,13 +33,15 @@ from tallyhouse.rounds.replicated.machine import Answer, Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.timers import RECONNECT_S
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report, Sealed, Update, job_of
+from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, RESULT, Report, Sealed, Update, job_of
 
 RETRY_START_S = 0.0025  # for a start that waits to hear from gateways
 IDLE_UPDATE_S = 2.0
 ALERT_S = 1.0  # before a periodic start, in which a shard does not rest
 SLOW_ENTRY_S = 0.03  # after such an entry, its seals go to their readers before the next is made,
 HANDING_OUT_S = 0.002  # which takes a few turns of the loop
+QUICK_S = 0.02  # a lone round that has a result this soon is likely to have the rest
+GATHER_S = 0.003  # within this long, which is about what logging the first alone would take
 ENTRY_COMMANDS = 2000
 RESULT_WEIGHT = 3  # bytes of values that take as long as a byte of results; an entry has 44,000 at most
 WAITING_COMMANDS = 20_000
@@ -88,7 +90,7 @@ class Leader:
         self._barriers: list[Reply] = []
         self._routes: Routes = {}
         self._pending = _Pending()
-        self._next_look = self._paused_until = 0.0
+        self._next_look = self._paused_until = self._gather_until = 0.0
         self._has_slow_seals = False
         self._supply_due = 0.0  # until then, a new job's first round waits to hear who can take it
         for job in machine.jobs.values():
@@ -109,6 +111,7 @@ class Leader:
             session.updated_at = -math.inf  # it describes no more rounds until its next update
         if report.results:
             self._reports.append((session, report, known_before))
+            self._gather_results(clock)
         if report.returners:
             self._tending.hear_of_returners(session, report.returners, clock)
         if report.supply or report.dropped:
@@ -117,6 +120,17 @@ class Leader:
         if report.results or report.rounds or may_admit or self.sessions.takeover_ends:
             self._next_look = 0.0
         return any(report.wanted_bytes) or report.more
+
+    def _gather_results(self, clock: float) -> None:
+        """An entry with only some of a quick round's results would hold up the one that can seal it."""
+        if len(self.rounds.by_key) != 1:
+            return
+        [lone] = self.rounds.by_key.values()
+        waiting = sum(len(report.results) for _, report, _ in self._reports) // RESULT.itemsize
+        if lone.seats.fresh.bit_count() + waiting >= lone.fresh_to_close:
+            self._gather_until = 0.0
+        elif len(self._reports) == 1 and clock < lone.round.started + QUICK_S and not lone.round.spec.every:
+            self._gather_until = clock + GATHER_S
 
     def check_room(self, new: JobSpec, old: JobSpec | None) -> None:
         jobs = [job.spec for job in self._machine.jobs.values() if not job.ended]
@@ -159,7 +173,7 @@ class Leader:
 
     @property
     def wake_at(self) -> float:
-        return max(self._pacer.next_entry, self._next_look, self._paused_until)
+        return max(self._pacer.next_entry, self._next_look, self._paused_until, self._gather_until)
 
     def is_idle(self, clock: float) -> bool:
         """Whether nothing would be late if this leader fell silent and were replaced a little slowly."""
