@@ -83,7 +83,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Relays](relay.md) | One link carries all of a machine's workers, and sends less than they would. | Yes, but [acknowledged tasks](facts-about-seats.md) replaced its guess at what had arrived |
 | [One node a round](one-node-a-round.md) | A relayed round goes to a few gateways on its leader's node, so a lost node delays only its own shards. | Yes |
 | [Every shard and every gateway](bystanders.md) | Gateways with no stake report rarely, which cuts messages at 48 nodes to under a quarter. All groups share one port. | Yes, though the cost is not yet flat |
-| [Small rounds](small-rounds.md) | One leader seals 1,000 to 1,800 rounds a second, against an aim of 4,000. | Still open |
+| [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | Still open |
 
 ## Operating
 
