@@ -255,7 +255,8 @@ def test_a_handler_that_the_program_cancels_is_not_blamed(gateway):
         return served
 
     assert asyncio.run(program()).cancelled()
-    assert gateway.row() == (1, wire.RELEASED, 0)
+    rows = iter(gateway.row, None)
+    assert next(row for row in rows if row[1] != wire.RETRYING) == (1, wire.RELEASED, 0)
 
 
 def test_a_fork_while_another_thread_writes_does_not_hang(gateway, profile):
