@@ -95,4 +95,4 @@ the calls at two thirds of the rate, since a round's tasks start together.
 
 Late news costs refusals, since the ramp goes on doubling. With 80 calls a second in a sliding window, the model refuses 4% when a refusal takes
 20 ms, and about 21% when it takes 0.3 s. Real runs of that limit, on a machine with five times more work than cores, refused 4, 18 and 57% and used 82 to 84%.
-The ramp then still grew through stalls.
+The ramp then still grew through stalls. Once it did not, a run on a calmer machine refused 4.4% and used 90%.

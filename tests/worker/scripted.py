@@ -103,6 +103,9 @@ class Gateway:
             self._rows += rows_in(kind, payload)
         raise TimeoutError("only heartbeats came")
 
+    def row_after_retries(self):
+        return next(row for row in iter(self.row, None) if row[1] != wire.RETRYING)
+
     def ask(self, origin, input=None):
         """Send one task, confirm its result, and return that as (kind, value)."""
         self.send(tasks(origin, input=input))

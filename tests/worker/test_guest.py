@@ -137,7 +137,7 @@ def test_sigterm_to_every_process_loses_no_task(gateway, profile, kind):
         assert process.stderr.readline() == "working\n"
         for each in [*psutil.Process(process.pid).children(recursive=True), process]:
             each.terminate()
-        assert gateway.row()[2] == 1
+        assert gateway.row_after_retries()[2] == 1
 
 
 def test_a_worker_on_a_thread_outlives_the_main_one(gateway, profile):
@@ -255,8 +255,7 @@ def test_a_handler_that_the_program_cancels_is_not_blamed(gateway):
         return served
 
     assert asyncio.run(program()).cancelled()
-    rows = iter(gateway.row, None)
-    assert next(row for row in rows if row[1] != wire.RETRYING) == (1, wire.RELEASED, 0)
+    assert gateway.row_after_retries() == (1, wire.RELEASED, 0)
 
 
 def test_a_fork_while_another_thread_writes_does_not_hang(gateway, profile):
