@@ -406,3 +406,36 @@ Two checks were eased.
 Two were not mended, both with `--mix outages` and both after a frozen majority of which one node returned. In 100861, four starts were skipped 2.6 s later:
 the overload control had taken the time without a majority for lag.
 In 102809, after two power cuts, three well nodes of five elected no leader for 6 s. They may have been awaiting confirmation after the reboot, as promise 7 allows; that was not checked.
+
+## A review of the checks
+
+Someone who had not written them compared the checks with those of cf1cad2 and with the promises' words.
+
+Seed 102809 was no bug. Every machine had rebooted, and a leader had won by every name. Three nodes froze before that
+[recovery's first entry](../docs/recovery.md#the-rules) was through. A rebooted replica joins the majority only "when its peers have confirmed it".
+The simulator had counted a replica as confirmed once it held that entry. It now waits for the next.
+
+Four excuses were wider than the promises. Each was narrowed, and the product passed with no change.
+
+| Excuse | Was | Now |
+| --- | --- | --- |
+| An input waits | For as long as any one node or relay was down | For 2 s and a grace after it went, and as it returns |
+| Seats are unknown | The same | The same |
+| A second deadline | When most machines rebooted and the rest had any trouble | Only when all rebooted |
+| No live count | For as long as a gateway was frozen | For its first 3 s, by when its workers have left, and as it thaws |
+
+The upgrade test had come to treat every sample as rebooted. It now also upgrades within one boot.
+
+About 10,800 fresh seeds, a third with `--mix outages`, had four failures.
+
+| Seed | Commit | Finding | Cause and change |
+| --- | --- | --- | --- |
+| 205070 | 1a1b4a9 | **A round was `complete` while its last candidate moved to its relay** | Each seat in a grace was taken to account for one absent worker. But a new leader's grace also covers seats that never had one. That guess is deleted. |
+| 205130, 206102, outages | 1a1b4a9 | A start was skipped, and a call refused, after an outage | The outage was taken for overload. Both pass since 1672fd9. |
+| 220528 | 3f2586b | A node had no count while a relay stalled again and again | Not traced |
+
+My first test of the wrong status passed on the old code. A new leader expects workers for as long as its grace lasts, which hides the guess
+until a lost gateway renews that grace.
+
+One cost is left as it is. A round that is under its floor, with a silent seat and no attempt left, stays open until its deadline, since the silent
+worker may yet answer. With a deadline of 30 s and judges that are killed, that held up a job's later seals in both runs that were examined.
