@@ -53,6 +53,8 @@ An answer says how old its oldest frame is, and a front asks again if that and i
 
 So a frozen gateway's workers count for 1.4 to 1.6 s, and those that have not reached another by then drop out until they do, as with a frozen node. Keeping them
 for longer could count a worker that died over 2 s ago. A first stall that long cannot be told from a freeze.
+In a drill of 1,000 workers with three freezes of a gateway, 4.6% of counts were unknown before, and none after. `storm-machines.toml` at a twentieth of its size had none either.
+Each ran once. Neither 1,000 relays nor the whole of `starved.toml` has been run since.
 
 A worker that was sent away counts until every gateway has reported the time by which it should have arrived. Direct and relayed workers have separate rolls,
 each with one age. A relay's news is up to 0.3 s older, which would otherwise cut short the time that direct workers count.
