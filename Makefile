@@ -7,12 +7,13 @@ PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
 
+# The pure code, and a sample of the tests on real processes. It takes under 10 minutes on two cores.
 test: lint
 	$(PYTEST) -m "not slow"
 
-# The long drills, and variants of the shorter ones.
+# All the rest: faults and operations on real processes, and hundreds of the simulator's seeds.
 test-slow: .venv/.dev
-	$(PYTEST) -m slow
+	$(PYTEST) --maxprocesses 12 -m slow
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \
@@ -23,7 +24,7 @@ test-lowest:
 	grep -oE '[a-z-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' > build/lowest/versions.txt
 	build/lowest/bin/pip install -q --disable-pip-version-check -c build/lowest/versions.txt \
 		'.[parquet]' hypothesis jsonschema pytest pytest-timeout pytest-xdist
-	$(subst $(BIN),build/lowest/bin,$(PYTEST)) -m "not slow" $(LIBRARY_TESTS)
+	$(subst $(BIN),build/lowest/bin,$(PYTEST)) $(LIBRARY_TESTS)
 
 # The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
 # The interpreter keeps memory until it exits, so leaks are not looked for.
@@ -37,7 +38,7 @@ sanitize: .venv/.dev
 		--target build/sanitize/installed ./build/sanitize
 	PYTHONPATH=build/sanitize/installed PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
 		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
-		$(PYTEST) --capture=sys -m "not slow and not timed" $(NATIVE_TESTS)
+		$(PYTEST) --capture=sys -m "not timed" $(NATIVE_TESTS)
 
 # Whole clusters on a fake clock, network and disk: see docs/simulator.md.
 SEEDS ?= 0 1999

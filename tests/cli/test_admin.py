@@ -13,6 +13,8 @@ from tallyhouse.cli import main
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 
+pytestmark = pytest.mark.slow
+
 JOB = {"handler": "one", "aggregate": th.Sum(), "fanout": 8, "deadline": 1, "every": 0.2, "input": 0}
 
 

@@ -160,6 +160,7 @@ def test_a_reader_past_retention_is_told_the_oldest_round_kept(crew):
     assert job.contributors([1, *[2] * 100]) == [None, *[[("w0", 2, 0)]] * 100]
 
 
+@pytest.mark.slow
 def test_a_seal_expires_on_every_node_of_an_idle_shard(cluster):
     with th.connect() as client:
         job = client.job("idle", handler="none", aggregate=th.Sum(), fanout=1, deadline=0.05, keep=1)
@@ -171,6 +172,7 @@ def test_a_seal_expires_on_every_node_of_an_idle_shard(cluster):
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.slow
 def test_readers_go_on_with_no_gap_or_repeat_when_their_node_is_lost(cluster, fault):
     async def follow(client):
         job, rounds, last, longest = await client.job("ticks"), [], time.monotonic(), 0

@@ -13,6 +13,8 @@ import tallyhouse as th
 from tests.client.conftest import Crew
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 MORTAL = """
 import os, sys, time, tallyhouse as th
 worker = th.Worker(sys.argv[1], slots=4)

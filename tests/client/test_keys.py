@@ -31,6 +31,7 @@ def abstain_while(refusing):
 
 
 @pytest.mark.parametrize("late_window", [30, 0], ids=["in memory", "in history"])
+@pytest.mark.slow
 def test_a_file_is_graded_again_after_the_version_changes(crew, late_window):
     hire_two_versions(crew)
     job = crew.job(th.Stats(), fanout=3, version="old", deadline=2, late_window=late_window)

@@ -19,6 +19,8 @@ from tests.operations.helpers import restored, run
 from tests.web.api import JOB, ROUND, ROUNDS, Api, events
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 ITEM_BYTES = MIB - 5  # encoded, 1 MiB
 
 
@@ -120,7 +122,7 @@ def test_a_round_holds_64_mib_and_is_partial_if_it_refuses_more(crew):
     eventually(lambda: sum(told.reason == "round_full" for told in crew.outcomes) == 2)
 
 
-@pytest.mark.parametrize("count", [80, pytest.param(600, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("count", [80, 600])
 def test_a_flood_of_large_late_values_delays_no_fresh_work_and_each_gets_an_outcome(crew, count):
     flood, late_item = asyncio.Event(), item(1)
 

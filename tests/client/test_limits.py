@@ -14,6 +14,8 @@ from tallyhouse.node.local import LocalCluster
 from tests.operations.helpers import run
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):

@@ -14,6 +14,8 @@ import pytest
 import tallyhouse as th
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 
 def items(count):
     return {f"i{n}": n for n in range(count)}

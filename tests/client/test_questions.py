@@ -15,6 +15,8 @@ from tests.client.conftest import Crew
 from tests.web.api import JOB, ROUNDS, Api
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 ITEMS = {f"item-{n}": n for n in range(60)}
 
 

@@ -21,7 +21,7 @@ from tallyhouse.drill.part import load_logs
 from tallyhouse.drill.plan import Plan
 from tallyhouse.model.outcome import Code
 
-pytestmark = pytest.mark.xdist_group("drill-audit")
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("drill-audit")]
 
 AGGREGATES = ("sum", "stats", "histogram", "vote", "top_k", "collect", "vector_mean")
 JOB = "[[jobs]]\ncount = 1\nfanout = 40\nevery_s = 0.5\ndeadline_s = 3\nlate = 'carry'\naggregate = '{}'\n"

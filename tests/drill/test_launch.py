@@ -56,6 +56,7 @@ def drill(tmp_path):
     ports.close()
 
 
+@pytest.mark.slow
 def test_the_report_and_the_verdict_come_back(drill, tmp_path):
     done = drill(f"{LOOPBACK},second", 15)
     assert done.returncode == 1 and "0 violations; bounds missed: rounds" in done.stdout, done

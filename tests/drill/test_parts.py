@@ -13,6 +13,8 @@ from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import LOOPBACK, free_block
 
+pytestmark = pytest.mark.slow
+
 SCENARIO = """
 warmup_s = 1
 duration_s = 5

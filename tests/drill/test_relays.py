@@ -12,6 +12,8 @@ from tallyhouse.drill.part import load_logs
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.relays import held_up
 
+pytestmark = pytest.mark.slow
+
 SCENARIO = """
 warmup_s = 1
 duration_s = 12

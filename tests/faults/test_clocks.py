@@ -11,6 +11,8 @@ from tallyhouse.node.local import LocalCluster
 from tests.operations.helpers import fleet, job_of
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 DAY = 86_400
 WAIT_S = 30
 MACHINE = """
@@ -60,9 +62,9 @@ def start(tmp_path, monkeypatch):
     [
         ((2 * DAY, 2 * DAY, 2 * DAY), "abc"),
         ((2 * DAY, 2 * DAY, 2 * DAY), ""),
-        pytest.param((2 * DAY, 2 * DAY, 0), "ab", marks=pytest.mark.slow),
-        pytest.param((2 * DAY, -2 * DAY, 0), "abc", marks=pytest.mark.slow),
-        pytest.param((-2 * DAY, -2 * DAY, -2 * DAY), "abc", marks=pytest.mark.slow),
+        ((2 * DAY, 2 * DAY, 0), "ab"),
+        ((2 * DAY, -2 * DAY, 0), "abc"),
+        ((-2 * DAY, -2 * DAY, -2 * DAY), "abc"),
     ],
 )
 def test_a_wrong_wall_clock_expires_nothing_and_is_logged(start, ahead_s, rebooted):

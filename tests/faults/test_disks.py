@@ -12,6 +12,8 @@ from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.storage.record import MAGIC
 from tests.faults.rig import SHARD
 
+pytestmark = pytest.mark.slow
+
 
 def only_a_and_b_hold_seals_and_both_die(rig):
     """Returns the last of those seals."""

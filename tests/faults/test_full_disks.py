@@ -45,7 +45,10 @@ class Volume:
         subprocess.run(["mount", "-o", f"remount,size={size_bytes}", self._path], check=True)
 
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a file system")
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a file system"),
+]
 
 
 def alarmed(rig, name, text="No space left"):

@@ -19,6 +19,8 @@ from tests.client.conftest import Crew
 from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 QUICK, SLOW = 36, 24
 VOTERS = QUICK + SLOW
 EVERY_VOTE = {"pass": QUICK, "fail": SLOW}
@@ -99,7 +101,6 @@ def test_slow_votes_outlast_a_relay_and_a_node_that_freeze_together(tmp_path, st
     panel.assert_every_vote_counts(round_)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["politely", "killed"])
 def test_slow_votes_outlast_a_relay_that_stops_while_a_node_hangs(tmp_path, stack, how):
     panel = Panel(tmp_path, stack, has_relay=True)
@@ -111,7 +112,6 @@ def test_slow_votes_outlast_a_relay_that_stops_while_a_node_hangs(tmp_path, stac
     panel.assert_every_vote_counts(round_)
 
 
-@pytest.mark.slow
 def test_workers_whose_own_connections_break_while_a_node_hangs_keep_their_seats(tmp_path, stack):
     """Each round waits for one worker, so no other's return holds it open."""
     workers, may_answer = 20, threading.Event()
@@ -142,7 +142,6 @@ def test_workers_whose_own_connections_break_while_a_node_hangs_keep_their_seats
     assert [round_.result(30).fresh for round_ in rounds] == [workers] * workers
 
 
-@pytest.mark.slow
 def test_slow_votes_outlast_a_frozen_majority_of_which_one_node_returns(tmp_path, stack):
     """However long workers have been dialling, none waits at the other node for longer than the grace."""
     panel = Panel(tmp_path, stack, has_relay=False)
@@ -154,7 +153,6 @@ def test_slow_votes_outlast_a_frozen_majority_of_which_one_node_returns(tmp_path
     panel.assert_every_vote_counts(round_)
 
 
-@pytest.mark.slow
 def test_a_worker_that_reconnects_keeps_its_seat_while_its_large_result_waits_for_the_log(tmp_path, stack):
     workers, rounds, value = 30, 16, bytes(limits.VALUE_BYTES - 100)
     started, may_answer = [], threading.Event()

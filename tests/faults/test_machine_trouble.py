@@ -6,6 +6,8 @@ import pytest
 
 from tests.faults.rig import Rig
 
+pytestmark = pytest.mark.slow
+
 TROUBLE = """
 import os, sqlite3
 

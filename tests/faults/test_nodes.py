@@ -14,6 +14,8 @@ from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tests.faults.rig import DEADLINE_S, SHARD, WORKERS
 
+pytestmark = pytest.mark.slow
+
 FAULT_S = 10
 
 

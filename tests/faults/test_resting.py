@@ -9,6 +9,8 @@ import tallyhouse as th
 from tallyhouse.node.local import LocalCluster
 from tests.faults.rig import SHARD, until
 
+pytestmark = pytest.mark.slow
+
 WAKE_UPS = 140  # a second, for each node; it is about 70 at rest, and 240 with a round open
 
 

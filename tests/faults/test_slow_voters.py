@@ -18,6 +18,8 @@ from tests.client.conftest import Crew
 from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 VOTERS = 30
 
 
@@ -77,7 +79,6 @@ def kill_every_gateway(cluster):
         os.kill(pid, signal.SIGKILL)
 
 
-@pytest.mark.slow
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_a_complete_panel_has_every_judge_of_a_busy_fleet(tmp_path, has_relay):

@@ -13,10 +13,11 @@ from tallyhouse.node.local import LocalCluster
 from tests.client.conftest import Crew
 from tests.worker.hosts import eventually, serving
 
+pytestmark = pytest.mark.slow
+
 WORKERS = 10
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("stop", [LocalCluster.kill, LocalCluster.terminate])
 def test_restarting_each_node_twice_uses_up_no_attempt_of_a_waiting_seat(tmp_path, request, stop):
     busy, may_finish = [], threading.Event()
@@ -61,7 +62,6 @@ def workers_at(cluster, node, **options):
     return workers
 
 
-@pytest.mark.slow
 def test_a_seat_does_not_wait_for_workers_that_a_higher_priority_took_while_others_idle(tmp_path):
     """The urgent round outlasts the others' deadline. It starts at many moments, since this is a race."""
     with (

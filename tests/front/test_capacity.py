@@ -21,6 +21,8 @@ from tests.client.conftest import client, crew, shared  # noqa: F401
 from tests.web.api import JOB, ROUND, Api, until
 from tests.web.test_monitoring import scrape
 
+pytestmark = pytest.mark.slow
+
 # ruff: noqa: F811
 
 

@@ -7,6 +7,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import pytest
 
 import tallyhouse as th
 from tallyhouse import limits, values
@@ -20,6 +21,8 @@ from tallyhouse.wire.preamble import preamble
 from tests.fuzz.mutate import FLOATS, NUMBERS, ODD, SCALE, altered, damaged, seeded
 from tests.fuzz.parsers import AGGREGATES, SAMPLES, hello, row
 from tests.worker.scripted import pack
+
+pytestmark = pytest.mark.slow
 
 BINARY_ODD = [*ODD, b"", b"\xc1", bytes(100), msgspec.msgpack.Ext(1, b"x")]
 

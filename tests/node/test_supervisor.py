@@ -20,6 +20,8 @@ from tallyhouse.node.ports import free_block
 from tallyhouse.wire.api import AddNode, RemoveNode
 from tests.sim.system.clients import until_answered
 
+pytestmark = pytest.mark.slow
+
 PROCESSES = {"supervisor", "watcher", "porter", "front", "gateway-0", "replica-0", "replica-1", "replica-2"}
 
 

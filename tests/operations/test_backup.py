@@ -21,6 +21,8 @@ from tallyhouse.wire.backup import ExportHistory, HistoryPage
 from tests.operations.helpers import fleet, job_of, restored, run, status_of
 from tests.worker.hosts import eventually, running
 
+pytestmark = pytest.mark.slow
+
 SAMPLE = Path(__file__).with_name("backup-v1.thb")
 NODE = "--node", "a=127.0.0.1:7000"  # never started
 

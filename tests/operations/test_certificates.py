@@ -21,6 +21,8 @@ from tests.web.api import Api
 from tests.web.test_monitoring import scrape
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 
 def authority(cluster):
     return certs.Pair(*((cluster.dir / name).read_text() for name in ("ca.pem", "ca.key")))

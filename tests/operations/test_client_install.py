@@ -18,6 +18,8 @@ from packaging.requirements import Requirement
 from tallyhouse.aggregates import _exact, exact_rules
 from tallyhouse.cli import COMMANDS, SERVER_COMMANDS
 
+pytestmark = pytest.mark.slow
+
 ROOT = Path(__file__).parents[2]
 WHOLE, CLIENT = (
     tomllib.loads((folder / "pyproject.toml").read_text())["project"] for folder in (ROOT, ROOT / "client")

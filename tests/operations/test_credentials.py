@@ -24,6 +24,8 @@ from tallyhouse.wire.preamble import preamble
 from tests.operations.helpers import fleet, job_of, run
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 PORTS = FRONT_PORT, HTTP_PORT, WORKER_PORT, REPLICA_PORT
 
 

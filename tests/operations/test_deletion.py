@@ -9,6 +9,8 @@ from tallyhouse.node.local import LocalCluster
 from tests.operations.helpers import fleet, job_of, run
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 STATED_S = 240  # in docs/operations.md, from the end of the last round's window for late work
 HURRIED = """
 from tallyhouse.consensus.purge import Purge
@@ -49,9 +51,7 @@ def fill(client):
     return doomed, [kept.seal(number) for number in range(1, 41)]
 
 
-@pytest.mark.parametrize(
-    "hurried", [True, pytest.param(False, marks=[pytest.mark.slow, pytest.mark.timeout(400)])]
-)
+@pytest.mark.parametrize("hurried", [True, pytest.param(False, marks=pytest.mark.timeout(400))])
 def test_a_deleted_job_leaves_every_disk_and_that_of_a_node_that_was_away(tmp_path, monkeypatch, hurried):
     if hurried:
         (tmp_path / "sitecustomize.py").write_text(HURRIED)

@@ -13,6 +13,8 @@ from tallyhouse.node import sweep
 from tests.operations.helpers import fleet, is_ready, job_of, restored, run, status_of
 from tests.worker.hosts import eventually
 
+pytestmark = pytest.mark.slow
+
 
 def test_a_replicas_files_go_only_once_the_catalog_and_its_process_have_let_go(tmp_path, monkeypatch):
     monkeypatch.setattr(sweep, "SWEEP_S", 0.01)

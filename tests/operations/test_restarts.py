@@ -11,6 +11,8 @@ import tallyhouse as th
 from tests.operations.helpers import fleet, is_ready, job_of, status_of
 from tests.worker.hosts import eventually, running
 
+pytestmark = pytest.mark.slow
+
 DEADLINE_S = 2
 
 

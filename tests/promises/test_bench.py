@@ -9,6 +9,8 @@ import pytest
 import tallyhouse as th
 from tallyhouse.wire.api import CountLive, Live
 
+pytestmark = pytest.mark.slow
+
 WORKERS, BROKEN, FANOUT = 100, 30, 50
 
 
@@ -54,7 +56,7 @@ async def benched(client):
 
 @pytest.mark.parametrize("how", ["fail", "hang"])
 @pytest.mark.parametrize(
-    ("every", "broken_s"), [(0.4, 0), pytest.param(2, 60, marks=[pytest.mark.slow, pytest.mark.timeout(300)])]
+    ("every", "broken_s"), [(0.4, 0), pytest.param(2, 60, marks=pytest.mark.timeout(300))]
 )
 def test_they_are_benched_within_ten_rounds_and_work_again_once_repaired(cluster, how, every, broken_s):
     async def story(client, job):

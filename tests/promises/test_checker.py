@@ -9,6 +9,8 @@ from tests.promises import faults, report
 from tests.promises.record import Record, read_folder
 from tests.promises.trial import Trial, mixed_jobs
 
+pytestmark = pytest.mark.slow
+
 PLANTS = []
 
 

@@ -11,18 +11,20 @@ from tests.promises import faults, report
 from tests.promises.fleet import question
 from tests.promises.trial import Trial
 
+pytestmark = pytest.mark.slow
+
 JOB = {"aggregate": "sum", "fanout": 10, "quorum": 0.8, "every": 0.2, "deadline": 2, "input": question("q")}
 
 
-def slow(*values):
-    return pytest.param(*values, marks=[pytest.mark.slow, pytest.mark.timeout(300)])
+def lengthy(*values):
+    return pytest.param(*values, marks=pytest.mark.timeout(300))
 
 
 def counts(record, began, ended):
     return [count for _, asked, at, count, _ in record.rows["live"] if began <= asked and at <= ended]
 
 
-@pytest.mark.parametrize("seconds", [4, slow(10)])
+@pytest.mark.parametrize("seconds", [4, lengthy(10)])
 @pytest.mark.parametrize("fault", [faults.freeze, faults.stall_disk])
 def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seconds):
     with Trial(tmp_path, {"j": JOB}, [30], shards=1, proxies=True) as trial:
@@ -36,7 +38,6 @@ def test_the_others_keep_sealing_while_the_leader_is_stuck(tmp_path, fault, seco
     assert len(during) >= 5 * seconds - 1 and during[-3].status == "complete"
 
 
-@pytest.mark.slow
 def test_the_others_keep_sealing_when_the_leader_has_a_stalled_disk_and_one_follower(tmp_path):
     with Trial(tmp_path, {"j": JOB}, [30], shards=1, proxies=True) as trial:
         time.sleep(2)
@@ -70,8 +71,10 @@ def test_a_reader_moves_on_when_its_node_is_cut_off_but_still_answers(tmp_path, 
     assert all(at < record.starts["j", round] + JOB["deadline"] + 1 for round, at in read)
 
 
-@pytest.mark.parametrize("ways", [[1, -1], slow([1]), slow([-1])], ids=["both", "from_leader", "to_leader"])
-@pytest.mark.parametrize("seconds", [3, slow(12)])
+@pytest.mark.parametrize(
+    "ways", [[1, -1], lengthy([1]), lengthy([-1])], ids=["both", "from_leader", "to_leader"]
+)
+@pytest.mark.parametrize("seconds", [3, lengthy(12)])
 def test_rounds_keep_every_worker_while_the_leader_is_cut_from_one_node(tmp_path, ways, seconds):
     job = JOB | {"fanout": 30, "quorum": 1, "floor": 0.1, "input": question("q", work_s=0.3)}
     with Trial(tmp_path, {"j": job}, [30], shards=1, proxies=True) as trial:
@@ -87,7 +90,7 @@ def test_rounds_keep_every_worker_while_the_leader_is_cut_from_one_node(tmp_path
     assert 30 in [seal.fresh for seal in during[-7:-2]]
 
 
-@pytest.mark.parametrize("fault", [faults.kill_majority, faults.cut_all, slow(faults.reboot_all)])
+@pytest.mark.parametrize("fault", [faults.kill_majority, faults.cut_all, lengthy(faults.reboot_all)])
 def test_a_time_without_a_majority_drops_no_slow_worker(tmp_path, fault):
     slow_minority = question("q", slow=0.4, slow_s=8)
     job = JOB | {"fanout": 30, "quorum": 1, "floor": 0.1, "every": 2, "deadline": 30, "input": slow_minority}
@@ -99,7 +102,7 @@ def test_a_time_without_a_majority_drops_no_slow_worker(tmp_path, fault):
     assert {seal.fresh for seal in record.seals.values()} == {30}
 
 
-@pytest.mark.parametrize("scale", [10, slow(1)])
+@pytest.mark.parametrize("scale", [10, lengthy(1)])
 def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
     def settle():
         time.sleep(3.5)
@@ -122,7 +125,7 @@ def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
         assert seal.status == status and seal.fresh <= live
 
 
-@pytest.mark.parametrize("seconds", [8, slow(90)])
+@pytest.mark.parametrize("seconds", [8, lengthy(90)])
 def test_workers_slower_than_the_deadline_leave_no_growing_queue(tmp_path, seconds):
     def memory():
         pids = [pid for node in trial.cluster.names for pid in trial.cluster.pids(node).values()]

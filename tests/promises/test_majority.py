@@ -9,6 +9,8 @@ import tallyhouse as th
 from tests.promises.by_hand import ByHand
 from tests.promises.record import RESTART_S
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_a_restarted_replica_counts_at_once_and_a_rebooted_one_when_confirmed(cluster, rebooted):

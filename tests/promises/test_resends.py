@@ -8,10 +8,10 @@ import pytest
 import tallyhouse as th
 from tests.promises.by_hand import ByHand
 
+pytestmark = pytest.mark.slow
 
-@pytest.mark.parametrize(
-    "forget_s", [0, pytest.param(135, marks=[pytest.mark.slow, pytest.mark.timeout(300)])]
-)
+
+@pytest.mark.parametrize("forget_s", [0, pytest.param(135, marks=pytest.mark.timeout(300))])
 def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget_s):
     def resend(nodes):
         for node in nodes:

@@ -8,10 +8,11 @@ from tests.promises import faults, report
 from tests.promises.fleet import question
 from tests.promises.trial import Trial
 
+pytestmark = pytest.mark.slow
+
 JOB = {"aggregate": "sum", "fanout": 150, "deadline": 2, "every": 0.1, "quorum": 1}
 
 
-@pytest.mark.slow
 def test_no_round_gives_up_on_a_worker(tmp_path):
     jobs = {"sum": JOB | {"input": question("same", least_s=0.5, work_s=0.2)}}
     with Trial(tmp_path, jobs, [50] * 3, shards=1) as trial:

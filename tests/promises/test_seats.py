@@ -14,6 +14,8 @@ from tallyhouse.testing import LocalCluster
 from tests.promises.by_hand import MOVE, WAIT_S, ByHand
 from tests.promises.check_times import COUNT_S
 
+pytestmark = pytest.mark.slow
+
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 10, "quorum": 1, "floor": 0.3}
 SETTLE_S = 0.7  # for a leader to hear from every gateway
 
@@ -115,7 +117,7 @@ def seat_ten(client, workers):
     return job
 
 
-@pytest.mark.parametrize("failovers", [0, pytest.param(1, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("failovers", [0, 1])
 def test_a_seat_is_owed_by_its_second_worker_that_moved_to_the_gateway_of_its_first(
     client, hire, lose_leaders, failovers
 ):
@@ -154,7 +156,6 @@ def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, cli
     assert (seal.quorum, seal.fresh, seal.silent) == (10, 10, 0)
 
 
-@pytest.mark.slow
 def test_a_worker_that_froze_just_before_its_node_stopped_leaves_the_count_in_time(cluster, client, hire):
     """The node has yet to suspect it, and so sends it away with the rest."""
     until(lambda: all(client.status().leaders), "leaders")

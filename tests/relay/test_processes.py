@@ -25,6 +25,8 @@ from tallyhouse.worker.dialer import Dial
 from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually, script, serving
 
+pytestmark = pytest.mark.slow
+
 WORKERS = 6
 
 

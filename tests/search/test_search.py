@@ -38,6 +38,7 @@ def test_a_hard_case_keeps_every_live_seat_and_seals(story):
     assert verdict.kind == PASSED, verdict.why
 
 
+@pytest.mark.slow
 def test_a_sample_of_single_faults_keeps_every_live_seat_and_seals():
     verdicts = dict(search(SCENES, depth=1, stride=7))
     failed = [case for case, verdict in verdicts.items() if verdict.is_failure]

@@ -8,7 +8,13 @@ from tests.seats.test_slots import tasks_by_job
 
 # Where job 2 stands, with job 1 on shard 1.
 PLACES = {"same line": {}, "other shard": {"shard": 2}, "other line": {"needs": ("gpu",)}}
-places = pytest.mark.parametrize("place", PLACES.values(), ids=PLACES)
+places = pytest.mark.parametrize(
+    "place",
+    [
+        pytest.param(place, id=name, marks=() if name == "other shard" else pytest.mark.slow)
+        for name, place in PLACES.items()
+    ],
+)
 
 
 def hire_twelve(bench, work_s, slots):

@@ -25,7 +25,7 @@ from tests.worker.hosts import eventually, serving
 
 WAIT_S = 30
 
-pytestmark = pytest.mark.xdist_group("upgrade")
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
 @pytest.fixture(scope="module", params=["0.1.0", "cf1cad2"])

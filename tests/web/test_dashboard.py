@@ -8,7 +8,7 @@ import tallyhouse as th
 from tests.web.api import Api, until
 from tests.web.browser import CHROMIUM, open_tab
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="no Chromium is on PATH")
+pytestmark = [pytest.mark.slow, pytest.mark.skipif(not CHROMIUM, reason="no Chromium is on PATH")]
 
 MARKUP = "<img src=x onerror=alert(1)></td>&amp;"
 BOX = "document.querySelector('%s').getBoundingClientRect()"

@@ -22,6 +22,8 @@ from tallyhouse.wire.api import CountLive, Live
 from tests.worker.hosts import eventually, job_for, running, script, serving
 from tests.worker.proxy import impatient_proxy
 
+pytestmark = pytest.mark.slow
+
 JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
 AS_PID_1 = ["unshare", "--user", "--map-root-user", "--pid", "--fork", "--kill-child"]
 
@@ -90,7 +92,7 @@ def test_an_abstention_is_no_score(cluster, client):
 
 
 @pytest.mark.parametrize("isolate", [False, True])
-@pytest.mark.parametrize("held_s", [4, pytest.param(10, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("held_s", [4, 10])
 def test_handlers_that_hold_the_gil_count_once(cluster, client, isolate, held_s):
     body = f"""
         @worker.handler("h", isolate={isolate})
@@ -148,7 +150,7 @@ def test_sigterm_drains(cluster, client, pid_1):
     assert (counters["drained"], counters.get("lost", 0)) == (2, 0)
 
 
-@pytest.mark.parametrize(("quiet_s", "idle_s"), [(2, 6), pytest.param(30, 90, marks=pytest.mark.slow)])
+@pytest.mark.parametrize(("quiet_s", "idle_s"), [(2, 6), (30, 90)])
 def test_idle_connections_outlive_an_impatient_proxy(cluster, client, quiet_s, idle_s):
     with impatient_proxy(load_profile(cluster.profile()).nodes, quiet_s) as (nodes, dropped):
         worker, reader = (

@@ -46,6 +46,7 @@ def command(profile, program, **options):
         (WITH_IDS, NAMELESS, {ODD_ONE + 1}),
     ],
 )
+@pytest.mark.slow
 def test_a_stray_line_gives_no_input_another_answer(cluster, client, ids, stray, may_fail):
     program = ECHO.format(ids=ids, stray=stray, odd_one=ODD_ONE)
     with serving(command(cluster.profile("worker"), program, slots=1)):

@@ -14,6 +14,8 @@ from tallyhouse.wire import worker as wire
 from tests.worker.hosts import eventually, job_for, running, script, serving
 from tests.worker.scripted import outcomes, tasks
 
+pytestmark = pytest.mark.slow
+
 
 def test_workers_with_hung_threads_are_passed_over_until_those_return(cluster, client):
     free, hung, told = threading.Event(), [], []

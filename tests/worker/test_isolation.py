@@ -12,6 +12,8 @@ import tallyhouse as th
 from tallyhouse import values
 from tests.worker.hosts import job_for, script
 
+pytestmark = pytest.mark.slow
+
 ITEMS = 40
 
 

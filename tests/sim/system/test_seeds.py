@@ -40,17 +40,6 @@ FINDINGS = {
     "wall_clock_is_believed": "early",
 }
 
-# Few seeds catch these.
-RARE = {
-    "no_grace_after_an_outage",
-    "worker_counts_twice",
-    "old_disk_is_trusted",
-    "no_grace_after_a_lost_gateway",
-    "followers_never_relay",
-}
-SLOW = [pytest.mark.slow, pytest.mark.timeout(600)]
-
-
 # Each once showed a fault. Any change of timing moves what a seed does, so a direct test guards each fix too.
 ONCE_FAILED = [
     953, 961, 1791, 1795, 1956, 5266, 5862, 6188, 7020, 7075, 8331, 8631, 8879, 9382, 9497, 10107, 10737,
@@ -59,21 +48,23 @@ ONCE_FAILED = [
 ]  # fmt: skip
 
 
-@pytest.mark.parametrize(
-    "seed", [*range(30), *ONCE_FAILED, *(pytest.param(n, marks=pytest.mark.slow) for n in range(30, 400))]
-)
+def slow(*seeds):
+    return [pytest.param(seed, marks=pytest.mark.slow) for seed in seeds]
+
+
+@pytest.mark.parametrize("seed", [*range(10), *slow(*range(10, 400), *ONCE_FAILED)])
 def test_no_promise_breaks(seed):
     simulate(seed)
 
 
-@pytest.mark.parametrize(
-    "seed", [*range(8), 953, 961, 102809, *(pytest.param(n, marks=pytest.mark.slow) for n in range(8, 100))]
-)
+@pytest.mark.parametrize("seed", [*range(3), *slow(*range(3, 100), 953, 961, 102809)])
 def test_no_promise_breaks_through_outages(seed):
     simulate(seed, mix="outages")
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=SLOW * (name in RARE)) for name in BUGS])
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
     def is_its_own(promise, text):
         return FINDINGS[name] in text if name in FINDINGS else promise in PROMISES[name]
