@@ -113,7 +113,7 @@ class SealedRound:
         """A ground for giving it up stands until it has been back for as long as a live count may take."""
         if self.grace_s == MOST_GRACE_S:
             return False
-        visits = self.record.visits[worker]
+        visits = self.record.visits.get(worker, [])
         for fault in self.record.faults_in(self.at - COUNT_S - RESTART_S, self.read_at):
             before = [way for at, way in visits if at < fault.began][-1:]
             during = [way for at, way in visits if fault.began <= at <= fault.ended]

@@ -167,7 +167,7 @@ def _undisturbed(record, worker, began, ended):
     began, ended = began - SETTLE_S, ended + SETTLE_S
     return (
         not (record.faults_in(began, ended) or record.outage_in(began, ended))
-        and not any(began <= at <= ended for at, _ in record.visits[worker])
+        and not any(began <= at <= ended for at, _ in record.visits.get(worker, []))
         and any(up <= began and ended <= last for _, up, last, _ in record.spans_of(worker))
     )
 

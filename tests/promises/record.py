@@ -109,7 +109,7 @@ class Record:
                     for relay, node, at in self.rows["linked"]
                     if relay in way and began < at < ended
                 ]
-        return visits
+        return dict(visits)
 
     @cached_property
     def let_downs(self):
