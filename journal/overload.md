@@ -165,12 +165,38 @@ time to look at fewer, so 11,000 were open and 100 sealed a second. With looks l
 
 The price is that 29% of the calls to 20 jobs are refused, where the queue once took nearly all.
 
+## Live workers' seats called silent
+
+Gateways' verdicts and leaders' seals were traced in full-size runs.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| Leaders gave a starved gateway up every 2 s or so while it still ran | They took 1.5 s without a report to mean that its workers had left. That run broke no rule of promise 4, so the link to the five direct seals is inferred. | A gateway that has stalled says so around its writes to workers. Six direct runs had no such seal. |
+| Silent seats at the end of the submitted flood | The drill's fleet stopped while queued inputs still started, and recorded its workers as present. | They are recorded as gone. Six runs had no such seal. |
+| Relayed seats silent, with no worker judged so | A lagging link's grace begins again as bytes arrive, but that news was dropped when another lease changed in the same step. | It is reported. **Four of six later runs still had 8 to 35 such seals**, so there is another cause. |
+
+I expected the detector to be at fault. In the traced run it suspected no live relayed worker while all nodes were starved. One of the remaining seals had no
+silent seat, and one failed seat too many for the audit. The audit dates a submitted round from its submit, so it checks little in one that was held back.
+
+**A leader asked for too much patience.** Six stalls of 0.15 s had followers wait 0.8 s longer, which would explain a storm's failover
+of 1,082 ms. It now asks for twice its longest stall at most. The storm was not rerun, and the effect on two cores was not timed alone.
+
+**Handing over from a starved leader** (91f3de9) was not kept. Each figure is one run, beside other drills on a host of varying speed.
+
+| Late seals | Without | With |
+| --- | --- | --- |
+| `starved.toml` | 13, 0, 33 | 9, 26, 0 |
+| Relayed | 109, 0, 57, 120, 88, 53 | 1, 0, 0, 32, 0, 35 |
+| 1,100 periodic jobs on two cores | 1,588, 630, 830 | 1,898, 1,456, and one run that timed out |
+
+It removed every late seal of the time when one node is starved, but seems to do harm where all processes compete for cores.
+
 ## What is left
 
 - The first second is taken on trust. Rounds that open before lag shows are accepted work, and if they are several seconds'
   worth their seals can be late. Their late work then queues for up to its 32 s.
 - A gateway that holds 512 MiB of results still disconnects senders of large ones, who keep them and get promise 4's grace.
   To stop reading from them, the detector would have to leave unread workers unjudged.
-- `starved.toml` does not pass at full size. Besides late seals at the onset, a few seals have live workers' seats silent, and
+- `starved.toml` does not pass at full size. Besides late seals at the onset, a few relayed seals have live workers' seats silent, and
   the live count left out a starved gateway's workers for over a second in at least two of five direct runs. [That is mended](live-count.md#a-starved-gateways-workers-were-left-out).
 - Priority is weighed within a shard. Shards that share gateways cut by the same share, whatever their jobs.
