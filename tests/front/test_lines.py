@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tallyhouse.cluster import lines
-from tallyhouse.wire.calls import Submit
+from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit
 
 
 async def refusals(monkeypatch, submits_by_job, answered_jobs, waited_s):
@@ -41,3 +41,22 @@ MANY = dict.fromkeys(range(100), 20)
 )
 def test_who_is_refused(monkeypatch, submits_by_job, answered_jobs, waited_s, refused):
     assert asyncio.run(refusals(monkeypatch, submits_by_job, answered_jobs, waited_s)) == refused
+
+
+@pytest.mark.parametrize(
+    ("count", "size", "is_refused"), [(5, 0, False), (BATCH_INPUTS, 0, True), (2, BATCH_BYTES // 2, True)]
+)
+def test_submits_behind_a_stalled_batch_are_a_flood_only_if_they_fill_another(
+    monkeypatch, count, size, is_refused
+):
+    async def refusal():
+        monkeypatch.setattr(lines, "monotonic", lambda: 0.0)
+        shard = lines.Lines(lambda job, calls: asyncio.Event().wait())
+        shard.join(1, Submit(job=1, input=b"", request=b""))
+        await asyncio.sleep(0)
+        for _ in range(count):
+            shard.join(1, Submit(job=1, input=bytes(size), request=b""))
+        monkeypatch.setattr(lines, "monotonic", lambda: 2.0)
+        return shard.refusal(1)
+
+    assert bool(asyncio.run(refusal())) == is_refused

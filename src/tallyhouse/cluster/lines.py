@@ -19,7 +19,7 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.text import counted
 from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit
 
-LINE_S = 1.0  # a line whose oldest submit has waited this long is full
+LINE_S = 1.0  # a line of a batch or more is full once its oldest submit has waited this long
 JUDGED_S = 0.4  # of waiting, after which the pace of answers foretells a new submit's wait
 SMALL_SHARE = 0.5  # of the average line; a job with fewer submits is not refused for the others' flood
 
@@ -43,7 +43,9 @@ class _Line:
 
     @property
     def is_full(self) -> bool:
-        is_slow = bool(self.waiting) and monotonic() - self.waiting[0].since >= LINE_S
+        """Less than a batch leaves all at once, so its long wait shows a stall and not a flood."""
+        fills_a_batch = len(self.waiting) >= BATCH_INPUTS or self.input_bytes >= BATCH_BYTES
+        is_slow = fills_a_batch and monotonic() - self.waiting[0].since >= LINE_S
         return is_slow or self.input_bytes >= limits.JOB_INPUT_BYTES
 
     def take_batch(self) -> list[_Waiting]:
