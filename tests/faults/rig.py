@@ -12,7 +12,7 @@ from click.testing import CliRunner
 import tallyhouse as th
 from tallyhouse.cli import main
 from tallyhouse.consensus.tuning import Tuning
-from tallyhouse.limits import MIB
+from tallyhouse.limits import JOB_INPUT_BYTES, MIB
 from tallyhouse.node.local import LocalCluster
 from tests.promises import history
 from tests.promises.clients import fingerprint
@@ -21,6 +21,7 @@ SHARD = 1
 WORKERS = 10
 PERIOD_S = 0.1
 DEADLINE_S = 2.0
+BULK_ROUNDS = JOB_INPUT_BYTES // MIB // 2  # unsealed at once, so that their job is never refused as too full
 
 
 def until(condition, seconds=30, explain=lambda: "timed out"):
@@ -128,7 +129,9 @@ class Rig:
         for _ in range(2 * Tuning().snapshot_bytes // MIB):
             if all(self.snapshot(name).exists() for name in names):
                 return
-            bulk.submit(os.urandom(MIB - 100))
+            submitted = bulk.submit(os.urandom(MIB - 100)).round
+            if submitted > BULK_ROUNDS:
+                bulk.seal(submitted - BULK_ROUNDS, timeout=30)
         self.until(lambda: all(self.snapshot(name).exists() for name in names))
 
     def read_all(self, name):
