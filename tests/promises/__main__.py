@@ -5,23 +5,38 @@ import math
 import random
 import sys
 import time
+from contextlib import nullcontext
 from pathlib import Path
 from threading import Timer
 
-from tests.promises import faults, report
+from tests.promises import backups, faults, report
 from tests.promises.fleet import question
 from tests.promises.record import Record, read_folder
-from tests.promises.trial import PANEL_SLOTS, Trial, mixed_jobs, panel_jobs, steady_jobs
+from tests.promises.trial import (
+    PANEL_SLOTS,
+    Trial,
+    extreme_jobs,
+    mixed_jobs,
+    panel_jobs,
+    queue_jobs,
+    steady_jobs,
+)
 
 FLEETS = [20] * 6
 SHARDS = 4  # one of them for the steady jobs
 CALM_S = 3
+BACKUP_EVERY = 6  # faults
 
 
 def deal(count, only, relays):
     kinds = [getattr(faults, name) for name in only] or faults.ALL + (faults.OF_RELAYS if relays else ())
     deck = [kind for _ in range(math.ceil(count / len(kinds))) for kind in random.sample(kinds, len(kinds))]
     return deck[:count]
+
+
+def strike(trial, fault, shard):
+    time.sleep(random.uniform(0.5, CALM_S))
+    fault(trial, trial.leader(shard), random.choice([0.4, random.uniform(0.6, 2), 3, 6]))
 
 
 def chaos(folder, count, only, **workers):
@@ -51,12 +66,31 @@ def panels(folder, count, only, **workers):
     jobs, workers = panel_jobs(sum(fleets)), workers | {"slots": PANEL_SLOTS}
     with Trial(folder, jobs, fleets, shards=2, gateways=2, proxies=True, **workers) as trial:
         for fault in deal(count, only, trial.relays):
-            time.sleep(random.uniform(0.5, CALM_S))
-            fault(
-                trial, trial.leader(random.randrange(3)), random.choice([0.4, random.uniform(0.6, 2), 3, 6])
-            )
+            strike(trial, fault, random.randrange(3))
         time.sleep(CALM_S)
         return trial.finish()
+
+
+def extremes(folder, count, only, **workers):
+    """The same faults, while jobs are at the stated limits."""
+    fleets = [10] * 4
+    with Trial(folder, extreme_jobs(sum(fleets)), fleets, gateways=2, proxies=True, **workers) as trial:
+        for fault in deal(count, only, trial.relays):
+            strike(trial, fault, random.randrange(3))
+        time.sleep(CALM_S)
+        return trial.finish()
+
+
+def queues(folder, count, only, **workers):
+    """The same faults, while inputs are throttled, cancelled and piled up. Some strike a backup."""
+    with Trial(folder, queue_jobs(), [10] * 4, gateways=2, proxies=True, **workers) as trial:
+        for n, fault in enumerate(deal(count, only, trial.relays), 1):
+            with nullcontext() if n % BACKUP_EVERY else backups.being_taken(trial, f"backup-{n}"):
+                strike(trial, fault, trial.jobs[random.choice(list(trial.jobs))]["shard"])
+        time.sleep(CALM_S)
+        trial.finish()
+    backups.restore_all(folder, "piled")
+    return Record(read_folder(folder))
 
 
 def failover(folder, count, only, **workers):
@@ -83,7 +117,7 @@ def failover(folder, count, only, **workers):
         return trial.finish()
 
 
-TRIALS = {trial.__name__: trial for trial in (chaos, panels, failover)}
+TRIALS = {trial.__name__: trial for trial in (chaos, panels, extremes, queues, failover)}
 
 
 def main():

@@ -56,7 +56,9 @@ def one_round_a_key(record):
         seal = record.seals.get((job, round))
         if seal.key != key if seal else at < record.ended - 1:
             yield Finding(1, "submit not kept", f"{job} {key}: told {round}, sealed {seal and seal.key}", at)
-    keys = Counter((job, seal.key) for (job, _), seal in record.seals.items() if seal.key)
+    keys = Counter(
+        (job, seal.key) for (job, _), seal in record.seals.items() if seal.key and not seal.cancelled
+    )
     for who, times in keys.items():
         if times > 1:
             yield Finding(1, "key run twice", f"{who}")

@@ -135,7 +135,7 @@ class SealedRound:
 def seats_are_true(record):
     for name, round in record.seals:
         it = SealedRound(record, name, round)
-        if math.isnan(it.began):
+        if math.isnan(it.began) or it.seal.cancelled:
             continue
         seal, held, failing = it.seal, it.surely_held(), it.failing()
         stopped = any(
@@ -160,10 +160,17 @@ def seats_are_true(record):
         for rule in [rule for rule, holds in rules.items() if not holds]:
             names = "fresh", "owed", "waiting", "unknown", "silent", "failed", "unoffered"
             counts = ", ".join(f"{getattr(seal, name)} {name}" for name in names)
-            starved = rule != "too many attempts" and record.starved(it.began - GRACE_S, it.read_at, CLOCK_S)
+            starved = _is_excused(record, rule, it.began - GRACE_S, it.read_at)
             yield Finding(
                 4, rule, f"{name} {round}: {seal.status}, {counts}; {len(held)} held", it.at, starved
             )
+
+
+def _is_excused(record, rule, began, ended):
+    """A starved node may doubt a seat, but only a starved worker may cost one its place in the base."""
+    if rule in ("running seats of the dead", "waiting for nobody", "unknown without a cause"):
+        return record.starved(began, ended, CLOCK_S)
+    return rule != "too many attempts" and record.starved(began, ended, CLOCK_S, of="workers")
 
 
 CHECKS = (seats_are_true,)

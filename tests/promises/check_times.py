@@ -98,8 +98,10 @@ def status_adds_up(record):
             "counts differ from the list": (seal.fresh, seal.late) == (fresh, len(seal.listed) - fresh),
             "closed early": seal.elapsed > job.deadline - 1e-3
             or (status == "complete" and job.close != "deadline")
-            or seal.closed_by == "exhausted",
+            or seal.closed_by == "exhausted"
+            or seal.cancelled,
             "exhausted with seats left": seal.closed_by != "exhausted"
+            or seal.cancelled
             or seal.fresh + seal.failed + (seal.unknown if job.attempts == 1 else 0) == job.fanout,
             "more waiting and unknown than owed": 0 <= seal.waiting <= seal.owed - seal.unknown <= seal.owed,
             "vote closed undecided": not _waits_for_its_winner(job)

@@ -18,7 +18,7 @@ import uvloop
 
 import tallyhouse as th
 from tests.promises.child import obey, write_line
-from tests.promises.fleet import HANDLER, TOP
+from tests.promises.fleet import HANDLER, TOP, named
 
 EDGES = [0, TOP // 10, TOP // 2, TOP]
 AGGREGATES = {
@@ -30,7 +30,9 @@ AGGREGATES = {
 }
 ROAMING = ("roaming-1", "roaming-2")  # readers that may use any node, so that promise 3 covers them
 LEAD_S = 0.5
-END_S = 60
+END_S = 90
+BATCH = 30
+PILE = 100  # large inputs behind each slow one, which is more than a job may hold
 
 
 def fingerprint(thing):
@@ -105,7 +107,7 @@ class Clients:
             assert [job.name for job in jobs if (await job.info()).shard == shard] == apart
         return jobs
 
-    async def create(self, name, aggregate, input, apart=False, pace_s=None, **settings):
+    async def create(self, name, aggregate, input, apart=False, pace_s=None, driver=None, **settings):
         periodic = "every" in settings
         return await self.admin.job(
             name, handler=HANDLER, aggregate=AGGREGATES[aggregate][0](), paused=periodic,
@@ -121,7 +123,9 @@ class Clients:
                 await job.resume(start_at=time.time() + LEAD_S)
             spec = msgspec.structs.asdict(job.spec) | {"aggregate": plan["aggregate"], "shard": shard}
             self.write("job", job.name, spec | {"first": asked + LEAD_S, "slack": monotonic() - asked})
-            if not job.spec.every:
+            if "driver" in plan:
+                loops.append(getattr(self, plan["driver"])(job, plan["input"]))
+            elif not job.spec.every:
                 loops += [self.submit(job.name, plan["input"], plan.get("pace_s", 0.2)) for _ in range(2)]
             elif job.spec.late == "auto":
                 loops.append(self.steer(job, plan["input"]))
@@ -143,9 +147,51 @@ class Clients:
             while round is None:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(random.choice([0.002, 0.1, 1])):
-                        round = await random.choice(jobs).submit(input | {"name": key}, key=key)
+                        round = await random.choice(jobs).submit(named(input, key), key=key)
             self.write("submitted", name, key, round.round, monotonic())
             await asyncio.sleep(pace_s)
+
+    async def enqueue(self, job, key, input):
+        asked = monotonic()
+        while True:
+            with suppress(th.Overloaded):
+                round = await job.submit(named(input, key), key=key)
+                break
+            await asyncio.sleep(0.2)
+        self.write("submitted", job.name, key, round.round, monotonic())
+        self.write("enqueued", job.name, key, round.round, asked, monotonic())
+        return round
+
+    async def withdraw(self, job, input):
+        """Queues a batch, cancels some or all of it, and at once submits some of those keys again."""
+        for batch in itertools.count():
+            keys = [f"k{batch}-{n}" for n in range(BATCH)]
+            rounds = await asyncio.gather(*(self.enqueue(job, key, input) for key in keys))
+            for _ in range(5):
+                await asyncio.sleep(random.uniform(0, 0.2))
+                chosen, asked = random.choice([None, random.sample(keys, BATCH // 2)]), monotonic()
+                await job.cancel(chosen)
+                self.write("cancel", job.name, chosen, asked, monotonic())
+                again = random.sample(keys, BATCH // 2)
+                rounds += await asyncio.gather(*(self.enqueue(job, key, input) for key in again))
+            await max(rounds, key=lambda round: round.round).result()
+
+    async def flood(self, job, input):
+        """Keeps a backlog, and notes what the job says holds it up."""
+        rounds = []
+        for n in itertools.count():
+            rounds.append(await self.enqueue(job, f"k{n}", input))
+            if n >= BATCH:
+                await rounds[n - BATCH].result()
+                self.write("blocked", job.name, monotonic(), (await job.info()).blocked)
+
+    async def pile_up(self, job, input):
+        """Large inputs are answered behind a slow one, so that they have to move to history."""
+        for n in itertools.count(step=PILE):
+            slow = await self.enqueue(job, f"k{n}", input | {"least_s": job.spec.deadline / 2})
+            for later in range(n + 1, n + PILE):
+                await self.enqueue(job, f"k{later}", input)
+            await slow.result()
 
     async def steer(self, job, input):
         for n in itertools.count():

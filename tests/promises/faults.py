@@ -209,10 +209,59 @@ def _starve(pid, seconds):
         time.sleep(0.2)
 
 
-def starve_process(trial, node, seconds):
-    process, pid = _pick(trial, node, None)
+def starve_process(trial, node, seconds, process=None):
+    process, pid = _pick(trial, node, process)
     with trial.fault(f"starve {process}", [node], **_reach(process), starving="gateway" in process):
         _starve(pid, seconds)
+
+
+def starve_node(trial, node, seconds):
+    with trial.fault("starve node", [node], starving=True):
+        _starve(-trial.cluster.pids(node)["supervisor"], seconds)
+
+
+def starve_gateway(trial, node, seconds):
+    starve_process(trial, node, seconds, "gateway-0")
+
+
+def kill_porter(trial, node, seconds):
+    """With a replica, whose peers then need the porter to link to it again."""
+    pids = trial.cluster.pids(node)
+    with trial.fault("kill porter and replica", [node], workers=False, front=False):
+        os.kill(pids["porter"], signal.SIGKILL)
+        os.kill(pids[random.choice([name for name in pids if "replica" in name])], signal.SIGKILL)
+        time.sleep(min(seconds, 1))
+
+
+def freeze_porter(trial, node, seconds):
+    """While another node restarts, and so has to link to this one afresh."""
+    porter, other = trial.cluster.pids(node)["porter"], random.choice(others(trial, node))
+    with trial.fault("freeze porter and kill a node", [other]):
+        os.kill(porter, signal.SIGSTOP)
+        trial.cluster.restart(other)
+        time.sleep(seconds + 2)
+        os.kill(porter, signal.SIGCONT)
+
+
+def lose_gateways(trial, node, seconds):
+    """Every one of them, killed or frozen."""
+    names, stop = trial.cluster.names, random.choice([signal.SIGKILL, signal.SIGSTOP])
+    pids = [pid for name in names for role, pid in trial.cluster.pids(name).items() if "gateway" in role]
+    with trial.fault(f"{stop.name} every gateway", names, front=False):
+        for pid in pids:
+            os.kill(pid, stop)
+        time.sleep(seconds if stop == signal.SIGSTOP else 1)
+        for pid in pids if stop == signal.SIGSTOP else ():
+            os.kill(pid, signal.SIGCONT)
+
+
+def kill_all(trial, node, seconds):
+    _kill_many(trial, "kill all", trial.cluster.names, seconds)
+
+
+def stop_in_turn(trial, node, seconds):
+    for name in node, *others(trial, node):
+        terminate(trial, name, 0)
 
 
 def _stop_relay(trial, kind, stop, seconds):
@@ -261,4 +310,5 @@ ALL = (
     *(isolate, deafen, mute, cut_link, cut_link, cut_one_way, cut_one_way),
     *(stall_disk, reboot, empty_disk, damage_disk, old_disk),
     *(cut_all, kill_majority, reboot_all, freeze_majority, starve_process),
+    *(starve_node, starve_gateway, kill_porter, freeze_porter, lose_gateways, kill_all, stop_in_turn),
 )

@@ -4,6 +4,7 @@ A task's input says how to behave. A result is written down before the cluster c
 """
 
 import asyncio
+import hashlib
 import logging
 import os
 import random
@@ -11,6 +12,7 @@ import re
 import signal
 import sys
 import time
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +24,7 @@ SLOTS = 256
 TOP = 10**9  # good values are from 0 to this
 DRAG_EVERY = 11  # longer than a job remembers, so that the slow round surprises its leader
 DISSENT = 0.15  # of the prompt voters, which makes most votes close
+LAST_CALL_S = 6  # before its deadline, from when the provider takes any task, so that no seat fails
 BAD = {None: "handler_error", "6": "wrong_type"}  # and the reason that each must be refused with
 
 
@@ -30,9 +33,29 @@ def question(name, work_s=0.02, slow=0.0, slow_s=0.0, bad=0.0, least_s=0.0, drag
 
     All take `least_s` longer, and in one round of every DRAG_EVERY also `drag_s`. Of `more`, `laggard_s`
     delays the same two workers in every five, who say "fail" in a `vote`, and `size` pads the value as text.
+    `limit` is the calls a second that a provider takes from each process, and `bulk` pads the input.
     """
     times = {"work_s": work_s, "slow_s": slow_s, "least_s": least_s, "drag_s": drag_s}
     return {"name": name, "slow": slow, "bad": bad} | times | more
+
+
+def named(input, name):
+    """The input of one key. Its padding follows from the name, so a worker can tell if it is whole."""
+    padding = {"padding": hashlib.shake_128(name.encode()).digest(input["bulk"])} if "bulk" in input else {}
+    return input | {"name": name} | padding
+
+
+def name_if_whole(input):
+    return input["name"] if input == named(input, input["name"]) else "damaged"
+
+
+class Provider:
+    def __init__(self):
+        self._calls = Counter()
+
+    def refuses(self, task):
+        self._calls[second := (task.job, int(time.monotonic()))] += 1
+        return self._calls[second] > task.input["limit"] and task.remaining > LAST_CALL_S
 
 
 class Fleet:
@@ -57,14 +80,17 @@ class Fleet:
         end(self.process)
 
 
-def _worker(profile, name, slots, write):
+def _worker(profile, name, slots, provider, write):
     worker = th.Worker(profile, name=name, slots=slots)
     lags = int(name.partition("-")[2]) % 5 < 2
 
     @worker.handler(HANDLER)
     async def answer(task):
         ask, seat = task.input, (name, task.job, task.round, task.seat)
-        write("task", *seat, time.monotonic(), task.remaining, ask["name"])
+        write("task", *seat, time.monotonic(), task.remaining, name_if_whole(ask))
+        if "limit" in ask and provider.refuses(task):
+            write("retry", *seat, time.monotonic())
+            raise th.Retry("429", after=0.5)
         most_s = ask["slow_s" if random.random() < ask["slow"] else "work_s"]
         drag_s = 0 if task.round % DRAG_EVERY else ask["drag_s"]
         lag_s = ask.get("laggard_s", 0) if lags else 0
@@ -107,7 +133,8 @@ async def _serve(profile, log, name, count, slots, relay):
     with open(log, "ab", buffering=0) as file:
         write = partial(write_line, file)
         logging.basicConfig(level=logging.INFO, handlers=[_Connections(write, Path(relay).name)])
-        workers = [_worker(profile, f"{name}-{n}", int(slots), write) for n in range(int(count))]
+        provider = Provider()
+        workers = [_worker(profile, f"{name}-{n}", int(slots), provider, write) for n in range(int(count))]
         print(flush=True)
         await asyncio.gather(*(worker.serve() for worker in workers))
 

@@ -78,9 +78,10 @@ class Record:
     def outage_in(self, began, ended):
         return any(fault.began <= ended and began <= fault.ended + RESTART_S for fault in self.outages)
 
-    def starved(self, began, ended, by_s):
-        """Whether the machine held some process up for this long, in that time."""
-        spans = (min(last, ended) - max(first, began) for _, first, last in self.rows["stall"])
+    def starved(self, began, ended, by_s, of=None):
+        """Whether the machine held some process up for this long, in that time, or one of workers."""
+        stalls = [span for what, *span in self.rows["stall"] if (what == "workers") == (of == "workers")]
+        spans = (min(last, ended) - max(first, began) for first, last in stalls)
         return sum(span for span in spans if span > 0) >= by_s
 
     @cached_property

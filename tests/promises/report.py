@@ -4,13 +4,13 @@ import math
 import statistics
 from collections import Counter, defaultdict
 
-from tests.promises import check_answers, check_seats, check_times
+from tests.promises import check_answers, check_queues, check_seats, check_times
 
 EXAMPLES = 5
 
 
 def check(record):
-    checks = check_answers.CHECKS + check_times.CHECKS + check_seats.CHECKS
+    checks = check_answers.CHECKS + check_times.CHECKS + check_seats.CHECKS + check_queues.CHECKS
     return [finding for run in checks for finding in run(record)]
 
 
@@ -63,7 +63,7 @@ def summary(record):
     seconds = record.ended - min(job.first for job in record.jobs.values())
     outcomes = Counter(told[0][3] or told[0][1] for told in record.outcomes.values())
     overdue = [over for _, _, at, over in check_times.overdue(record) if not record.outage_in(at - 1, at)]
-    stalls = [last - first for _, first, last in record.rows["stall"]]
+    stalls = [last - first for what, first, last in record.rows["stall"] if what != "workers"]
     yield f"{seconds:.0f} s, {len(record.results):,} results ({len(record.results) / seconds:,.0f} a second)"
     yield f"faults: {dict(Counter(fault.kind for fault in record.faults))}"
     yield f"worker processes: {dict(Counter(row[2] for row in record.rows['fleet']))}"
@@ -73,6 +73,7 @@ def summary(record):
     yield ", ".join(f"{len(record.rows[kind]):,} {kind}" for kind in ("read", "copy", "submitted", "live"))
     yield f"latest seal with a majority: {max(overdue) * 1000:.0f} ms past its deadline"
     yield f"the machine held a process up {len(stalls)} times, for {max(stalls, default=0):.2f} s at most"
+    yield from check_queues.summary(record)
     aimed = [(record.first_read.get(tuple(fault.aim), 0), fault) for fault in record.faults if fault.aim]
     if aimed:
         caught = sum(at > fault.began + 0.005 for at, fault in aimed)

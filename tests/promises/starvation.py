@@ -11,10 +11,13 @@ SAMPLE_S = 0.2
 
 
 class Starvation:
-    """Writes a stall whenever a sync of its own is slow, or one of `pids` could run but got no core."""
+    """Writes a stall whenever a sync of its own is slow, or one of `pids` could run but got no core.
+
+    The waits of the `workers` among those are also written apart.
+    """
 
     def __init__(self, folder, write):
-        self.pids, self._write, self._stop = [], write, threading.Event()
+        self.pids, self.workers, self._write, self._stop = [], [], write, threading.Event()
         self._threads = [
             threading.Thread(target=self._watch_cores),
             threading.Thread(target=self._watch_disk, args=[folder / "sync"]),
@@ -34,10 +37,11 @@ class Starvation:
             for pid in self.pids:
                 with suppress(OSError):
                     totals[pid] = int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
-            waited_s = max((total - before.get(pid, total) for pid, total in totals.items()), default=0)
+            waits = {pid: total - before.get(pid, total) for pid, total in totals.items()}
             before = totals
-            if waited_s > STALL_S:
-                self._write("stall", "core", monotonic() - waited_s, monotonic())
+            for what, pids in ("core", self.pids), ("workers", self.workers):
+                if (waited_s := max((waits.get(pid, 0) for pid in pids), default=0)) > STALL_S:
+                    self._write("stall", what, monotonic() - waited_s, monotonic())
 
     def _watch_disk(self, path):
         with open(path, "wb", buffering=0) as file:

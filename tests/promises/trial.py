@@ -77,6 +77,36 @@ def panel_jobs(workers):
     }
 
 
+def queue_jobs():
+    """Backlogs: one that a provider throttles, some that are cancelled, and one of large inputs."""
+    queued = {"aggregate": "sum", "fanout": 5, "deadline": 30, "quorum": 1, "input": question("q")}
+    throttled = queued | {"input": question("q", limit=8)}
+    return {
+        "throttled": throttled | {"driver": "flood"},
+        "throttled-cancelled": throttled | {"driver": "withdraw"},
+        "rated": queued | {"driver": "flood", "rate": 25},
+        "rated-cancelled": queued | {"driver": "withdraw", "rate": 50},
+        "piled": queued | {"driver": "pile_up", "fanout": 2, "deadline": 40}
+        | {"input": question("q", bulk=900_000)},
+        "bystander": queued | {"every": 0.5, "deadline": 6, "fanout": 30},
+    }  # fmt: skip
+
+
+def extreme_jobs(workers):
+    """The largest input, value and fan-out, and the shortest and longest deadlines."""
+    most = (1 << 20) - 200  # which leaves room for the encoding
+    whole = {"aggregate": "sum", "fanout": workers, "deadline": 20, "quorum": 1, "input": question("q")}
+    return {
+        "input": whole | {"pace_s": 2, "input": question("q", laggard_s=1, bulk=most)},
+        "value": whole | {"pace_s": 6, "aggregate": "collect", "fanout": 12}
+        | {"input": question("q", size=most)},
+        "wide": whole | {"every": 5, "deadline": 5, "fanout": 65_000, "late": "refuse"},
+        "instant": whole | {"every": 0.2, "deadline": 0.01, "fanout": 5, "late": "refuse"},
+        "day": whole | {"pace_s": 1, "deadline": 86_400, "attempts": 16}
+        | {"input": question("q", laggard_s=3)},
+    }  # fmt: skip
+
+
 def _listens(family, address):
     with suppress(OSError), socket.socket(family) as probe:
         probe.connect(address)
@@ -189,6 +219,7 @@ class Trial:
             status = self.client.status()
             if all(status.leaders) and all(node.state == "serving" for node in status.nodes):
                 self._starvation.pids = self._pids()
+                self._starvation.workers = [fleet.process.pid for fleet in self.fleets]
                 return
             assert monotonic() < limit, f"promise 7: not healed {HEAL_S} s after {after}: {status.nodes}"
             time.sleep(0.05)
