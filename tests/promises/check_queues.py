@@ -31,11 +31,10 @@ def cancels_are_exact(record):
                 yield Finding(3, "started though cancelled", detail, after)
         elif (job, round) in record.tasks or seal.listed or seal.status != "short":
             yield Finding(4, "a cancelled round ran", detail, told)
-        elif not any(
-            last_asked < ended and began < record.first_read[job, round] for began, ended in cancels
+        elif (read := record.first_read.get((job, round), math.inf)) < record.ended and not any(
+            last_asked < ended and began < read for began, ended in cancels
         ):
-            if record.first_read[job, round] < record.ended:  # or a cancel may have been under way
-                yield Finding(3, "withdrawn by no cancel", f"{detail}, asked at {asked:.2f}", last_asked)
+            yield Finding(3, "withdrawn by no cancel", f"{detail}, asked at {asked:.2f}", last_asked)
 
 
 def rates_hold(record):
@@ -45,6 +44,15 @@ def rates_hold(record):
         for first, last in zip(starts, starts[most:], strict=False):
             if last - first < RATE_S:
                 yield Finding(3, "over its rate", f"{name}: {most + 1} rounds in {last - first:.2f} s")
+
+
+def refusals_have_a_cause(record):
+    """These drivers send a few submits a second, so only a time without a majority can hold them up."""
+    for job, at, why in record.rows["overloaded"]:
+        if not record.outage_in(at - 1, at):
+            yield Finding(
+                3, "refused as overloaded", f"{job}: {why}", at, record.starved(at - 2, at, CLOCK_S)
+            )
 
 
 def backups_are_whole(record):
@@ -79,4 +87,4 @@ def summary(record):
         yield f"large inputs that were asked again: {dict(again)}"
 
 
-CHECKS = (cancels_are_exact, rates_hold, backups_are_whole)
+CHECKS = (cancels_are_exact, rates_hold, refusals_have_a_cause, backups_are_whole)

@@ -145,9 +145,14 @@ class Clients:
         for n in itertools.count():
             key, round = f"k{n}", None
             while round is None:
-                with suppress(TimeoutError):
+                try:
                     async with asyncio.timeout(random.choice([0.002, 0.1, 1])):
                         round = await random.choice(jobs).submit(named(input, key), key=key)
+                except TimeoutError:
+                    continue
+                except th.Overloaded as error:
+                    self.write("overloaded", name, monotonic(), str(error))
+                    await asyncio.sleep(pace_s)
             self.write("submitted", name, key, round.round, monotonic())
             await asyncio.sleep(pace_s)
 
