@@ -29,7 +29,7 @@ def cancels_are_exact(record):
         if not seal.cancelled:
             if record.starts[job, round] > after + CLOCK_S and not record.outage_in(told, after + RATE_S):
                 yield Finding(3, "started though cancelled", detail, after)
-        elif (job, round) in record.tasks or seal.listed or seal.status != "short":
+        elif record.tasks.get((job, round)) or seal.listed or seal.status != "short":
             yield Finding(4, "a cancelled round ran", detail, told)
         elif (read := record.first_read.get((job, round), math.inf)) < record.ended and not any(
             last_asked < ended and began < read for began, ended in cancels
