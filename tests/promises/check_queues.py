@@ -37,6 +37,18 @@ def cancels_are_exact(record):
             yield Finding(3, "withdrawn by no cancel", f"{detail}, asked at {asked:.2f}", last_asked)
 
 
+def no_input_comes_back(record):
+    """A driver awaits each submit before it cancels, so it has been told of every round."""
+    told = {(job, round) for job, _, round, _, _ in record.rows["enqueued"]}
+    last = dict(
+        sorted((job, round) for job, _, round, _, at in record.rows["enqueued"] if at < record.ended - 1)
+    )
+    for (job, round), seal in record.seals.items():
+        if round < last.get(job, 0) and (job, round) not in told:
+            detail = f"{job} {round}: {seal.key}, {seal.status}"
+            yield Finding(3, "a round that nobody asked for", detail, record.starts[job, round])
+
+
 def rates_hold(record):
     for name, job in record.jobs.items():
         starts = [s.started for (of, _), s in record.seals.items() if of == name and not s.cancelled]
@@ -87,4 +99,4 @@ def summary(record):
         yield f"large inputs that were asked again: {dict(again)}"
 
 
-CHECKS = (cancels_are_exact, rates_hold, refusals_have_a_cause, backups_are_whole)
+CHECKS = (cancels_are_exact, no_input_comes_back, rates_hold, refusals_have_a_cause, backups_are_whole)
