@@ -74,7 +74,7 @@ backup-drill: .venv/.dev
 promises: .venv/.dev
 	rm -rf out/promises
 	failed=0; \
-	for relays in 0 2; do for trial in chaos panels; do \
+	for relays in 0 2; do for trial in chaos panels queues extremes; do \
 		$(BIN)/python -m tests.promises $$trial out/promises/$$trial-$$relays --faults 40 --relays $$relays || failed=1; \
 	done; done; \
 	$(BIN)/python -m tests.promises failover out/promises/failover --faults 200 && exit $$failed

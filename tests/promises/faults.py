@@ -255,6 +255,17 @@ def lose_gateways(trial, node, seconds):
             os.kill(pid, signal.SIGCONT)
 
 
+def freeze_and_break(trial, node, seconds):
+    """Once its workers have left, all lose their own connections, and may dial the frozen node."""
+    with trial.fault("freeze, and break connections", [node]):
+        trial.cluster.pause(node)
+        time.sleep(3 + seconds)
+        for fleet in trial.fleets:
+            fleet.break_connections()
+        time.sleep(2)
+        trial.cluster.resume(node)
+
+
 def kill_all(trial, node, seconds):
     _kill_many(trial, "kill all", trial.cluster.names, seconds)
 
@@ -311,4 +322,5 @@ ALL = (
     *(stall_disk, reboot, empty_disk, damage_disk, old_disk),
     *(cut_all, kill_majority, reboot_all, freeze_majority, starve_process),
     *(starve_node, starve_gateway, kill_porter, freeze_porter, lose_gateways, kill_all, stop_in_turn),
+    freeze_and_break,
 )

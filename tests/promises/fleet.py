@@ -10,11 +10,15 @@ import os
 import random
 import re
 import signal
+import socket
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
+
+import psutil
 
 import tallyhouse as th
 from tests.promises.child import end, obey, spawn, write_line
@@ -76,6 +80,9 @@ class Fleet:
     def thaw(self):
         self.process.send_signal(signal.SIGCONT)
 
+    def break_connections(self):
+        self.process.stdin.write(b"\n")
+
     def kill(self):
         end(self.process)
 
@@ -128,6 +135,13 @@ class _Connections(logging.Handler):
             print(f"{time.monotonic():.3f}", self.format(entry), file=sys.stderr)
 
 
+def _break_connections(_):
+    """This process's own, to the nodes, as a proxy might."""
+    for each in psutil.Process().net_connections("tcp"):
+        with suppress(OSError), socket.fromfd(each.fd, each.family, each.type) as copy:
+            copy.shutdown(socket.SHUT_RDWR)
+
+
 async def _serve(profile, log, name, count, slots, relay):
     os.environ["TALLYHOUSE_RELAY"] = relay
     with open(log, "ab", buffering=0) as file:
@@ -140,5 +154,5 @@ async def _serve(profile, log, name, count, slots, relay):
 
 
 if __name__ == "__main__":
-    obey(print)
+    obey(_break_connections)
     asyncio.run(_serve(*sys.argv[1:]))
