@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from tallyhouse.aggregates import Sum
-from tallyhouse.catalog.commands import Adopt, Mark, Relist, Reshape, Weigh
+from tallyhouse.catalog.commands import Adopt, Mark, Measured, Relist, Reshape, Weigh
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.errors import Conflict, Invalid, NotFound, NotLeader
 from tallyhouse.model.job import JobSpec
@@ -48,6 +48,13 @@ class Group:
 @pytest.fixture
 def group():
     return Group()
+
+
+def test_new_jobs_avoid_a_busy_shard_at_first_and_a_burst_of_them_is_spread(group):
+    group.do(Measured(loads={1: 10**12}))
+    shards = [group.create(f"j{k}").shard for k in range(60)]
+    assert 1 not in shards[:10]
+    assert Counter(shards) == {1: 20, 2: 20, 3: 20}
 
 
 def test_500_jobs_created_at_once_are_balanced_by_load(group):

@@ -129,7 +129,7 @@ def test_panels_are_full_and_the_scarcest_pool_is_busy_while_judges_fail_and_are
 def on_different_shards(client, crew, *settings):
     jobs = []
     for each in settings:
-        made = (crew.job(th.Sum(), **each) for _ in range(20))
+        made = (crew.job(th.Sum(), **each) for _ in range(200))
         jobs.append(next(job for job in made if all(job.info().shard != o.info().shard for o in jobs)))
     return jobs
 

@@ -26,6 +26,7 @@ from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
 
 TOKENS = 10_000
+TRIAL_JOBS = 5  # new jobs that are taken to weigh as much, together, as the largest excess
 LAST_JOB = 0xFEFFFFFF  # a higher id would start its records' keys as a drop order does
 
 
@@ -108,6 +109,7 @@ class Catalog:
         if not shards or stored.last_job == LAST_JOB:
             raise Overloaded(f"every shard has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
         shard = min(shards, key=self._burden)
+        self._expect_excess(shard)
         stored.last_job += 1
         job = stored.jobs[call.name] = Listing(
             name=call.name,
@@ -119,6 +121,13 @@ class Catalog:
         )
         self._tally(job, 1)
         return job
+
+    def _expect_excess(self, shard: int) -> None:
+        """A new job may outweigh its definition too. Otherwise a burst of them would all go to one shard."""
+        excess = self.stored.excess
+        if largest := max(excess.values(), default=0):
+            expected = excess.get(shard, 0) + math.ceil(largest / TRIAL_JOBS)
+            self.stored.excess = excess | {shard: min(largest, expected)}
 
     def _burden(self, shard: int) -> tuple[int, int]:
         return self._loads[shard] + self.stored.excess.get(shard, 0), self._counts[shard]
