@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 
-.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-lowest test-slow
+.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-faults test-lowest test-slow
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -14,6 +14,10 @@ test: lint
 # All the rest: faults and operations on real processes, and hundreds of the simulator's seeds.
 test-slow: .venv/.dev
 	$(PYTEST) --maxprocesses 12 -m slow
+
+# The part of those that CI runs. Some of the others have bounds on speed, and fail when they share a machine.
+test-faults: .venv/.dev
+	$(PYTEST) -m slow tests/faults tests/promises tests/search tests/sim
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \

@@ -119,6 +119,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [The soak](soak.md) | Twenty minutes found a gateway that never caught up, uneven gateways and growing memory. | The fixes do, and the figures are old |
 | [Real machines](real-machines.md) | No fault lost a receipt or counted a result twice. Some gave wrong labels and counts. | The fixes do, and the figures are old |
 | [Scaling out](scaling-out.md) | Capacity grew with machines. Ten times the load was not run. | The figures are old |
+| [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. Ten times did not fit, and a fleet on 997 machines broke promises. | Yes |
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |
 | [First use](first-use.md) | A trial from the manual alone led to better errors and quicker commands. | Yes |
 | [A newcomer's review](newcomer-review.md) | It led to a glossary, a theory on each hard module, and two missing tests. | Yes, and it lists what is still open |

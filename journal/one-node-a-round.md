@@ -35,6 +35,27 @@ of the loss since is that code, how much the real power loss, and how much the h
 That comparison is the first thing to do next. In run 21 the slow failover was followed by skipped starts, 0.25% of all. I did not trace it. A starved leader
 now asks its followers for patience, which may be the cause.
 
+### Was the later build slower?
+
+Not by much: most of it was the hosts. A fixed Python loop took 3.4 to 8.4 ms on the machines of one cluster. These runs alternate builds on the same machines.
+
+| Machines | Build | The lost node | p50, p99, p99.9 ms | Failover ms | Node cores |
+| --- | --- | --- | --- | --- | --- |
+| First set | e59f33a, with a profiler on one node for 8 s | Stopped, then killed | 886, 1,001, 1,279 | 299 | 6.5 |
+| | cdd5577, from before providers | The same | 886, 983, 1,214 | 250 | 6.4 |
+| Second set | 3adf065, with balancing, one port and the new live count | Lost power from 19 to 27 s | 899, 1,045, 1,366 | 390 | 7.4 |
+| | cdd5577 | Lost power late, for 2 s | 891, 1,011, 1,163 | 276 | 7.3 |
+| | 3adf065 | The same | 890, 997, 1,194 | 283 | 7.2 |
+| | 3adf065 | The same | 891, 990, 1,192 | 240 | 7.6 |
+| | cf1cad2 | Stopped, then killed | 904, 1,713, 2,100 | 579 | 7.3 |
+
+None broke a promise. **The three runs that lost power late are not the storm.** My schedule of faults slipped by 8 to 11 s, so the node went after the flood, and
+came back at once. They compare with each other only. I first read their few slow rounds at 19 s as a gain, and found the slip in the faults' timestamps.
+
+On the second set, 3adf065 also ran `storm-votes` (929 and 1,474 ms, 8.2 cores, no violation) and `storm-machines` (951 and 2,643 ms, 9.5 cores). That one skipped 0.7% of its
+starts, sealed 6 rounds up to 0.2 s too late while a node was frozen, and had 2 seals with seats unknown past their grace. On the first set, e59f33a had run it
+in 912 and 1,251 ms on 7.9 cores, with no violation. The sets had like speeds, so this may be a real loss. I did not alternate those two.
+
 ## Options that lost
 
 | Run | Option, on the build of run 7 | p50, p99 ms | Node cores | Why not |
