@@ -178,6 +178,22 @@ Gateways' verdicts and leaders' seals were traced in full-size runs.
 I expected the detector to be at fault. In the traced run it suspected no live relayed worker while all nodes were starved. One of the remaining seals had no
 silent seat, and one failed seat too many for the audit. The audit dates a submitted round from its submit, so it checks little in one that was held back.
 
+**The other cause was in how a switching relay's seats gather.** In a traced run, each of the two bursts of bad seals that I looked at came
+within 0.5 s of a relay's change of link, and had about one relay's share of seats too many silent. In the first, the new gateway had stalled for 0.3 s.
+It rightly dated the workers' coming from before its stall, but only until their inventories were whole. Their seats then gathered for 0.15 s
+unreported, and that wait was dated from when the rows were read. So the greeted time jumped over the stall and past the 0.2 s grace.
+The wait is now dated from when the workers came. A test on the cores shows the jump without the change. The full-size drill has not been run since.
+
+My wrong guess was that a lagging link's grace ran out, since the audit's examples named workers that had not moved. They seem only to be a round's first seats.
+
+**A grace still runs while a link delivers nothing**, even if most of a gateway's links are silent together. On a node whose network was full, a round sealed
+short with 1,683 of 2,000 seats silent, though their relays lived. That was not traced. Holding graces while most links lag would fit it, but a
+gateway with one or two relays could then not tell a frozen relay from its own trouble, so it needs a least number of links and a bound. It was not built.
+
+**Five of eight goodput runs at a load average of 130 to 200 broke promise 1**, and one of them promise 5. `tools/goodput.py` kept only the promises' numbers, so
+the rules are not known. The fleet lagged by 0.8 to 3.7 s in them. Results with no outcome when the drill ended would explain promise 1, as they did at 640 above,
+but a lost or doubled receipt is not ruled out.
+
 **A leader asked for too much patience.** Six stalls of 0.15 s had followers wait 0.8 s longer, which would explain a storm's failover
 of 1,082 ms. It now asks for twice its longest stall at most. The storm was not rerun, and the effect on two cores was not timed alone.
 

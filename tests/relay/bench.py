@@ -28,7 +28,7 @@ class Node(Bench):
     def __init__(self):
         super().__init__(workers=0)
         self.links, self.unread, self.stalled = {}, defaultdict(bytes), False
-        self.retrying = []
+        self.retrying, self.greeted = [], None
 
     def turn(self, now):
         """Returns what it wrote, and the links that it closed."""
@@ -38,6 +38,7 @@ class Node(Bench):
         for _, report in self.gateway.step(now):
             self.rows += [np.frombuffer(report.results, RESULT)] if report.results else []
             self.retrying += report.retrying
+            self.greeted = min(report.known_at, report.joining_since)
             self.rounds |= {seats.key & 0xFFFF: seats for seats in report.rounds}
         self.gateway.send(now)
         writes, drops = self.gateway.take_writes()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tallyhouse import limits
-from tallyhouse.errors import Overloaded, Unauthorized
+from tallyhouse.errors import Overloaded, Unauthorized, Unavailable
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import RETRYING_BYTES
@@ -194,6 +194,23 @@ def test_a_relay_does_not_leave_one_starved_gateway_for_another():
         active.stalled = False
         machine.run(0.02)
     assert machine.active is active
+
+
+def test_no_grace_runs_from_a_switch_to_a_stalled_gateway_until_it_has_reported_the_seats():
+    machine = Machine()
+    for number in range(1, 71):  # enough seats for their inventories to gather
+        machine.ask(number, 4, deadline=30, wait_s=0.01)
+    machine.run(0.2)
+    old, new, switched_at = machine.active, machine.standby, machine.now
+    new.stalled = True
+    machine.relay.lose(machine.relay.links.active, Unavailable("closed"), machine.now)
+    machine.run(0.3)
+    assert machine.active is new is not old
+    new.stalled = False
+    while new.seats(1, "running") != EVERY_SEAT:
+        assert new.greeted <= switched_at + 0.02 and machine.now < switched_at + 1
+        machine.run(0.005)
+    machine.until(lambda: new.greeted > switched_at + 0.3, 0.5)
 
 
 def test_a_cancelled_task_is_not_held_after_a_switch():

@@ -39,7 +39,8 @@ class SeatAssignments:
     def __init__(self, shard: int, roster: Roster, leases: Leases) -> None:
         self.open: set[int] = set()  # the rounds that the shard's leader has said are open
         self.changed: dict[int, Assignment] = {}
-        self.gathering_since = math.inf  # no grace may end later than that, until they are adopted
+        self.joining_since = math.inf  # when the first worker came whose seats are still gathering
+        self._gathering_since = math.inf
         self._shard, self._roster, self._leases = shard, roster, leases
         self._rounds: dict[int, Assignment] = {}
         self._last_sealed: dict[int, int] = {}  # a round's key, by job. A job's rounds seal in order.
@@ -74,17 +75,22 @@ class SeatAssignments:
             round_.note_deadline(zero + terms.start, zero + terms.due)
         return round_
 
-    def adopt(self, rows: Column, attempt: int, now: float) -> None:
-        """RESULT rows from workers' inventories. The word of a HELD is the milliseconds that its task has."""
+    def adopt(self, rows: Column, attempt: int, came: float, now: float) -> None:
+        """RESULT rows from workers' inventories. The word of a HELD is the milliseconds that its task has.
+
+        Those workers came no earlier than `came`. A grace that ends after that must wait for these seats.
+        """
+        self.joining_since = min(self.joining_since, came)
         if len(rows) >= GATHER_ROWS:
-            self.gathering_since = min(self.gathering_since, now)
+            self._gathering_since = min(self._gathering_since, now)
         leases = self._leases.of_connection[rows["connection"]]
         self._gathered.setdefault(attempt, []).append((rows, leases))
-        if self.gathering_since == math.inf:
+        if self._gathering_since == math.inf:
             self._adopt_gathered(now)
 
     def _adopt_gathered(self, now: float) -> None:
-        gathered, self._gathered, self.gathering_since = self._gathered, {}, math.inf
+        gathered, self._gathered = self._gathered, {}
+        self._gathering_since = self.joining_since = math.inf
         for attempt, parts in gathered.items():
             rows = np.frombuffer(b"".join(rows.tobytes() for rows, _ in parts), RESULT)
             leases = np.concatenate([leases for _, leases in parts])
@@ -160,7 +166,7 @@ class SeatAssignments:
 
     def note_time(self, now: float) -> None:
         """A leader that loses this gateway must know which tasks had arrived."""
-        if now >= self.gathering_since + GATHER_S:
+        if now >= self._gathering_since + GATHER_S:
             self._adopt_gathered(now)
         for key, _ in list(itertools.takewhile(lambda item: item[1] <= now, self._report_again.items())):
             del self._report_again[key]

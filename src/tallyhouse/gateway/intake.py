@@ -118,14 +118,15 @@ class Intake:
             return
         if note:
             inventories.count_rows(rows["connection"], now)
+        came = min(inventories.oldest, now)
         if shard and note == HELD:
-            self._session(shard).assignments.adopt(rows, attempt, now)
+            self._session(shard).assignments.adopt(rows, attempt, came, now)
         elif shard and note:
             self._session(shard).assignments.release(rows, attempt, now)
         elif shard:
             self._session(shard).results.add((rows, blobs))
             if blobs and len(brought := inventories.brought(rows)):  # these may wait for a grant
-                self._session(shard).assignments.adopt(brought, attempt, now)
+                self._session(shard).assignments.adopt(brought, attempt, came, now)
         elif not note:
             self._outbox.answer(rows, np.full(len(rows), Code.NOT_OFFERED, "<u4"))
 

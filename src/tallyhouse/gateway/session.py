@@ -189,7 +189,7 @@ class ShardSession:
         more = bool(self.assignments.changed)
         if not more and not self.results.has_fresh:
             self._known_at = standing.judged_at
-            self._joining_since = min(standing.joining_since, self.assignments.gathering_since)
+            self._joining_since = min(standing.joining_since, self.assignments.joining_since)
             self._caught_up_at = min(now, self._dispatch.behind_since)
         self._sent, self._reported = self._sent + 1, now
         report = Report(
