@@ -191,8 +191,9 @@ short with 1,683 of 2,000 seats silent, though their relays lived. That was not 
 gateway with one or two relays could then not tell a frozen relay from its own trouble, so it needs a least number of links and a bound. It was not built.
 
 **Five of eight goodput runs at a load average of 130 to 200 broke promise 1**, and one of them promise 5. `tools/goodput.py` kept only the promises' numbers, so
-the rules are not known. The fleet lagged by 0.8 to 3.7 s in them. Results with no outcome when the drill ended would explain promise 1, as they did at 640 above,
-but a lost or doubled receipt is not ruled out.
+the rules are not known. The fleet lagged by 0.8 to 3.7 s in them. One run of 140 such jobs with the whole drill on one core broke only one rule of promise 1: 131,509 results had no
+outcome when the fleet stopped, which waits 10 s for them. No receipt was lost or doubled among its 76,565 contributions, and promise 5 held.
+That is the likely kind in the five runs too, but it does not prove it, and does not explain promise 5.
 
 **A leader asked for too much patience.** Six stalls of 0.15 s had followers wait 0.8 s longer, which would explain a storm's failover
 of 1,082 ms. It now asks for twice its longest stall at most. The storm was not rerun, and the effect on two cores was not timed alone.
