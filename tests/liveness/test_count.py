@@ -258,3 +258,16 @@ def test_a_census_with_part_of_a_row_is_refused_and_changes_nothing(replica, fie
         with pytest.raises(ProtocolError):
             replica.count.hear(link, B, damaged, replica.now)
     assert set(replica.run(0.5, {A: BOTH[A]})) == {4}
+
+
+def test_a_link_s_first_census_is_not_taken_for_new_when_it_comes_long_after_the_link_opened(replica):
+    replica.count.hear("held up", B, census([7, 8], stamp=0.0), replica.now, opened=replica.now - 3)
+    replica.count.hear("held up", B, census([], stamp=0.2), replica.now, opened=replica.now - 3)
+    assert set(replica.run(1, BOTH)) == {4}
+
+
+def test_a_gateway_whose_first_census_was_late_counts_from_its_second(replica):
+    replica.count.hear("late", ("c", 0), census([7, 8], stamp=0.0), replica.now, opened=replica.now - 3)
+    replica.run(0.2, BOTH)
+    replica.count.hear("late", ("c", 0), census([], stamp=0.2), replica.now)
+    assert replica.run(0.2, BOTH)[-1] == 6

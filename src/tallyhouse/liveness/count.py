@@ -7,6 +7,7 @@ only **behind** keeps its workers. If the count lacks more than a few of those, 
 A gateway is behind when it has lately come back from a silence, and something on its node is still heard.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Hashable
 from dataclasses import dataclass, field
@@ -127,11 +128,13 @@ class LiveCount:
         self._ticked = now
         self._trusted_from = now + SETTLE_S
 
-    def hear(self, link: Hashable, gateway: Gateway, census: LiveWorkers, now: float) -> None:
+    def hear(
+        self, link: Hashable, gateway: Gateway, census: LiveWorkers, now: float, opened: float = math.inf
+    ) -> None:
         """A link's first census has whole rolls. A gateway's old link and its new one may overlap."""
         check_census(census)
         if link not in self._listings:
-            self._listings[link], self._merged = Listing(gateway, self._rolls, census, now), None
+            self._listings[link], self._merged = Listing(gateway, self._rolls, census, min(opened, now)), None
         elif self._merged and self._merged.behind:
             self._merged = None
         self._listings[link].hear(census, now)

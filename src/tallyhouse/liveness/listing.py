@@ -21,16 +21,21 @@ Gateway = tuple[str, int]  # its node and index
 class Listing:
     census: LiveWorkers  # the latest
 
-    def __init__(self, gateway: Gateway, rolls: Rolls, first: LiveWorkers, now: float) -> None:
+    def __init__(self, gateway: Gateway, rolls: Rolls, first: LiveWorkers, opened: float) -> None:
+        """The first census may have been held up since the link opened, so it is dated then."""
         self.gateway, self.is_open = gateway, True
         self._rolls = rolls
         self._direct, self._relayed = Roll(), Roll()
-        self.census, self._sent, self._arrived = first, now, now
+        self.census, self._sent, self._arrived = first, opened, opened
         self._late_at = -math.inf
+        self._has_flowed = False  # a census has come at the gateway's own pace, and so was in no backlog
 
     def hear(self, census: LiveWorkers, now: float) -> None:
         """A partition's end lets through censuses that are seconds old, so their own stamps date them."""
-        self._sent = min(now, self._sent + (census.stamp - self.census.stamp) * (1 + DRIFT))
+        gap_s = census.stamp - self.census.stamp
+        self._sent = min(now, self._sent + gap_s * (1 + DRIFT))
+        if not self._has_flowed and abs(now - self._arrived - gap_s) < gap_s / 2:
+            self._has_flowed, self._sent = True, now
         if now - self._arrived >= DESERTED_S:
             self._late_at = -math.inf
         elif now - self._arrived > LATE_S or census.is_starved:

@@ -63,7 +63,8 @@ class CatalogApp(App):
         if isinstance(message, ChoreTime):
             self._chores_s[link] = message.seconds
         else:
-            self._count.hear(link, (link.greeting.node, link.greeting.index), message, monotonic())
+            gateway = link.greeting.node, link.greeting.index
+            self._count.hear(link, gateway, message, monotonic(), self._opened[link])
 
     async def answer(self, link: Link, call: Command | CountLive) -> Any:
         if isinstance(call, CountLive):
