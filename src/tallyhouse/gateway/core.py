@@ -225,6 +225,9 @@ class Gateway:
             self._intake.has_relayed_news = False
             self.leases.note_lag(self.relays.judge(now), now)
         self.connections.inventories.review(now)
+        self._review(now)
+
+    def _review(self, now: float) -> None:
         if changes := self.leases.review(now):
             for gathered, more in zip(self._changes, changes, strict=True):
                 gathered.update(more)
@@ -253,6 +256,8 @@ class Gateway:
     def _report(self, now: float) -> list[tuple[int, Report]]:
         ready = [(shard, session) for shard, session in self._awake.items() if session.may_report(now)]
         is_overgrown = len(self._changes.leases) > CONNECTIONS  # as they would be with no leader to report to
+        if ready and self.leases.is_outdated:  # or the supply would lack workers that rounds count as seated
+            self._review(now)
         if ready or is_overgrown:
             self._note_changes(now)
         if not ready:

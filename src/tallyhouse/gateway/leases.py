@@ -62,7 +62,7 @@ class _Absentee(NamedTuple):
 
 class Changes(NamedTuple):
     regained: set[int]  # the leases whose seats may have begun to be owed, or be owed for longer
-    lost: set[int]  # or ceased to be
+    lost: set[int]  # or ceased to be, or whose workers have begun to drain
     leases: set[int]  # those with any change, such as in `Roster.able` or on the bench
 
 
@@ -93,6 +93,11 @@ class Leases:
     @property
     def needs_review(self) -> bool:
         return bool(self._just_closed)
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether a worker has begun to leave since the last review."""
+        return bool((self.able & self._roster.leaving[: self._roster.top]).any())
 
     def grant(self, connections: Column) -> None:
         self._serial += 1
@@ -146,7 +151,8 @@ class Leases:
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in self.absent}
-        lost = (were_live - are_live | closed) - in_grace
+        draining = changed[roster.leaving[changed] & ~roster.moving[changed]]
+        lost = (were_live - are_live | closed | set(live[draining].tolist()) - {-1}) - in_grace
         regained = are_live - were_live | missed_anew
         return Changes(regained, lost, were_live | are_live | regained | closed)
 
