@@ -439,3 +439,21 @@ until a lost gateway renews that grace.
 
 One cost is left as it is. A round that is under its floor, with a silent seat and no attempt left, stays open until its deadline, since the silent
 worker may yet answer. With a deadline of 30 s and judges that are killed, that held up a job's later seals in both runs that were examined.
+
+## A sweep of 30,000 seeds
+
+At c6535da, seeds 0 to 20,009 and five named ones ran with the default faults, and 300000 to 310009 with `--mix outages`. Eleven failed. None lost or doubled a receipt.
+The [search](exhaustive-search.md) at depth 2 passed in all 18 scenes.
+
+| Seed | Finding | Cause | Mended |
+| --- | --- | --- | --- |
+| 13975 | A false `complete` | A gateway's supply dropped draining workers before its rounds' counts of seated workers did, so the leader saw no candidate. | Yes |
+| 4133, 18461 | The count was too high | A link's first census was dated on its arrival, though it had been held up for seconds. | Yes |
+| 302463, outages | A `short` seal's unoffered count was wrong | Perhaps a seat that was refused as a second one is taken as handed back. | No |
+| 305849, outages | No count | Perhaps a gateway's own freeze made its relay seem late. | No |
+| 303347, outages | A seal was 25 ms too late | It followed a hand-over, while a gateway reached the new leader only through a follower. | No |
+| 19367 | The last entries did not settle | Every replica had every entry, but they were never all whole at one moment. | No |
+| 9921 | Seats were unknown 4 s into a freeze | Not traced | No |
+| 9604, 12155, 12252 | An input waited beside free slots | Not traced | No |
+
+A large gateway gathers changes for up to 0.25 s, so by reading, the fault of seed 13975 may remain there. That has not been reproduced.
