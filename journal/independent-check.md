@@ -4,7 +4,7 @@
 belief could be in both. `tests/promises/` was written from the contract, the docs and the client library,
 without reading the audit, `rounds/` or `gateway/`. Its workers are real `th.Worker`s in separate processes.
 
-    make promises                              # chaos and panels, with relays and without, then 200 failovers
+    make promises                              # four trials, with relays and without, then 200 failovers
     python -m tests.promises check FOLDER      # judge a kept record again
     python -m tests.promises chaos FOLDER --only mute cut_link --faults 6
     python -m tests.promises panels FOLDER --relays 2 --pythons OLD/bin/python    # workers of another release
@@ -50,6 +50,7 @@ second, and for rounds that a reader has only just had. At the end all history i
 | 7. A restarted replica is in the majority at once, and a rebooted one only when confirmed | `test_majority.py` |
 | 7. A running replica finds rot in its log and history, and keeps its vote; with most disks empty the cluster stops and says so | `test_disks.py` |
 | 7. All of the above through each fault, and every node serves again unaided | `faults.py` |
+| A cancel withdraws what was queued and nothing else; a `rate` holds; a backup has every earlier seal and input | `check_queues.py`, `test_queues.py` |
 | Useless workers are benched and return; death waves; slow fleets leave no growing queue | `test_bench.py`, `test_faults.py` |
 
 The faults: a node killed, frozen, stopped or rebooted; one process killed or frozen; a node isolated, deafened or
@@ -68,7 +69,7 @@ Four gaps that earlier checks found are closed by tests elsewhere:
 | A worker that brings a seat is not called silent before it is judged | `tests/seats/test_failovers.py` |
 
 **Not checked here:** loss of unsynced writes (a reboot only drops the marks), full disks, differing wall clocks,
-a flood of late work, five nodes, TLS, the other aggregates, floats, HTTP, backups, tokens,
+a flood of late work, five nodes, TLS, the other aggregates, floats, HTTP, tokens,
 forced recovery and membership changes. Nor are `decided`, that `grace` is waited out, which round gets a new input,
 tags, versions, zones, draining, isolated handlers, the limits and admission, the retention of lists and keys, the scrub
 of a snapshot, or that rebalancing ends even, over nodes or a node's gateways. Nor are `after`, pausing, counts filtered by
@@ -763,6 +764,50 @@ Three tests failed at their start, because another program had a node's port. A 
 also explains four scripted cases that found no leader before their first fault. Taking a port on purpose gave the same message, and 40 further starts
 each took under 5 s.
 
+## The fourteenth check, at `dcb36c8` and `08ec5da`
+
+The checker gained two trials. `queues` has throttled and cancelled jobs, and inputs of 900 KB that pile up behind a slow one. Its backups are taken
+through faults, and then restored. `extremes` has inputs and values of 1 MiB, 65,000 seats, and deadlines of 10 ms and a day. `dealing` is an aimed run, described below.
+The new faults are a killed or frozen porter, a starved node, every gateway lost at once, all nodes killed or stopped in turn, and workers'
+own connections broken beside a frozen node. The machine's load was 3 to 235 on 32 cores.
+
+| Run | Commit | Faults | Results | Found, apart from what starvation explains |
+| --- | --- | --- | --- | --- |
+| `chaos`, direct and relayed | `dcb36c8` | 72 | 1,572,644 | Nothing |
+| `panels`, direct twice and relayed | `dcb36c8` | 100 | 30,895 | Nothing |
+| `queues`, direct and relayed | `dcb36c8` | 84 | 81,526 | Nothing, with 17,143 inputs cancelled and 9 backups restored |
+| `extremes`, direct and relayed | `dcb36c8` | 84 | 31,275 | A round `partial` on 35 of 40, though no worker stopped |
+| `failover` | `dcb36c8` | 40 | 402,485 | Nothing. The longest took 257 ms. |
+| `dealing`, direct, five runs | `dcb36c8` | 54 | 4,720 | **7 of 108 rounds wrongly `complete`**; one count of 10 where 11 were heard |
+| `dealing`, relayed | `dcb36c8` | 11 | 983 | In two rounds a seat ran on too many workers, since some had already had one |
+| `chaos`, `panels` and `queues` | `08ec5da` | 55 | 388,151 | A round with unknown seats and no cause |
+| `dealing`, direct, three runs | `08ec5da` | 27 | 2,400 | **1 of 54 rounds wrongly `complete`** |
+
+No run lost a receipt, counted twice, or gave a differing seal or a wrong result. In the last `chaos` run, 17 rounds with deadlines of 1 or 2 s lost
+up to three held seats during one frozen node. Workers were starved then, so those are not judged. In an earlier run, both healthy nodes gave no count for 0.45 s
+while the third was deaf. Sixteen more such faults did not repeat that.
+
+### Still open: seats that no worker had are sealed as silent
+
+A round has an input of 1 MiB, `quorum=1`, and a seat for each of 40 workers. Two nodes freeze within 40 ms of its submit, and thaw 4 s apart.
+That is the `input` job of `extremes` under the fault `freeze_majority`. The trial that aims the fault is not merged yet.
+
+1. Some workers have their tasks, but the acknowledgements are in a frozen gateway. Other tasks never leave it.
+2. Once the majority is back, seats of the first kind are dealt again. Their first workers return within 2 s, which is inside the grace.
+3. One result of each pair is refused as `seat_taken`. Every worker has now had a seat, so the seats whose tasks never left find none.
+4. Those seats become `silent`, and the round is `complete` on 35 to 39 of 40, though every worker lives.
+
+The steps are read from the workers' logs, and not from the leader. The first seven came at a load of over 100, and the last at 30 to 70. Workers waited for a core for about 0.2 s at a time,
+and no worker ever had those seats. With `floor=1` such a round would be `short`. Smaller inputs and fleets with workers to spare were not aimed at.
+
+### Rules that were changed
+
+- **Stricter.** Any starved process used to excuse a seat outside the base, though promise 4 allows only evidence about workers. Now only a starved process
+  of workers does. That still excused six of the seven rounds above, so they were judged by a rule that excuses no silent seat that no worker had. That rule is not merged yet.
+- **Looser.** Four runs reported starts that were skipped while every gateway was frozen or within 5 s after, which [overload](../docs/overload.md) allows.
+  The table leaves those out. The checker still reports them, so `make promises` can fail when it draws that fault.
+  A cancelled round may seal early, and its key may run again. A submit may be refused as `Overloaded` without a majority, or on a starved machine.
+
 ## Wrong guesses
 
 - **Hundreds of results "refused but counted".** The nodes were restarting from a tree that was being edited, and
@@ -772,4 +817,4 @@ each took under 5 s.
   within the promise. Moved workers now stay in the count, and the check requires it.
 - **A watcher that sleeps can see starvation.** It saw 0.3 s at most while two unrelated clusters both stalled for
   over a second. The harness now reads each process's wait for a core from `/proc/PID/schedstat`, and times its own syncs.
-  A timing finding that those waits can explain is listed as not judged. No other finding is ever excused.
+  A timing finding that those waits can explain is listed as not judged. A seat outside the base is excused only if workers waited.
