@@ -12,6 +12,7 @@ from tests.promises.record import HOLD_S, RESTART_S, Finding
 GRACE_S = 1.0
 COUNT_S = 2.0
 SETTLE_S = 0.5  # a worker leaves one node, or finds it gone, this long before it reaches the next
+SHED_S = 5.0  # from the end of an overload to full service
 SHIFT_S = 0.1
 RUN = 20  # rounds in a row that must all look late before the schedule is called shifted
 
@@ -46,7 +47,10 @@ def _starts_are_kept(record, name, job, seals):
         detail = f"{name} {seal.round}: {seal.started - before.started:.3f} s on, {seal.skipped} skipped"
         if abs(seal.started - before.started - job.every * (1 + seal.skipped)) > 1e-3:
             yield Finding(3, "off the schedule", detail, at)
-        if seal.skipped and not record.outage_in(began - GRACE_S, at + GRACE_S):
+        may_shed = any(
+            fault.kind == "SIGSTOP every gateway" for fault in record.faults_in(began - SHED_S, at)
+        )
+        if seal.skipped and not (may_shed or record.outage_in(began - GRACE_S, at + GRACE_S)):
             yield Finding(3, "skipped start", detail, at, record.starved(began, at + GRACE_S, GRACE_S / 2))
     for fault in record.outages:
         missed = [
