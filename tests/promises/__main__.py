@@ -10,7 +10,7 @@ from pathlib import Path
 from threading import Timer
 
 from tests.promises import backups, faults, report
-from tests.promises.fleet import question
+from tests.promises.fleet import named, question
 from tests.promises.record import Record, read_folder
 from tests.promises.trial import (
     PANEL_SLOTS,
@@ -81,6 +81,22 @@ def extremes(folder, count, only, **workers):
         return trial.finish()
 
 
+def dealing(folder, count, only, **workers):
+    """A majority freezes while large inputs that need every worker are on their way."""
+    plan = extreme_jobs(40)["input"] | {"pace_s": 1000, "deadline": 22}
+    with Trial(folder, {"first": plan, "second": plan}, [10] * 4, gateways=2, **workers) as trial:
+        jobs = [trial.client.job(name) for name in trial.jobs]
+        for n, fault in enumerate(deal(count, only or ["freeze_majority"], trial.relays)):
+            time.sleep(2)
+            leader, key = trial.leader(trial.jobs["first"]["shard"]), f"aimed-{n}"
+            rounds = [job.submit(named(plan["input"], key), key=key) for job in jobs]
+            time.sleep(random.uniform(0, 0.04))
+            fault(trial, leader, random.choice([3, 6]))
+            for round in rounds:
+                round.result(timeout=2 * plan["deadline"])
+        return trial.finish()
+
+
 def queues(folder, count, only, **workers):
     """The same faults, while inputs are throttled, cancelled and piled up. Some strike a backup."""
     with Trial(folder, queue_jobs(), [10] * 4, gateways=2, proxies=True, **workers) as trial:
@@ -117,7 +133,7 @@ def failover(folder, count, only, **workers):
         return trial.finish()
 
 
-TRIALS = {trial.__name__: trial for trial in (chaos, panels, extremes, queues, failover)}
+TRIALS = {trial.__name__: trial for trial in (chaos, panels, extremes, dealing, queues, failover)}
 
 
 def main():

@@ -155,6 +155,9 @@ def seats_are_true(record):
             "unoffered beside a worker that could take it": not seal.unoffered
             or seal.owed >= len(held - failing) + len(it.surely_candidates()),
             "silent though nothing was lost": not seal.silent or stopped or it.may_have_outrun_a_grace(),
+            "silent though no worker had it": seal.silent <= len(it.holders.keys() - it.fresh)
+            or stopped
+            or it.grace_s < MOST_GRACE_S,
             "too many attempts": all(len(ws) <= it.most_holders() for ws in it.holders.values()),
         }
         for rule in [rule for rule, holds in rules.items() if not holds]:
@@ -170,7 +173,8 @@ def _is_excused(record, rule, began, ended):
     """A starved node may doubt a seat, but only a starved worker may cost one its place in the base."""
     if rule in ("running seats of the dead", "waiting for nobody", "unknown without a cause"):
         return record.starved(began, ended, CLOCK_S)
-    return rule != "too many attempts" and record.starved(began, ended, CLOCK_S, of="workers")
+    is_final = rule in ("silent though no worker had it", "too many attempts")
+    return not is_final and record.starved(began, ended, CLOCK_S, of="workers")
 
 
 CHECKS = (seats_are_true,)
