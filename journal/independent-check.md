@@ -790,7 +790,7 @@ while the third was deaf. Sixteen more such faults did not repeat that.
 ### Still open: seats that no worker had are sealed as silent
 
 A round has an input of 1 MiB, `quorum=1`, and a seat for each of 40 workers. Two nodes freeze within 40 ms of its submit, and thaw 4 s apart.
-That is the `input` job of `extremes` under the fault `freeze_majority`. The trial that aims the fault is not merged yet.
+That is the `input` job of `extremes` under the fault `freeze_majority`. `python -m tests.promises dealing DIR --faults 9` aims it, and finds it in about one run in three.
 
 1. Some workers have their tasks, but the acknowledgements are in a frozen gateway. Other tasks never leave it.
 2. Once the majority is back, seats of the first kind are dealt again. Their first workers return within 2 s, which is inside the grace.
@@ -803,9 +803,9 @@ and no worker ever had those seats. With `floor=1` such a round would be `short`
 ### Rules that were changed
 
 - **Stricter.** Any starved process used to excuse a seat outside the base, though promise 4 allows only evidence about workers. Now only a starved process
-  of workers does. That still excused six of the seven rounds above, so they were judged by a rule that excuses no silent seat that no worker had. That rule is not merged yet.
+  of workers does. That still excused six of the seven rounds above, so they were judged by a rule that excuses no silent seat that no worker had.
 - **Looser.** Four runs reported starts that were skipped while every gateway was frozen or within 5 s after, which [overload](../docs/overload.md) allows.
-  The table leaves those out. The checker still reports them, so `make promises` can fail when it draws that fault.
+  The table leaves those out, and the checker now allows them.
   A cancelled round may seal early, and its key may run again. A submit may be refused as `Overloaded` without a majority, or on a starved machine.
 
 ## Wrong guesses
