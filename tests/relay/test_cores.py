@@ -260,6 +260,22 @@ def test_a_link_that_falls_far_behind_but_still_delivers_is_never_lost():
     assert node.seats(1, "excused") == EVERY_SEAT
 
 
+def test_a_link_that_is_behind_has_its_grace_renewed_while_other_workers_leave():
+    machine = Machine()
+    machine.ask(1, 4, wait_s=0.2)
+    node = machine.active
+    [(connection, link)] = node.links.items()
+    leavers = [machine.join() for _ in range(3)]
+    machine.run(0.3)
+    machine.cut = node.stalled = machine.standby.stalled = True
+    for number in leavers:
+        machine.run(0.4)
+        node.unread[connection] += link.outbox.pop(0)
+        node.gateway.connections.close(node.gateway.relays.member(connection, number))
+        node.turn(machine.now)
+        assert min(node.graces_began(1)) >= machine.now - 0.001
+
+
 def test_a_relay_that_stalled_blames_neither_its_gateway_nor_its_workers():
     machine = Machine()
     machine.ask(1, 4, deadline=30, wait_s=0.2)

@@ -142,7 +142,8 @@ class Leases:
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in self.absent}
         lost = (were_live - are_live | closed) - in_grace
-        return Changes(are_live - were_live | missed_anew, lost, were_live | are_live | closed)
+        regained = are_live - were_live | missed_anew
+        return Changes(regained, lost, were_live | are_live | regained | closed)
 
     def is_open(self, leases: Column) -> Column:
         """Which of them belong to a connection that is still open."""
