@@ -172,7 +172,7 @@ class Leader:
         if ready:
             self._successor = max(ready, key=lambda node: (peers[node].heard_at, -placement.rank(node)))
             self._successor_told, self._heir_until = False, -math.inf
-            self._transfer_ends_at = now + self._tuning.transfer_s
+            self._transfer_ends_at = now + self._tuning.transfer_s + self.replication.starved_s
 
     def _transfer(self, successor: str, now: float) -> None:
         peer = self.replication.peers[successor]

@@ -9,7 +9,7 @@ class Placement:
     group: int
     nodes: list[str]
     retiring: bool = False  # this process is about to stop
-    cramped: bool = False  # its disk is nearly full, so it leads only if no other has room
+    cramped: bool = False  # it is short of disk or CPU, so it leads only if no other has room
 
     @property
     def preferred(self) -> str:

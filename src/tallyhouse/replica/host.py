@@ -102,7 +102,7 @@ class Host:
         self.poke()
 
     def set_cramped(self, cramped: bool) -> None:
-        """While the disk is nearly full, leave the leadership to a replica that has room."""
+        """While it is short of disk or CPU, leave the leadership to a replica that has room."""
         self._member.set_cramped(cramped)
 
     def purge(self, now: float) -> None:

@@ -13,6 +13,7 @@ from tallyhouse import limits
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
+from tallyhouse.patience import MOST_EACH_S
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
@@ -60,6 +61,8 @@ from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 
 CLOCK_S = 0.1
 STRAIN_S = 0.4
+STARVED_LEADER_S = 0.4  # of patience that its stalls have earned, at which a leader makes way,
+TENURE_S = 5.0  # if it has led for this long
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
@@ -283,11 +286,18 @@ class ShardApp(App):
 
     def _survey(self) -> None:
         group, blocked = self.replica.group, self._disk_refusal()
-        self.replica.host.set_cramped(bool(blocked))
+        self.replica.host.set_cramped(bool(blocked) or self._is_too_starved_to_lead())
         self._surroundings.blocked = blocked
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         self._surroundings.nodes = sum(not node.leaving for node in self.replica.mesh.view.nodes.values())
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
+
+    def _is_too_starved_to_lead(self) -> bool:
+        """Where all are short of CPU only the leader may stall, so the lead must not go round and round."""
+        extra_s, leader = self.replica.mesh.patience.extra_s, self.service.leader
+        if leader is None:
+            return extra_s > MOST_EACH_S
+        return extra_s > STARVED_LEADER_S and self._clock() - leader.sessions.led_at > TENURE_S
 
     def _send_clock(self, leader: Leader) -> None:
         now, surroundings = self.service.clock.read(monotonic()), self._surroundings

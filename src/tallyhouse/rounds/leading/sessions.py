@@ -50,7 +50,7 @@ class Sessions:
         self._term, self._rounds, self._surroundings = term, rounds, surroundings
         self._named: dict[Name, Session] = {}
         self._started = 0
-        self._looked = self._busy_since = self._led_at = clock
+        self._looked = self._busy_since = self.led_at = clock
         self._patience = LEAD_SILENT_S
         self._lost_at = -math.inf if is_founding else clock  # the last leader's gateways may be lost with it
 
@@ -202,7 +202,7 @@ class Sessions:
         return lag_s > GONE_S and self._surroundings.silent_s(session.name[1]) > max(GONE_S, lag_s / 2)
 
     def _may_hold_up(self, due: float, clock: float) -> bool:
-        return bool(self.takeover_ends) and clock < max(self._led_at + TAKEOVER_S, due + OVERDUE_S)
+        return bool(self.takeover_ends) and clock < max(self.led_at + TAKEOVER_S, due + OVERDUE_S)
 
     def _take_over(self, ends: float, clock: float) -> None:
         """It does not wait for the node whose silence caused the election. Its seats have their grace."""
@@ -210,7 +210,7 @@ class Sessions:
             each for each in self if not each.has_told_all and not self._is_gone(each, clock, TAKEOVER_S)
         )
         awaited = any(not self._is_on_a_silent_node(each, clock) for each in untold)
-        if clock > self._led_at + MOST_TAKEOVER_S:
+        if clock > self.led_at + MOST_TAKEOVER_S:
             awaited = False  # a gateway that keeps restarting must not hold up every vacant seat
         if awaited or (not self._named and clock < ends):
             self.takeover_ends = ends if clock < ends else clock + TAKEOVER_STEP_S
@@ -222,7 +222,7 @@ class Sessions:
         """Silent since well before the election, while most gateways have answered this leader."""
         if 2 * sum(each.has_told_all for each in self) <= len(self):
             return False
-        return self._surroundings.silent_s(session.name[1]) > clock - self._led_at + TAKEOVER_S
+        return self._surroundings.silent_s(session.name[1]) > clock - self.led_at + TAKEOVER_S
 
     def _is_gone(self, session: Session, clock: float, patience: float) -> bool:
         """Whether it has gone with its whole node. Any other silent gateway may be busy, or cut off."""
