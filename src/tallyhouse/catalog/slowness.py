@@ -34,8 +34,7 @@ class Slowness:
     ) -> dict[str, float]:
         """The verdicts that follow these. A node with no time keeps its own."""
         after = dict(verdicts)
-        for node, seconds in chores_s.items():
-            measured = min(SLOWEST, seconds / _usual_s(chores_s))
+        for node, measured in _times_usual(chores_s).items():
             after[node] = self._judge_node(node, verdicts.get(node, 1.0), measured, now)
         return {node: round(verdict, 1) for node, verdict in after.items() if verdict > 1}
 
@@ -58,6 +57,9 @@ class Slowness:
         return eased if eased >= NOTABLE else 1.0
 
 
-def _usual_s(chores_s: Mapping[str, float]) -> float:
-    """A third of the nodes are this quick."""
-    return sorted(chores_s.values())[(len(chores_s) - 1) // 3]
+def _times_usual(chores_s: Mapping[str, float]) -> dict[str, float]:
+    """Each node's time over the usual one, which a third of the nodes achieve."""
+    if not chores_s:
+        return {}
+    usual_s = sorted(chores_s.values())[(len(chores_s) - 1) // 3]
+    return {node: min(SLOWEST, seconds / usual_s) for node, seconds in chores_s.items()}

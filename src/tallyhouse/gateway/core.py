@@ -77,9 +77,7 @@ class Gateway:
         self.census_taker = CensusTaker(roster, self.leases, relays)
         joins = Joins(relays, roster, self.connections)
         self.sessions: dict[int, ShardSession] = {}  # by shard
-        self._awake: dict[
-            int, ShardSession
-        ] = {}  # those that are not dormant, which are all that a step sees
+        self._awake: dict[int, ShardSession] = {}  # those that are not dormant; a step sees no others
         self._rouse_at = math.inf  # when the first of the others is due to report
         self._dispatch = Dispatch(roster, self.leases, self.outbox)
         self._intake = Intake(

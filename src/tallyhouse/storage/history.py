@@ -267,6 +267,5 @@ def _spans_of(records: list[Record]) -> Spans:
 
 
 def _size_bytes(records: list[Record]) -> int:
-    return sum([len(record.key) + len(record.body) for record in records]) + RECORD_OVERHEAD_BYTES * len(
-        records
-    )
+    content_bytes = sum([len(record.key) + len(record.body) for record in records])
+    return content_bytes + RECORD_OVERHEAD_BYTES * len(records)

@@ -68,7 +68,7 @@ class WorkerCore:
     __slots__ = (
         "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at",
         "_on_welcome", "_received", "_resting", "_retrying", "_splitter", "_told", "draining", "first_sent",
-        "hangup", "hello", "hurried", "is_relayed", "lingering", "running", "tasks", "wake_at", "welcome",
+        "hangup", "hello", "hurried", "lingering", "running", "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -76,7 +76,6 @@ class WorkerCore:
         self.tasks: dict[bytes, Task] = {}  # running or unanswered, by job and origin: one seat a round
         self.running = 0  # but for those that rest
         self._resting: set[Task] = set()  # until they run again, without a slot
-        self.is_relayed = False  # the host sets it for each connection
         self.lingering = 0  # slots held by the code of tasks that have ended
         self.draining = False
         self.first_sent: list[Task] = []  # the results that the last flush sent for the first time

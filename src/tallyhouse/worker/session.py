@@ -173,7 +173,6 @@ class Session:
         try:
             if not self._connection.closed.is_set():
                 self._transport = transport
-                self._core.is_relayed = self._dialer.dial.node == RELAY
                 transport.write(self._core.connect(give_up_at, monotonic()))
                 self._follow()
             await self._connection.closed.wait()
