@@ -28,7 +28,7 @@ WAIT_S = 30
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2"])
+@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1"])
 def release(request):
     return request.param
 
@@ -43,20 +43,20 @@ def sample(release, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def expected(sample):
+def expected(release, sample):
     told = decode((sample / "expected.msgpack").read_bytes())
     for round_ in told["state"]["rounds"].values():
         round_.pop("mixed", None)  # every round now has the check that this turned on
-    return told
+    return told | {"release": release}
 
 
 def set_boot(path, has_rebooted):
     """Make a replica's clock file that of another boot, or of this one a moment ago."""
     version, *fields = path.read_text().split()
-    if version == "2":  # the first names no boot
-        _, clock, _, lead = fields[:4]
+    if version != "1":  # which names no boot
+        _, clock, _, *rest = fields[: len(fields) // 2]
         boot, offset = boot_id()[::-1] if has_rebooted else boot_id(), float(clock) - time.monotonic()
-        path.write_text("2" + f" {boot} {clock} {offset} {lead}" * 2)
+        path.write_text(version + f" {boot} {clock} {offset} {' '.join(rest)}" * 2)
 
 
 @pytest.fixture(params=["rebooted", "same boot"])
@@ -163,11 +163,12 @@ def check_old_keys_belong_to_their_version(client, expected):
 
 
 def check_old_drivers_attach(client, expected):
+    close = "auto" if expected["release"] == "a7829e1" else "quorum"  # the default of its day
     usual = {"handler": "grade", "aggregate": th.Sum(), "fanout": 3, "quorum": 1, "deadline": 5}
-    assert client.job("graded", **usual, keep_values=True).spec.close == "quorum"
+    assert client.job("graded", **usual, keep_values=True).spec.close == close
     if "voted" in expected["seals"]:
         job = client.job("voted", **usual | {"aggregate": th.Vote()})
-        assert job.spec.close == "quorum"
+        assert job.spec.close == close
         assert job.submit({"grade": "pass"}, key="key").result(WAIT_S).value.winner == "pass"
 
 

@@ -1,6 +1,7 @@
 """The backup file: a line that names the format, then checksummed parts, the last of which is End.
 
-Each checksum is seeded with the one before, so a part that is missing, repeated or moved shows too.
+Each checksum is seeded with the one before, so a part that is missing, repeated or moved shows too. The first
+is seeded with the format.
 """
 
 import os
@@ -20,7 +21,7 @@ from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.wire.backup import HistoryPage, InputPage, JobPage
 
-VERSION = 2  # 1 has no InputPage
+VERSION = 3  # 1 has no InputPage. The first checksum of 1 and 2 is seeded with 0.
 MAGIC = b"tallyhouse backup "
 _FRAME = struct.Struct("<IQ")  # the part's length and checksum
 
@@ -61,8 +62,8 @@ def read(path: Path) -> Iterator[Part]:
     """Raises Invalid on reaching damage, so read to the end before trusting any of it."""
     try:
         with path.open("rb") as file:
-            _check_version(path, file.readline(64))
-            yield from _read(path, file)
+            version = _version_in(path, file.readline(64))
+            yield from _read(path, file, version if version > 2 else 0)
     except OSError as error:
         raise Invalid(f"cannot read {path}: {error.strerror}") from None
 
@@ -74,7 +75,7 @@ def _check_free(path: Path) -> None:
 
 def _write(file: BinaryIO, parts: Iterable[Part]) -> None:
     file.write(MAGIC + b"%d\n" % VERSION)
-    checksum = 0
+    checksum = VERSION
     for some in parts, [End()]:
         for body in map(encode, some):
             checksum = xxh3_64_intdigest(body, checksum)
@@ -83,16 +84,16 @@ def _write(file: BinaryIO, parts: Iterable[Part]) -> None:
     os.fsync(file)
 
 
-def _check_version(path: Path, line: bytes) -> None:
+def _version_in(path: Path, line: bytes) -> int:
     version = line.removeprefix(MAGIC).removesuffix(b"\n")
     if not line.startswith(MAGIC) or not version.isdigit():
         raise Invalid(f"{path} is not a Tallyhouse backup")
-    if int(version) not in (1, VERSION):
+    if not 1 <= int(version) <= VERSION:
         raise Invalid(f"{path} has backup format {int(version)}, and this release reads {VERSION}")
+    return int(version)
 
 
-def _read(path: Path, file: BinaryIO) -> Iterator[Part]:
-    last = 0
+def _read(path: Path, file: BinaryIO, last: int) -> Iterator[Part]:
     while len(frame := file.read(_FRAME.size)) == _FRAME.size:
         size, checksum = _FRAME.unpack(frame)
         body = file.read(min(size, limits.LINK_FRAME_BYTES))

@@ -12,7 +12,7 @@ from tallyhouse.model.view import View
 from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
 from tallyhouse.wire.calls import Call
 
-FORMAT = 3  # earlier, a job's definition lacks some fields, which have defaults, and some values
+FORMAT = 4  # earlier, a job's definition lacks some fields, which have defaults, and some values
 
 
 class Listing(Struct, frozen=True, kw_only=True):

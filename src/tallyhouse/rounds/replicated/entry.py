@@ -7,7 +7,7 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds.replicated.state import Earlier, SeatLog
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 
-FORMAT = 3  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
+FORMAT = 4  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
