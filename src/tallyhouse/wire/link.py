@@ -80,6 +80,7 @@ class Link(asyncio.Protocol):
         if greeting is not None:
             self.greeting = greeting
         self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
+        self._timer: asyncio.TimerHandle | None = None
         self._serial = 0
         self._unsent: list[bytes] = []
         self._asked: dict[int, asyncio.Future[Raw]] = {}
@@ -125,14 +126,21 @@ class Link(asyncio.Protocol):
         asyncio.get_running_loop().call_later(GREET_S, self._transport.abort)
         self._end(error or Unavailable("the connection was closed"))
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        late = Unavailable("the greeting took too long")
-        self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
-        if self._dials:
+    def greet(self) -> None:
+        """For the end that dials, once its connect has returned.
+
+        Until then the link must not open: if the connect is cancelled, uvloop drops the socket in silence.
+        """
+        if not self.ended.done():
+            self._limit_greeting()
             self._transport.write(frame(GREET, encode(self.greeting)))
             asyncio.get_running_loop().call_later(NUDGE_S, self._nudge)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self._dials:
             return
+        self._limit_greeting()
         _strangers[self] = None
         if len(_strangers) > limits.STRANGERS:
             next(iter(_strangers)).close(Unavailable("too many connections have sent no greeting"))
@@ -150,6 +158,10 @@ class Link(asyncio.Protocol):
                     self._receive(kind, payload)
         except TallyhouseError as error:
             self.close(error)
+
+    def _limit_greeting(self) -> None:
+        late = Unavailable("the greeting took too long")
+        self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
 
     def _nudge(self) -> None:
         if not self.settled.is_set() and not self._transport.is_closing():
@@ -234,7 +246,8 @@ class Link(asyncio.Protocol):
             self._transport.write(b"".join(frames))
 
     def _settle(self) -> None:
-        self._timer.cancel()
+        if self._timer:
+            self._timer.cancel()
         self.settled.set()
         _strangers.pop(self, None)
 
@@ -267,6 +280,7 @@ async def dial(
         link = await _connect(*where, group, tls, lambda: Link(handler, greeting))
     except OSError as error:
         raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {reason_for(error)}") from error
+    link.greet()
     try:
         await link.settled.wait()
     except asyncio.CancelledError:
