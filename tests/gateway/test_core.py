@@ -179,7 +179,11 @@ def blame(bench, task, cause):
 def test_a_worker_that_once_missed_a_deadline_is_benched_if_it_finishes_nothing():
     bench = Bench(2)
     blame(bench, bench.ask(1, 2)[1], "no_answer")
-    assert [sorted(bench.ask(number, 2)) for number in range(2, 7)] == [[1, 2]] * 3 + [[2]] * 2
+    assert [sorted(bench.ask(number, 2)) for number in range(2, 5)] == [[1, 2]] * 3
+    bench.run(1.9)
+    assert not bench.gateway.census(bench.now).benched, "the third of those still has time"
+    bench.run(0.1)
+    assert [sorted(bench.ask(number, 2)) for number in range(5, 7)] == [[2]] * 2
     assert_only_probed_until_it_answers(bench, "no_answer")
 
 

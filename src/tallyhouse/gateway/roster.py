@@ -131,6 +131,7 @@ class Roster:
         return able
 
     def review_benching(self, now: float) -> None:
+        self.benching.end_trials(self.done, self.live, self.unsure, now)
         if self.benching.needs_review:
             self.benching.review(self.free(slice(self.top)), now)
 
@@ -168,7 +169,7 @@ class Roster:
     def give(self, connections: Column, need: Need, due: float, now: float) -> None:
         """Count one more task for each of these workers."""
         are_busy = self.busy_slots(connections) != 0
-        self.benching.note_tasks(need, connections, are_busy, now)
+        self.benching.note_tasks(need, connections, self.done, due, now)
         self.given[connections] += 1
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
 
