@@ -105,8 +105,10 @@ class Fleet:
     def free_choices(self, job: Job, spec: JobSpec) -> list[Need]:
         """As `choices`, for a round whose input is bound to no version."""
         needs = self._needs_of(spec)
-        if len(needs) <= 1:
-            return needs or [spec.need.at(UNDECIDED)]
+        if spec.version is None and not any(self.total(need).able for need in needs):
+            return [spec.need.at(UNDECIDED)]
+        if len(needs) == 1:
+            return needs
         last = self._machine.rounds.get(round_key(job.id, job.opened))
 
         def merit(need: Need) -> tuple[bool, bool, float]:
