@@ -115,3 +115,34 @@ def test_a_maps_ramp_doubles_only_once_through_a_stall():
     ramp = Ramp(fanout=4)
     ramp.spend(first := ramp.room(100.0))
     assert (first, ramp.room(100.0), ramp.room(160.0)) == (8, 0, 8)
+
+
+@pytest.mark.parametrize(("rate", "sealed"), [(1000, 4), (0.01, 1)])
+def test_a_new_rate_holds_for_the_very_next_input(rate, sealed):
+    bench = Bench(rate=1)
+    bench.hire("abc", work_s=0)
+    bench.submit(4)
+    bench.shards[1].leader.command(ChangeJob(job=1, client=b"c", serial=1, spec={"rate": rate}), id)
+    bench.run(0.5 if rate > 1 else 5)
+    assert len(bench.seals) == sealed
+
+
+def test_old_calls_that_time_out_after_an_outage_do_not_hold_the_job_for_long():
+    throttle = Throttle(5, 300, lambda since: 0)
+    for number in range(1, 7):
+        throttle.note_trouble(number, [31], 0, 31, 1.0)
+    throttle.started(301, 5, 2.0)
+    throttle.note_answers(301, [31], 31, 2.5)
+    for number in range(7, 301):
+        if number % 3:  # so that they are no new run of spoilt rounds
+            throttle.note_trouble(number, [31], 0, 31, 3.0)
+    assert not throttle.holds(5.1)
+
+
+def test_an_outage_slows_a_job_that_has_two_versions_and_no_grade():
+    bench = Bench()
+    for version in "12":
+        bench.hire("abc", work_s=0.02, value=FAIL, slots=2, version=version)
+    bench.submit(200)
+    bench.run(5)
+    assert len(bench.seals) < 70 and "probes" in why(bench)

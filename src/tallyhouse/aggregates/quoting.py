@@ -8,11 +8,14 @@ every relay and gateway. Of a private value, only numbers are quoted.
 
 from collections.abc import Callable
 
+import numpy as np
+
 from tallyhouse.aggregates.credentials import LEADER_CONTEXT_CHARS, without_credentials
 from tallyhouse.aggregates.encoded import scalar
 from tallyhouse.values import SHOWN_CHARS, decode, shown
 
 QUOTED_BYTES = 2048  # a larger value is costly to decode, unless it is a string
+QUOTED_ITEMS = 64  # of an array, which is more than can be shown. NumPy is slow to print each.
 SEARCHED_BYTES = 0xFFFF  # a larger value is private with no mark, so that workers need not search it
 
 Quote = Callable[[bytes], str]
@@ -56,7 +59,8 @@ def _quoted(blob: bytes) -> str:
     if len(blob) > QUOTED_BYTES and not isinstance(scalar(blob), str):
         return _size(blob)
     value = decode(blob)
-    whole = repr(value[:LEADER_CONTEXT_CHARS] if isinstance(value, str) else value)
+    with np.printoptions(threshold=QUOTED_ITEMS):
+        whole = repr(value[:LEADER_CONTEXT_CHARS] if isinstance(value, str) else value)
     text = " ".join(map(str.strip, without_credentials(whole, end=SHOWN_CHARS).splitlines()))
     return text if len(whole) <= SHOWN_CHARS else f"{text}..."
 

@@ -1,14 +1,14 @@
 """Bounds the time that one step of a leader spends on users' values, and shares it among their jobs.
 
-Checking and combining values is the only work of a leader whose cost users choose. A step that ran long would
-hold up every job's results and seals, and past the election timeout would lose the leadership. What does not
-fit in a step is put off: a result is sent again, and a seal goes on from where it stopped.
+Checking, quoting and combining values is the only work of a leader whose cost users choose. A step that ran
+long would hold up every job's results and seals, and past the election timeout would lose the leadership.
+What does not fit in a step is put off: a result is sent again, and the rest goes on from where it stopped.
 """
 
 from collections.abc import Callable, Generator
 from typing import TypeVar
 
-STEP_S = 0.02  # for checks, and as much again for seals
+STEP_S = 0.02  # for checks, and as much again for errors and for seals
 
 Stopwatch = Callable[[], float]  # CPU time, so that a starved leader still gets as much done in a step
 

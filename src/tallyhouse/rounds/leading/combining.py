@@ -28,14 +28,19 @@ class Combined(NamedTuple):
     contributors: bytes  # packed
 
 
-def combine(draft: SealRecord, machine: Machine, entry: Entry) -> Generator[bytes, None, Combined]:
+Errors = Generator[bytes, None, list[str]]  # see samples.py
+
+
+def combine(
+    draft: SealRecord, errors: Errors, machine: Machine, entry: Entry
+) -> Generator[bytes, None, Combined]:
     """The round as it will stand once this entry is applied. No work is done until a piece is taken."""
     key = round_key(draft.job_id, draft.round)
-    return _combine(draft, machine.sheets[key].accepted_runs, machine, entry)
+    return _combine(draft, errors, machine.sheets[key].accepted_runs, machine, entry)
 
 
 def _combine(
-    draft: SealRecord, recorded_runs: memoryview, machine: Machine, entry: Entry
+    draft: SealRecord, errors: Errors, recorded_runs: memoryview, machine: Machine, entry: Entry
 ) -> Generator[bytes, None, Combined]:
     key = round_key(draft.job_id, draft.round)
     aggregate = machine.open[key].spec.aggregate
@@ -43,6 +48,7 @@ def _combine(
     assert draft.fresh == sum(arrivals)
     late, contributors = len(values.kind) - draft.fresh, hashlib.sha256(people).digest()
     seal = replace(draft, late=late, arrivals=arrivals, contributors=contributors)
+    seal = replace(seal, errors=(yield from errors))
     if people:
         result = yield from _stored_form(aggregate.pieces(values, draft.fanout - draft.fresh))
         seal = replace(seal, result=result, names={})

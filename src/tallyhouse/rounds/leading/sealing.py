@@ -89,7 +89,7 @@ def closes_by(open_round: OpenRound, clock: float) -> float:
 
 
 def draft_seal(
-    cluster: str, machine: Machine, open_round: OpenRound, labels: Labels, entry: Entry, cause: ClosedBy
+    cluster: str, machine: Machine, open_round: OpenRound, labels: Labels, cause: ClosedBy
 ) -> SealRecord:
     """What a seal says of its seats. `combining.combine` adds what comes of its values."""
     round_, seats = open_round.round, open_round.seats
@@ -124,7 +124,7 @@ def draft_seal(
         arrivals=[],
         zones=_count_by_zone(open_round, labels),
         failures={Code(code).reason: failed.bit_count() for code, failed in failures if failed},
-        errors=round_.errors_with(entry.errors.get(round_.key, [])),
+        errors=[],
         result=None,
         names={},
         contributors=b"",

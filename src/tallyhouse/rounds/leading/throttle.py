@@ -58,7 +58,7 @@ class Pace:
         self.next_at = max(self.next_at, clock - BURST_S) + tasks / rate
 
     def yield_to(self, tasks: int, rate: float, clock: float) -> None:
-        """For tasks that are refused again. That may go on for long, so it delays by RESUME_S at most."""
+        """For tasks that are refused. Any number may be at once, so it delays by RESUME_S at most."""
         before = self.next_at
         self.spend(tasks, rate, clock)
         self.next_at = max(before, min(self.next_at, clock + RESUME_S))
@@ -78,7 +78,7 @@ class Throttle:
         """`rounds_since` counts the job's rounds that have started since a time."""
         self.rate = math.inf  # tasks a second
         self.probing_since: float | None = None
-        self.message = ""  # the latest from a task in trouble
+        self.error: str | bytes = ""  # the latest from a task in trouble, which is raw until it is shown
         self.active_at = -math.inf  # of its last trouble, or of its last start while held back
         self._fanout, self._latest, self._rounds_since = fanout, latest_round, rounds_since
         self._pace, self._calls = Pace(), AcceptedCalls()
@@ -160,7 +160,7 @@ class Throttle:
         if number in self._guessed_from and clock < self._slowed_at + STEP_S:
             self._guess_rate()
         elif not self.is_free:
-            self._pace.spend(seats.bit_count(), self.rate, clock)
+            self._pace.yield_to(seats.bit_count(), self.rate, clock)
         if not self.is_free and number not in self._guessed_from:
             self._run.refusals += seats.bit_count()
         if number <= self._stale or self.probing_since is not None:
@@ -254,7 +254,7 @@ class Throttle:
         self.rate = max(self._fanout, len(self._guessed_from) * self._fanout - refusals) / STEP_S
         self._ceiling = self.rate
         self._growth = GUESS_GROWTH if self.rate * STEP_S > FEW_ROUNDS * self._fanout else 1.0
-        self._pace.next_at = max(self._pace.next_at, self._slowed_at + refusals / self.rate)
+        self._pace.next_at = max(self._pace.next_at, self._slowed_at + min(RESUME_S, refusals / self.rate))
 
     def _begin_step(self, clock: float) -> None:
         self._step_at, self._step_starts, self._step_refusals, self._step_rounds = clock, 0, 0, set()

@@ -9,6 +9,7 @@ from functools import partial
 
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.samples import end_of_error
 from tallyhouse.rounds.leading.throttle import Pace, Throttle
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
@@ -18,6 +19,7 @@ from tallyhouse.wire.mesh import job_of, round_key
 
 FORGET_S = 60.0  # after which an unused throttle is dropped
 MESSAGE_CHARS = 300
+TRIAL_ROUNDS = 16  # in which a version may fail before its job slows down, as many as `map` tries it with
 _TRACEBACK_LINES = " ", "Traceback (", "During handling of", "The above exception", "The deadline left"
 
 
@@ -26,7 +28,8 @@ class Throttles:
         """`served` gives the versions that a job could use."""
         self._machine, self._served = machine, served
         self._by_job: dict[int, Throttle] = {}
-        self._paces: dict[int, Pace] = {}  # of the jobs with a `rate`
+        self._paces: dict[int, tuple[float, Pace]] = {}  # of the jobs with a `rate`, each with that rate
+        self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
         self._tidied_at = -math.inf
 
     @property
@@ -36,17 +39,17 @@ class Throttles:
 
     def holds(self, job: Job, clock: float) -> bool:
         """Whether the job's next input must wait."""
-        if job.spec.rate and job.id in self._paces and clock < self._paces[job.id].next_at:
+        if job.spec.rate and clock < self._pace(job.id, job.spec.rate, clock).next_at:
             return True
         return job.id in self._by_job and self._by_job[job.id].holds(clock)
 
     def started(self, job: Job, number: int, clock: float) -> None:
         if job.spec.rate:
-            self._paces.setdefault(job.id, Pace()).spend(job.spec.fanout, job.spec.rate, clock)
+            self._pace(job.id, job.spec.rate, clock).spend(job.spec.fanout, job.spec.rate, clock)
         if throttle := self._by_job.get(job.id):
             throttle.started(number, job.spec.fanout, clock)
 
-    def note_retries(self, open_round: OpenRound, seats: Bitmap, error: str, clock: float) -> None:
+    def note_retries(self, open_round: OpenRound, seats: Bitmap, error: bytes, clock: float) -> None:
         self._note_trouble(open_round, seats, 0, error, clock)
 
     def note_results(self, open_round: OpenRound, new_errors: list[str], clock: float) -> None:
@@ -67,34 +70,53 @@ class Throttles:
             how = f"it has slowed to {throttle.rate:,.0f} tasks a second, as tasks asked to retry or failed"
         else:
             how = "its tasks all fail or ask to retry, so it starts only probes until one succeeds"
-        return f"{how}. The latest said: {throttle.message}" if throttle.message else how
+        if isinstance(throttle.error, bytes):
+            throttle.error = end_of_error(throttle.error)
+        return f"{how}. The latest said: {said}" if (said := gist(throttle.error)) else how
 
     def explain(self, job: Job) -> str:
         """Why its inputs wait, if that is for its throttle or its rate. Otherwise ""."""
-        pace = self._paces.get(job.id)
-        is_at_rate = job.spec.rate and job.queue and pace and pace.next_at > self._machine.clock
+        rate, clock = job.spec.rate, self._machine.clock
+        is_at_rate = rate and job.queue and self._pace(job.id, rate, clock).next_at > clock
         return self.slowdown(job) or (f"its rate is {job.spec.rate:g} tasks a second" if is_at_rate else "")
 
     def tidy(self, clock: float) -> None:
         if clock >= self._tidied_at + FORGET_S:
             self._tidied_at, unused_at = clock, clock - FORGET_S
             self._by_job = {id: each for id, each in self._by_job.items() if each.active_at > unused_at}
-            self._paces = {id: each for id, each in self._paces.items() if each.next_at > unused_at}
+            self._paces = {id: each for id, each in self._paces.items() if each[1].next_at > unused_at}
+            self._trials = {name: rounds for name, rounds in self._trials.items() if name[0] in self._by_job}
+
+    def _pace(self, job_id: int, rate: float, clock: float) -> Pace:
+        """When the rate changes, the tasks that have yet to be waited for are waited for at the new one."""
+        old_rate, pace = self._paces.get(job_id) or (rate, Pace())
+        if rate != old_rate and pace.next_at > clock:
+            pace.next_at = clock + (pace.next_at - clock) * old_rate / rate
+        self._paces[job_id] = rate, pace
+        return pace
 
     def _is_on_trial(self, open_round: OpenRound) -> bool:
-        """Whether its version may just be broken. The cure is then another version: see setbacks.py."""
-        job = self._machine.jobs[job_of(open_round.round.key)]
-        return open_round.need.version != job.last_version and len(self._served(job)) > 1
+        """Whether its version may just be broken. The cure is then another version: see setbacks.py.
+
+        If the job goes on with it all the same, or every version fails, only slowing down is left.
+        """
+        job, version = self._machine.jobs[job_of(open_round.round.key)], open_round.need.version
+        if version == job.last_version or len(self._served(job)) <= 1:
+            return False
+        failed = self._trials.setdefault((job.id, version), set())
+        if len(failed) < TRIAL_ROUNDS:
+            failed.add(open_round.round.number)
+        return open_round.round.number in failed
 
     def _note_trouble(
-        self, open_round: OpenRound, refused: Bitmap, failed: Bitmap, error: str, clock: float
+        self, open_round: OpenRound, refused: Bitmap, failed: Bitmap, error: str | bytes, clock: float
     ) -> None:
         job = self._machine.jobs[job_of(open_round.round.key)]
         if job.id not in self._by_job:
             self._by_job[job.id] = Throttle(job.spec.fanout, job.opened, partial(self._rounds_since, job))
         throttle = self._by_job[job.id]
         throttle.note_trouble(open_round.round.number, _parts(open_round), refused, failed, clock)
-        throttle.message = gist(error) or throttle.message
+        throttle.error = error or throttle.error
 
     def _rounds_since(self, job: Job, since: float) -> int:
         """A round stays in memory for some seconds after its seal, which is long enough."""

@@ -1,0 +1,19 @@
+# Bug 160: a burst of errors or refused arrays stalled one leader after another
+
+**Found by** an independent model tester of workers.
+
+**How it showed.** 100 workers returned vectors of the wrong length. Another job had no seal for 9 to 17 s, and the shard went through a dozen
+terms, since each new leader was sent the same results. 12,800 ordinary tracebacks at once did the same for 3 to 4 s.
+
+**Cause.** Each failure's sample was searched for credentials, and each refused array printed whole, outside the allowance that bounds a
+leader's step. So was the error of each task that asked to retry.
+
+**Fix.** `rounds/leading/samples.py` holds the raw samples, and quotes them under an allowance that jobs share. A seal finishes its own as
+pieces of its combining. A retry's error is searched only when it is shown. A long array is quoted by its ends.
+
+**Weighed and dropped.** Having workers send a failure again, as for a costly check, would delay the failure itself, and with it the
+seat's next attempt and the throttle.
+
+**Tests.** `tests/rounds/test_samples.py`.
+
+**Cost.** A sample that still waits is lost in a failover, as is any past 32 MiB waiting for one job. The seal still counts each failure by its reason.

@@ -1,0 +1,45 @@
+"""Late work joins a round only if that round's own policy allows it too."""
+
+import pytest
+
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire.calls import ChangeJob
+from tests.rounds.bench import Bench
+
+
+def with_a_sealed_round_that_carries(**settings):
+    bench = Bench(late="carry", **settings)
+    bench.submit("first essay", key="first")
+    assert bench.send(1, range(8), 100) == [1] * 8 and bench.seals
+    return bench
+
+
+@pytest.mark.parametrize(
+    ("late", "key", "outcome"),
+    [
+        ("refuse", "second", Code.LATE_REFUSED),
+        ("auto", "second", Code.OTHER_QUESTION),
+        ("auto", None, Code.OTHER_QUESTION),
+        ("carry", "second", 2),
+    ],
+)
+def test_a_change_of_policy_protects_the_next_round(late, key, outcome):
+    bench = with_a_sealed_round_that_carries()
+    bench.change(spec={"late": late})
+    bench.submit("second essay", key=key)
+    assert bench.send(1, [8], 100) == [outcome]
+
+
+def test_late_work_passes_over_a_cancelled_round():
+    bench = with_a_sealed_round_that_carries(version="1")
+    bench.change(state="paused")
+    bench.submit("withdrawn")
+    leader, opened = bench.shard.leader, bench.shard.machine.open
+    leader.command(ChangeJob(job=1, client=b"another", serial=1, cancel=True), id)
+    while not opened:
+        bench.run(0.005)
+    assert bench.send(1, [8], 100) == [Code.AGAIN]
+    assert [(seal.cancelled, seal.late) for seal in bench.seals[1:]] == [(True, 0)]
+    bench.change(state="running")
+    bench.submit("wanted")
+    assert bench.send(1, [8], 100) == [3]
