@@ -13,6 +13,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.front.capacity import POOLS, list_pools, needed_tags
+from tallyhouse.liveness.listing import KindRoll
 from tallyhouse.liveness.slots import add_slots_and_relays
 from tallyhouse.wire.api import CountLive, Live, WorkerGroup
 from tallyhouse.wire.calls import Waiting
@@ -204,6 +205,7 @@ def test_workers_that_have_left_a_frozen_node_do_not_count_twice():
         return LiveWorkers(stamp=0.0, pools=pools, slots=[(4 * size, size)], relayed=size, relays=size // 10)
 
     live, frozen, other = Live(count=30, age=0), gateway(range(10)), gateway(range(30))
-    add_slots_and_relays(live, [frozen, other], 30, CountLive(detail=True, group_by=()))
+    groups = [(frozenset([KindRoll((("h", None),), ("own-tag",))]), 30)]
+    add_slots_and_relays(live, [frozen, other], groups, CountLive(detail=True, group_by=()))
     assert live.groups == [WorkerGroup(frozenset("h"), frozenset(), 30, 120, 30)]
     assert (live.relayed, live.relays) == (30, 3)

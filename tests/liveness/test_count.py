@@ -1,4 +1,5 @@
 import math
+from itertools import islice
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ from tallyhouse.errors import ProtocolError
 from tallyhouse.front.live import OLDEST_S
 from tallyhouse.liveness.count import Count, LiveCount, best
 from tallyhouse.wire.api import CountLive, Live
-from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, LiveWorkers, RollChange
+from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, KindChange, LiveWorkers, RollChange
 
 A, B = ("a", 0), ("b", 0)
 
@@ -18,11 +19,13 @@ def packed(ids):
 
 
 def census(ids, pools=(), heard_s=0.3, quiet=(), movers=(), **fields):
-    """With its roll whole. `heard_s` is the age of the oldest frame on that."""
+    """With its roll whole. `heard_s` is the age of the oldest frame on that. Ids fill pools in order."""
+    listed = iter([*ids, *(worker for worker, *_ in (*quiet, *movers))])
+    kinds = [KindChange(tuple(pool[0]), tuple(pool[1]), packed(islice(listed, pool[2]))) for pool in pools]
     fields = {"stamp": 0.0, "age": 0.02} | fields
     quiet, movers = np.array(list(quiet), QUIET).tobytes(), np.array(list(movers), MOVER).tobytes()
     roll = RollChange(packed(ids), b"", heard_s)
-    return LiveWorkers(direct_roll=roll, quiet=quiet, movers=movers, pools=list(pools), **fields)
+    return LiveWorkers(direct_roll=roll, quiet=quiet, movers=movers, pools=list(pools), kinds=kinds, **fields)
 
 
 class Replica:
@@ -85,7 +88,7 @@ def test_a_silent_gateways_workers_count_until_their_last_frames_are_too_old(rep
     assert set(replica.run(0.95, {A: BOTH[A]})) == {5}
     assert set(replica.run(0.6, {A: BOTH[A]})) == {4}
     answer = replica.read(handler="h")
-    assert (answer.live.count, answer.whole) == (1, False)
+    assert (answer.live.count, answer.whole) == (2, False)
     assert (answer.live.age, answer.unheard_s) == pytest.approx((1.57, 1.87))
     assert set(replica.run(2, {A: BOTH[A]})) == {3}
 
@@ -271,3 +274,18 @@ def test_a_gateway_whose_first_census_was_late_counts_from_its_second(replica):
     replica.run(0.2, BOTH)
     replica.count.hear("late", ("c", 0), census([], stamp=0.2), replica.now)
     assert replica.run(0.2, BOTH)[-1] == 6
+
+
+def test_a_filtered_count_is_exact_while_workers_of_any_pool_are_listed_twice(replica):
+    def gateway(judges, others):
+        pools = [([("judge", None)], [], len(judges)), ([("bulk", None)], [], len(others))]
+        return census([*judges, *others], pools, slots=[(2 * count, count) for *_, count in pools])
+
+    moved = gateway(range(10, 20), range(100, 150))
+    replica.run(1, {A: gateway(range(20, 25), range(150, 200)), B: moved})
+    replica.run(0.4, {A: gateway(range(10, 25), range(100, 200))})
+    assert [replica.read(handler=name).live.count for name in ("judge", "bulk")] == [15, 100]
+    groups = replica.read(group_by=()).live.groups
+    assert sorted((group.workers, group.slots) for group in groups) == [(15, 30), (100, 200)]
+    replica.hear(A, gateway(range(10, 25), range(100, 160)))  # while the last merge is still in use
+    assert replica.read(handler="judge").live.count == 15

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.msgpack import encode
 
+from tallyhouse.errors import Overloaded
 from tallyhouse.gateway import server
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.wire.api import CountLive
@@ -40,8 +41,11 @@ class Counted:
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
             self._count.tick(self.now, 0.0)
-            counts.append(self._count.read(CountLive(), {"a"}, {"a"}, self.now).live.count)
+            counts.append(self.read(CountLive()))
         return counts
+
+    def read(self, query):
+        return self._count.read(query, {"a"}, {"a"}, self.now).live.count
 
     def starve(self, stalled_s, running_s, turns):
         return [count for _ in range(turns) for count in self.stall(stalled_s) + self.run(running_s)]
@@ -115,3 +119,15 @@ def test_a_gateway_whose_steps_are_slow_sends_a_census_after_each(monkeypatch):
     with pytest.raises(StopAsyncIteration):
         asyncio.run(gateway.pump())
     assert censuses == [began + 0.8 for began in steps]
+
+
+def test_a_worker_that_was_sent_away_still_counts_for_its_handler_and_is_forgotten_later():
+    counted = Counted()
+    gateway = counted.bench.gateway
+    gateway.connections.reject(1, Overloaded("go elsewhere"))
+    counted.run(CENSUS_S + 0.11)
+    whole, by_handler = (counted.read(query) for query in (CountLive(), CountLive(handler="h")))
+    assert whole == by_handler == WORKERS
+    counted.run(5)
+    [kind] = gateway.census_taker.for_new_link(gateway.census(counted.now)).kinds
+    assert len(kind.joined) // 8 == counted.read(CountLive(handler="h")) == WORKERS - 1

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
-from tallyhouse.liveness.rolls import Roll, Rolls
+from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.census import UNHEARD_S, LiveWorkers
@@ -105,7 +105,7 @@ class _Sorting:
 
 class _Merged(NamedTuple):
     workers: int
-    settled: int  # without the movers
+    groups: Groups  # the same workers
     counted: list[Listing]
     fresh: dict[Gateway, Listing]
     whole_nodes: set[str]  # all of whose gateways are fresh
@@ -162,11 +162,11 @@ class LiveCount:
             return Count(Live(count=None, age=0.0), *merged.gateways())
         live = Live(count=merged.workers, age=now - merged.oldest_look)
         if query.handler is not None or query.version is not None or query.tags:
-            live.count = count_matching(query, merged.counted, merged.settled, now)
+            live.count = count_matching(query, merged.groups)
         if query.detail:
             add_detail(live, fresh.values())
         if query.detail or query.group_by is not None:
-            add_slots_and_relays(live, [each.census for each in merged.counted], merged.workers, query)
+            add_slots_and_relays(live, [each.census for each in merged.counted], merged.groups, query)
         if nodes <= merged.whole_nodes:
             return Count(live, whole=True, unheard_s=now - merged.oldest_frame)
         return Count(live, *merged.gateways(), unheard_s=now - merged.oldest_frame)
@@ -198,17 +198,15 @@ class LiveCount:
             sorting.add(listing, listing in behind)
         sorting.add_movers(listings, behind)
         settled, movers, doubted = sorting.settled, sorting.movers, sorting.doubted
-        count = without_movers = self._rolls.count(settled.rolls, settled.ids)
-        if movers.ids:
-            count = self._rolls.count(settled.rolls, settled.ids | movers.ids)
-        most = count
+        groups = self._rolls.groups(settled.rolls, settled.ids | movers.ids)
+        most = count = sum(size for _, size in groups)
         if sorting.behind:
             most = self._rolls.count(settled.rolls | doubted.rolls, settled.ids | movers.ids | doubted.ids)
         fresh = self._fresh(now)
         siblings = Counter(node for node, _ in fresh)
         return _Merged(
             count,
-            without_movers,
+            groups,
             sorting.counted,
             fresh,
             {node for (node, _), listing in fresh.items() if siblings[node] >= listing.census.siblings},

@@ -1,13 +1,14 @@
 """What a catalog replica knows from one link's censuses, with ages turned into times on its own clock."""
 
 import math
+from dataclasses import dataclass
 
 import numpy as np
 
 from tallyhouse.errors import ProtocolError
 from tallyhouse.liveness.rolls import Roll, Rolls
 from tallyhouse.timers import GATEWAY_SILENT_S, RECONNECT_S
-from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, WORKER_ID, LiveWorkers
+from tallyhouse.wire.census import MOVER, QUIET, WORKER_ID, KindChange, LiveWorkers, RollChange
 from tallyhouse.wire.columns import Column
 
 FRESH_S = 0.75  # a gateway that looked at its workers this lately is keeping up
@@ -18,6 +19,14 @@ DRIFT = 0.05  # how much faster than a gateway's this clock may run
 Gateway = tuple[str, int]  # its node and index
 
 
+@dataclass(slots=True, eq=False)
+class KindRoll:
+    """One link's workers with these handlers and tags. Being on it makes no worker count."""
+
+    handlers: tuple[tuple[str, str | None], ...]
+    tags: tuple[str, ...]
+
+
 class Listing:
     census: LiveWorkers  # the latest
 
@@ -26,6 +35,7 @@ class Listing:
         self.gateway, self.is_open = gateway, True
         self._rolls = rolls
         self._direct, self._relayed = Roll(), Roll()
+        self._kinds: dict[object, KindRoll] = {}  # by handlers and tags
         self.census, self._sent, self._arrived = first, opened, opened
         self._late_at = -math.inf
         self._has_flowed = False  # a census has come at the gateway's own pace, and so was in no backlog
@@ -43,10 +53,16 @@ class Listing:
         self.census, self._arrived = census, now
         self._rolls.change(self._direct, census.direct_roll.joined, census.direct_roll.left)
         self._rolls.change(self._relayed, census.relayed_roll.joined, census.relayed_roll.left)
+        for change in census.kinds:
+            kind = change.handlers, change.tags
+            roll = self._kinds.setdefault(kind, KindRoll(*kind))
+            self._rolls.change(roll, change.joined, change.left)
+            if not self._rolls.size(roll):
+                self._rolls.drop(self._kinds.pop(kind))
 
     def forget(self) -> None:
-        self._rolls.drop(self._direct)
-        self._rolls.drop(self._relayed)
+        for roll in self._direct, self._relayed, *self._kinds.values():
+            self._rolls.drop(roll)
 
     @property
     def looked(self) -> float:
@@ -65,11 +81,6 @@ class Listing:
 
     def is_fresh(self, now: float) -> bool:
         return now - self.looked <= FRESH_S
-
-    def is_current(self, now: float) -> bool:
-        """Whether every worker on its rolls, and every quiet one, still counts."""
-        times = [heard for _, heard in self.rolls()] + [self.quiet()[1].min(initial=now)]
-        return bool(now - min(times) <= UNHEARD_S)
 
     def may_have_workers(self, now: float) -> bool:
         return self.is_open and now - self._arrived < DESERTED_S
@@ -101,7 +112,9 @@ class Listing:
 
 def check_census(census: LiveWorkers) -> None:
     direct, relayed = census.direct_roll, census.relayed_roll
-    ids = direct.joined, direct.left, relayed.joined, relayed.left, census.unjudged
+    changes: list[RollChange | KindChange] = [direct, relayed, *census.kinds]
+    ids = [census.unjudged]
+    ids += (each for change in changes for each in (change.joined, change.left))
     columns = [(census.quiet, QUIET), (census.movers, MOVER), *((each, WORKER_ID) for each in ids)]
     if any(len(column) % row.itemsize for column, row in columns):
         raise ProtocolError("a census must hold whole rows")

@@ -1,7 +1,7 @@
 """The workers on every gateway's rolls, kept so that counting them costs the same for any size of fleet.
 
 Workers that are on the same rolls form a group, and each group's size is kept up to date. Most are on one
-roll. One that has just moved is on two, which makes it part of another group, and so it counts once.
+gateway's rolls. One that has just moved is on two's, which makes it part of another group, so it counts once.
 """
 
 from collections import Counter, defaultdict
@@ -9,6 +9,7 @@ from collections.abc import Callable, Set
 
 Roll = object  # any key
 _Group = frozenset[Roll]
+Groups = list[tuple[_Group, int]]  # each with its size
 
 _NONE: _Group = frozenset()
 
@@ -18,7 +19,7 @@ class Rolls:
         self._members: dict[Roll, set[int]] = defaultdict(set)
         self._group_of: dict[int, _Group] = {}  # by worker
         self._sizes: Counter[_Group] = Counter()
-        self._alone: dict[Roll, _Group] = {}  # so that most workers share one object
+        self._shared: dict[_Group, _Group] = {}  # so that a group's workers share one object
 
     def change(self, roll: Roll, joined: bytes, left: bytes) -> None:
         """Each is a column of 64-bit ids."""
@@ -33,16 +34,19 @@ class Rolls:
 
     def drop(self, roll: Roll) -> None:
         self._regroup(self._members.pop(roll, set()), lambda group: group - {roll})
-        self._alone.pop(roll, None)
 
     def size(self, roll: Roll) -> int:
         return len(self._members.get(roll, ()))
 
     def count(self, rolls: Set[Roll], others: Set[int]) -> int:
         """The workers that are on any of these rolls or among the others, each once."""
-        on_rolls = sum(size for group, size in self._sizes.items() if not group.isdisjoint(rolls))
-        groups = Counter(map(self._group_of.get, others))
-        return on_rolls + sum(size for group, size in groups.items() if not group or group.isdisjoint(rolls))
+        return sum(size for _, size in self.groups(rolls, others))
+
+    def groups(self, rolls: Set[Roll], others: Set[int]) -> Groups:
+        """The same workers by group: all of the rolls that some are on, and how many."""
+        rest = Counter(self._group_of.get(worker, _NONE) for worker in others)
+        on_rolls = [(group, size) for group, size in self._sizes.items() if not group.isdisjoint(rolls)]
+        return [*on_rolls, *((group, size) for group, size in rest.items() if group.isdisjoint(rolls))]
 
     def _regroup(self, workers: set[int], change: Callable[[_Group], _Group]) -> None:
         known = self._group_of.keys() & workers
@@ -55,10 +59,9 @@ class Rolls:
             if before:
                 self._sizes[before] -= len(members)
                 if not self._sizes[before]:
-                    del self._sizes[before]
+                    del self._sizes[before], self._shared[before]
             if after := change(before):
-                if len(after) == 1:
-                    after = self._alone.setdefault(next(iter(after)), after)
+                after = self._shared.setdefault(after, after)
                 self._sizes[after] += len(members)
                 self._group_of.update(dict.fromkeys(members, after))
 

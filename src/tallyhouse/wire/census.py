@@ -25,6 +25,15 @@ class RollChange(Struct, array_like=True, frozen=True):
     age: float = 0.0  # every worker on the roll has sent a frame since
 
 
+class KindChange(Struct, array_like=True, frozen=True):
+    """Which workers have these handlers and tags, as a change. Each is named for as long as it may count."""
+
+    handlers: tuple[tuple[str, str | None], ...]
+    tags: tuple[str, ...]
+    joined: bytes = b""  # of WORKER_ID
+    left: bytes = b""
+
+
 class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
     stamp: float  # the gateway's own clock, which shows how long a census was held up on its way
     age: float = 0.0  # of the gateway's last look at its sockets
@@ -46,3 +55,4 @@ class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
     relayed: int = 0  # of its live workers
     relays: int = 0  # whose workers are here
     lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
+    kinds: list[KindChange] = []
