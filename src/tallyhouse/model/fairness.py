@@ -32,6 +32,11 @@ class FairShares:
         self._finishes[priority, job] = start + seats / weight
         return Rank(-priority, start)
 
+    def charge(self, job: int, priority: int, weight: float, seats: int) -> None:
+        """For more of the work that was last ranked, or with fewer than 0 seats for some that never ran."""
+        if (priority, job) in self._finishes:
+            self._finishes[priority, job] += seats / weight
+
     def served(self, rank: Rank) -> None:
         priority = -rank.negated_priority
         self._clocks[priority] = max(self._clocks.get(priority, 0.0), rank.start)

@@ -121,7 +121,9 @@ def _inputs_wait_only_for_slots(seen, fleet, plan):
     if plan.spec.every or not seen.steady_clocks:
         return
     for number, accepted in plan.accepted.items():
-        opened = plan.ended_at
+        opened = min(
+            plan.ended_at, seen.last_opened.get((plan.id, number), plan.ended_at)
+        )  # if nobody read it
         if (plan.id, number) in seen.seals:
             opened = seen.started_at(seen.seal(plan.id, number))
         seen.tally["inputs_that_waited"] += opened > accepted + SLACK_S

@@ -203,7 +203,10 @@ class Node(Machine):
         if data := type(shard).propose(shard, now):
             entry, seen, at = _entry.decode(data), self.world.seen, self.world.clock.now
             openings = [*entry.opens, *(getattr(command, "opening", None) for command in entry.commands)]
+            numbers = {job.id: job.opened for job in shard.machine.jobs.values()}
             for opening in filter(None, openings):
+                numbers[opening.job] += 1
+                seen.last_opened[opening.job, numbers[opening.job]] = at
                 uncounted_s = shard.machine.stood_still  # which a seal's start includes
                 decision = Decision(at, entry.clock + uncounted_s)
                 seen.openings.setdefault((opening.job, opening.started + uncounted_s), decision)

@@ -136,6 +136,7 @@ class Seen:
     sent: dict[Work, Sent] = field(default_factory=dict)
     outcomes: dict = field(default_factory=_lists)  # by Work: (time, a round's number or a reason)
     openings: dict = field(default_factory=dict)  # by job and scheduled start: a Decision
+    last_opened: dict = field(default_factory=dict)  # by round: when a leader last proposed to open it
     sealings: dict = field(default_factory=dict)  # by the seal's digest: a Decision
     seals: dict = field(default_factory=_lists)  # by round: (time, a following reader's node, seal)
     contributors: dict = field(default_factory=_lists)  # by round: a list of Work for each read

@@ -30,6 +30,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 
+from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading import rivals
@@ -86,6 +87,7 @@ class _Line:
     is_contested: bool = False  # it has rivals
     saving_since: float = math.inf  # when the head first had to leave slots free
     free_since: float = math.inf  # likewise for all heads in a row, while some slot was always free
+    started: float = 0.0  # a virtual time, by which lines take turns when few rounds may start
     pass_at: float = 0.0  # when next to look for jobs that can pass it
 
     def turn(self, rank: Rank) -> float:
@@ -119,6 +121,7 @@ class Admission:
         self._aside: set[int] = set()  # jobs that are out of line for now: see `_stands_aside`
         self._cancelled: set[int] = set()  # jobs whose next inputs were withdrawn
         self._demand: dict[Need, Demand] = {}
+        self._started = 0.0  # the virtual time of the last round that any line started
         self._opened = 0
         self._opened_by_job: Counter[int] = Counter()
         self._announcer = Announcer()
@@ -139,7 +142,7 @@ class Admission:
             return
         if job.id in self._places or spec.every is not None or not may_start(job) or job.room <= 0:
             return
-        self._join(self._lines.setdefault(spec.need.untimed, _Line()), job)
+        self._join(self._lines.setdefault(spec.need.untimed, _Line(started=self._started)), job)
 
     def withdraw(self, job_id: int) -> None:
         """For a job whose definition or state has changed. Review it afterwards."""
@@ -162,15 +165,14 @@ class Admission:
                 self._aside.remove(job.id)
                 self.review(job)
         opens: list[Open] = []
-        for need in list(self._lines):
-            line = self._lines.pop(need)
+        for need, line in sorted(self._lines.items(), key=lambda item: item[1].started):
             for tag, part in _parts(need):
                 line.flows[tag].measure(self._fleet.total(part), clock)
             opens += self._serve_in_order(line, clock)
             if len(line.jobs) > 1 and clock >= line.pass_at:
                 opens += self._serve_past_head(line, clock)
-            if line.jobs:  # it goes to the back, so that no line takes every entry's opens
-                self._lines[need] = line
+            if not line.jobs:
+                del self._lines[need]
             if self._opened >= ENTRY_OPENS:
                 break
         opens += self._open_withdrawn(clock)
@@ -207,7 +209,7 @@ class Admission:
 
     def _join(self, line: _Line, job: Job) -> None:
         spec = job.spec
-        rank = line.shares.rank(job.id, spec.priority, spec.weight, spec.fanout)
+        rank = line.shares.rank(job.id, spec.priority, spec.weight, 0)  # it pays when it starts a round
         place = self._places[job.id] = next(self._serials)
         heapq.heappush(line.jobs, (rank, place, job.id))
 
@@ -226,8 +228,7 @@ class Admission:
             elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
                 opens.append(opening)
                 line.pop_head()
-                line.shares.served(rank)
-                self._rejoin(line, job)
+                self._rejoin(line, job, rank)
             else:
                 self._claim(line, job, choices[0], clock)
                 break
@@ -290,15 +291,19 @@ class Admission:
             saved = wanted if line.is_saving(clock) and not is_overdue else []
             if opening := self._pass(job, saved, clock):
                 opens.append(opening)
-                line.shares.served(rank)
-                self._rejoin(line, job)
+                self._rejoin(line, job, rank)
             else:
                 still_waiting.append((rank, place, job_id))
         line.jobs = sorted(still_waiting)
         return opens
 
-    def _rejoin(self, line: _Line, job: Job) -> None:
+    def _rejoin(self, line: _Line, job: Job, rank: Rank) -> None:
         """After it has opened a round, if it can open another."""
+        spec = job.spec
+        line.shares.served(rank)
+        line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout)
+        self._started = max(self._started, line.started)
+        line.started = self._started + (spec.fanout + ROUND_SEATS) / spec.weight
         del self._places[job.id]
         self._opened_by_job[job.id] += 1
         if self._opened_by_job[job.id] < min(len(job.queue), job.room):
