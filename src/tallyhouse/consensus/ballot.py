@@ -4,12 +4,19 @@ from tallyhouse.consensus.membership import Membership
 from tallyhouse.consensus.messages import Vote
 
 EPOCH_SHIFT = 32
+FIRST_EPOCH_AT = 1_767_225_600  # the start of 2026, in Unix time
+MOST_LEAST_EPOCH = 1 << 30  # so that a wrong wall clock leaves room for later recoveries
 FORCE_COMMAND = "tallyhouse recover --accept-data-loss"
 
 
 def epoch(term: int) -> int:
     """A forced recovery raises a term's high bits, to pass any term that an absent replica has seen."""
     return term >> EPOCH_SHIFT
+
+
+def least_epoch_at(unix_s: float) -> int:
+    """An epoch above those of earlier recoveries, even ones that no replica within reach has heard of."""
+    return min(max(0, int(unix_s) - FIRST_EPOCH_AT), MOST_LEAST_EPOCH)
 
 
 class Ballot:

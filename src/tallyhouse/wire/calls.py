@@ -228,9 +228,16 @@ class PassLead(Call, kw_only=True):
 class ForceRecover(Call, kw_only=True):
     """None. The operator's command: go on from the replicas that can be reached."""
 
+    gone: list[str] = []  # the nodes whose replicas the operator could not reach, and accepts the loss of
+    term: int = 0  # the highest that the operator saw. A replica that has passed it does nothing.
+    least_epoch: int = 0  # see consensus.ballot.least_epoch_at
+
 
 class AbandonGaps(Call, kw_only=True):
     """bool: whether it had any. The operator's command: give up history that no peer within reach has."""
+
+    gone: list[str] = []  # as in ForceRecover
+    term: int = 0
 
 
 ShardCall = (
