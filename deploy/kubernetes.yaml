@@ -6,6 +6,7 @@ metadata:
   labels: {app.kubernetes.io/name: tallyhouse}
 spec:
   clusterIP: None
+  ipFamilyPolicy: PreferDualStack  # where a pod has both kinds of address, its gateways use IPv4
   publishNotReadyAddresses: true  # a node must reach its peers to become ready
   selector: {app.kubernetes.io/name: tallyhouse}
   ports:
@@ -39,7 +40,7 @@ spec:
   serviceName: tallyhouse
   replicas: 3
   podManagementPolicy: Parallel  # founding, and recovery from a power cut, need every node at once
-  minReadySeconds: 20  # for workers to spread back before the next node stops
+  updateStrategy: {type: OnDelete}  # with Parallel, a rolling update stops a pod while another is down
   selector:
     matchLabels: {app.kubernetes.io/name: tallyhouse}
   template:

@@ -39,7 +39,10 @@ spec:
             - relay
             - --profile=/etc/tallyhouse/worker.toml
             - --listen=/run/tallyhouse-relay/relay.sock
-            - --metrics=0.0.0.0:7003
+            - --metrics=[$(POD_IP)]:7003
+          env:
+            - name: POD_IP  # of either family
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
           securityContext:
             runAsNonRoot: true
             allowPrivilegeEscalation: false

@@ -10,7 +10,7 @@ MODULES = [path for path in SOURCE.rglob("*.py") if path.parent != SOURCE or not
 FILES = [*MODULES, *SOURCE.rglob("*.[ch]")]
 
 PURE = {"aggregates", "catalog", "consensus", "gateway", "liveness", "model", "relay", "rounds", "values"}
-SHELLS = {SOURCE / "gateway/server.py", SOURCE / "relay/server.py"}
+SHELLS = {SOURCE / "gateway/server.py", SOURCE / "relay/server.py", SOURCE / "relay/metrics.py"}
 CORES = {SOURCE / "worker/core.py", SOURCE / "worker/dialer.py"}
 IMPURE = {"asyncio", "datetime", "logging", "os", "pathlib", "secrets", "socket", "threading", "time"}
 

@@ -3,11 +3,12 @@ import ssl
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from tallyhouse.config import certs, tls
-from tallyhouse.config.init import init_cluster
+from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
-from tallyhouse.config.profile import load_profile
+from tallyhouse.config.profile import load_profile, write_profile
 
 
 def make(folder):
@@ -66,3 +67,16 @@ def test_an_old_listener_shows_a_renewed_certificate_once_it_is_whole(tmp_path, 
     assert shake(listener, profile.tls(), host) == old
     install(config, new)
     assert shake(listener, profile.tls(), host) == new.cert
+
+
+@pytest.mark.parametrize("has_its_key", [False, True])
+def test_a_node_that_is_added_after_a_change_of_ca_has_nothing_of_the_old_one(tmp_path, has_its_key):
+    init_cluster(tmp_path, {"a": "127.0.0.1:7000"}, tls=True)
+    old, new = load_node(tmp_path / "a"), certs.make_ca("another")
+    write_profile(tmp_path / "admin.toml", replace(load_profile(tmp_path / "admin.toml"), ca=new.cert))
+    if has_its_key:
+        (tmp_path / "ca.pem").write_text(new.cert)
+        (tmp_path / "ca.key").write_text(new.key)
+    folder = init_node(tmp_path, old.view(), "b", "127.0.0.1:7100")
+    assert (folder / "ca.pem").read_text().strip() == new.cert.strip()
+    assert (folder / "node.pem").exists() == (folder / "node.key").exists() == has_its_key

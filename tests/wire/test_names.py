@@ -148,3 +148,10 @@ def test_a_node_whose_name_is_unknown_says_so(resolver, tmp_path):
     init_cluster(tmp_path, {"a": "a.test:7000"})
     with pytest.raises(Invalid, match=r"cannot look up a\.test: no such name; correct the name"):
         binding.choose_host(load_node(tmp_path / "a"))
+
+
+def test_a_node_does_not_settle_on_loopback_while_no_other_name_resolves(resolver, tmp_path):
+    init_cluster(tmp_path, {name: f"{name}.test:7000" for name in "abc"})
+    resolver.hosts, resolver.failure = {"a.test": ["127.0.1.1"]}, socket.EAI_AGAIN
+    with pytest.raises(Invalid, match="cannot tell where to listen"):
+        binding.choose_host(load_node(tmp_path / "a"))

@@ -4,6 +4,7 @@ import asyncio
 import resource
 import signal
 import socket
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import click
@@ -47,9 +48,8 @@ def relay(profile: str | None, listen: str, cert: Path | None, key: Path | None,
 
     async def main() -> None:
         server = RelayServer(profile, listen, tls)
-        if metrics:
-            serve_metrics(server.core, metrics)
-        await _serve(server)
+        with closing(await serve_metrics(server.core, metrics)) if metrics else nullcontext():
+            await _serve(server)
 
     uvloop.run(main())
 

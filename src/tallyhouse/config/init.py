@@ -70,7 +70,8 @@ def init_cluster(
         write_file(root / CA_CERT, ca.cert)
         write_file(root / CA_KEY, ca.key)
         for name in nodes:
-            config = _write_node(root, replace(settings, name=name), secret, ca)
+            own = replace(settings, name=name)
+            config = NodeConfig(_write_node(root, own, secret, ca, ca.cert), own, secret)
             for group, members in enumerate(groups):
                 if name in members:
                     config.allow_founding(group, members)
@@ -91,7 +92,10 @@ def init_node(
     gateways: int | None = None,
     gateway_only: bool = False,
 ) -> Path:
-    """The folder of a node that joins the cluster made in `dir`. It founds nothing."""
+    """The folder of a node that joins the cluster made in `dir`. It founds nothing.
+
+    It has no key or certificate if the cluster's CA is not the one in `dir`.
+    """
     root = Path(dir)
     admin = load_profile(root / "admin.toml")
     nodes = {other: admin.nodes.get(other, info.address) for other, info in view.nodes.items()}
@@ -109,9 +113,16 @@ def init_node(
         groups=view.groups,
         nodes=nodes,
     )
-    secret, ca = read_secret(root), Pair(read_text(root / CA_CERT), read_text(root / CA_KEY))
+    secret, ca = read_secret(root), _trusted_ca(root, admin)
     with _creating(root, [name]):
-        return _write_node(root, settings, secret, ca).folder
+        return _write_node(root, settings, secret, ca, admin.ca or (ca.cert if ca else ""))
+
+
+def _trusted_ca(root: Path, admin: Profile) -> Pair | None:
+    """The CA in the folder, unless the cluster has changed to another."""
+    cert = read_text(root / CA_CERT) if (root / CA_CERT).exists() else ""
+    is_trusted = cert and (admin.tls() is None or "".join(cert.split()) in "".join((admin.ca or "").split()))
+    return Pair(cert, read_text(root / CA_KEY)) if is_trusted else None
 
 
 def shared_names(root: Path) -> list[str]:
@@ -157,18 +168,18 @@ def _creating(root: Path, names: list[str]) -> Iterator[None]:
         raise Invalid(f"cannot write under {root}: {error.strerror}") from None
 
 
-def _write_node(root: Path, settings: NodeSettings, secret: bytes, ca: Pair) -> NodeConfig:
-    pair = make_node_cert(
-        ca, settings.name, endpoint(settings.nodes[settings.name], 0)[0], *shared_names(root)
-    )
+def _write_node(root: Path, settings: NodeSettings, secret: bytes, ca: Pair | None, trusted: str) -> Path:
+    host = endpoint(settings.nodes[settings.name], 0)[0]
+    pair = make_node_cert(ca, settings.name, host, *shared_names(root)) if ca else None
     folder = root / settings.name
     folder.mkdir(mode=0o700)
     ignore_folder(folder)
     write_file(folder / SECRET_FILE, f"{secret.hex()}\n")
-    write_file(folder / settings.tls_ca, ca.cert)
-    write_file(folder / settings.tls_cert, pair.cert)
-    write_file(folder / settings.tls_key, pair.key)
-    config = NodeConfig(folder, settings, secret)
-    config.data.mkdir(mode=0o700)
+    if trusted:
+        write_file(folder / settings.tls_ca, trusted)
+    if pair:
+        write_file(folder / settings.tls_cert, pair.cert)
+        write_file(folder / settings.tls_key, pair.key)
+    (folder / "data").mkdir(mode=0o700)
     write_toml(folder / SETTINGS_FILE, settings)
-    return config
+    return folder

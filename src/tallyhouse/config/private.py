@@ -43,3 +43,5 @@ def _add_patterns(folder: Path, patterns: list[str]) -> None:
     separator = "\n" if old and not old.endswith("\n") else ""
     with open(path, "ab", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(os.fsencode(separator + "".join(f"{line}\n" for line in added)))
+        file.flush()
+        os.fsync(file)  # its name is synced with those of the files that it covers

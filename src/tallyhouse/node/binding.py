@@ -43,13 +43,19 @@ def _instead_of_loopback(config: NodeConfig, host: str, loopback: str) -> str:
 
 
 def _peer_on_another_machine(config: NodeConfig) -> str | None:
+    """The choice is made once, so it must not rest on a name server that has yet to start."""
+    failures = []
     for name, address in config.settings.nodes.items():
         try:
             public = _public(look_up(endpoint(address, 0)[0])) if name != config.name else []
-        except OSError:
+        except OSError as error:
+            failures.append(error)
             continue
         if public:
             return min(public, key=family_of)
+    if failures and len(failures) == len(config.settings.nodes) - 1:
+        cure = "try again, or set `listen` in node.toml"
+        raise Invalid(f"{failures[0].strerror}, so this node cannot tell where to listen; {cure}")
     return None
 
 

@@ -25,6 +25,7 @@ from tallyhouse.config.node import NodeConfig, load_node
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid, NotFound, Unavailable
 from tallyhouse.model.view import FRONT_PORT, WORKER_PORT
+from tallyhouse.node.lock import locked
 from tallyhouse.node.ports import PortBlock, free_block
 from tallyhouse.node.process import TITLE
 
@@ -92,7 +93,8 @@ class LocalCluster:
             self.names = list(load_profile(self.dir / "admin.toml").nodes)
             for config in map(self.config, self.names):
                 if resumed:
-                    cleanup.callback(PortBlock(config.listen(0)[1]).close)
+                    with locked(config):  # or its marks are those of a node that is running
+                        cleanup.callback(PortBlock(config.listen(0)[1]).close)
                 cleanup.callback(shutil.rmtree, config.marks, ignore_errors=True)
             self._cleanup = cleanup.pop_all()
 

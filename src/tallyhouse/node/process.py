@@ -68,9 +68,10 @@ def _tune() -> None:
     sys.setswitchinterval(SWITCH_S)
     # Touching fresh memory is slow on virtual machines, so what is freed is kept for the next batch.
     libc = ctypes.CDLL(None)
-    libc.mallopt(_M_MMAP_THRESHOLD, MAP_BYTES)
-    libc.mallopt(_M_TRIM_THRESHOLD, 2 * MAP_BYTES)
-    libc.mallopt(_M_ARENA_MAX, 1)  # malloc_trim leaves the top of a thread's own arena resident
+    if mallopt := getattr(libc, "mallopt", None):  # musl has none
+        mallopt(_M_MMAP_THRESHOLD, MAP_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, 2 * MAP_BYTES)
+        mallopt(_M_ARENA_MAX, 1)  # malloc_trim leaves the top of a thread's own arena resident
     libc.prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # one huge page can take milliseconds
 
 

@@ -4,32 +4,32 @@ The supervisor imports everything once and forks, so a child starts in milliseco
 To stay safe to fork it has no threads, sockets or event loop; a child follows the view on its behalf.
 """
 
-import fcntl
 import logging
 import os
 import signal
 from asyncio import Event
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
-from time import monotonic, sleep
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from time import monotonic
 
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.errors import Invalid
 from tallyhouse.gateway import server as gateway
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node import front, porter, watcher
 from tallyhouse.node.binding import choose_host
 from tallyhouse.node.children import Children
+from tallyhouse.node.lock import locked
 from tallyhouse.node.logs import log_as
 from tallyhouse.node.ports import check_free
 from tallyhouse.node.process import Main
 from tallyhouse.replica import server as replica
+from tallyhouse.storage.folder import MemoryFolder, sync_path
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED}
 # Workers move while leaders can still answer them.
 STOP_ORDER = "gateway", "replica", "porter", "front", "watcher"
-LOCK_S = 2.0  # time for the children of a killed supervisor to follow it
 IDLE_S = 60.0
 
 log = logging.getLogger(__name__)
@@ -40,7 +40,7 @@ def serve(config: NodeConfig) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
     log_as(config.name, "supervisor")
-    with _locked(config):
+    with locked(config):
         _prepare(config)
         children, wanted = Children(config), _wanted(config)
         log.info("serving on %s:%d", *config.listen(FRONT_PORT), extra={"tls": bool(config.server_tls())})
@@ -91,32 +91,29 @@ def _stop(children: Children, wanted: dict[str, Main]) -> None:
 
 def _prepare(config: NodeConfig) -> None:
     """Fail now, in one clear line, on what would otherwise be a child's crash loop."""
+    try:
+        config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise Invalid(f"cannot create {config.data}: {error.strerror}") from None
+    try:
+        MemoryFolder(config.marks).make()
+    except OSError as error:
+        cure = "remove it, or set `marks` in node.toml"
+        raise Invalid(f"cannot use {config.marks}: {error.strerror}; {cure}") from None
     for folder in config.data, config.marks:
-        try:
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        except OSError as error:
-            raise Invalid(f"cannot create {folder}: {error.strerror}") from None
         if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
             raise Invalid(f"this user cannot write to {folder}")
+    _sync_given_files(config)
     config.listen_on(choose_host(config))
     for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, REPLICA_PORT:
         check_free(*config.listen(offset))
 
 
-@contextmanager
-def _locked(config: NodeConfig) -> Iterator[None]:
-    """Children inherit the lock, so it is free only when the last of them has gone."""
-    folder = os.open(config.folder, os.O_RDONLY)
-    deadline = monotonic() + LOCK_S
-    try:
-        while True:
-            try:
-                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                if monotonic() > deadline:
-                    raise Conflict(f"another process is already serving {config.folder}") from None
-                sleep(0.01)
-        yield
-    finally:
-        os.close(folder)
+def _sync_given_files(config: NodeConfig) -> None:
+    """Whoever copied the folder here may have left it unsynced. Replicas judge any file that fails."""
+    tops = {config.folder.resolve(), config.data.resolve()}
+    paths = {path for top in tops for path in (top, *top.parents, *top.rglob("*"))}
+    for path in paths:
+        with suppress(OSError):
+            if path.is_file() or path.is_dir():
+                sync_path(path)

@@ -1,17 +1,20 @@
-"""A relay's Prometheus metrics and health checks. They are read on other threads, and change nothing."""
+"""A relay's Prometheus metrics and health checks."""
 
-from collections.abc import Iterable, Iterator
-from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+import asyncio
+from collections.abc import Iterator
 
 import numpy as np
-from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app, start_http_server
+from aiohttp import web
+from prometheus_client import CollectorRegistry, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.exposition import choose_encoder
 from prometheus_client.registry import Collector
 
 from tallyhouse.config.addresses import check_address
 from tallyhouse.errors import Invalid
 from tallyhouse.model.view import endpoint
 from tallyhouse.relay.core import Relay
+from tallyhouse.web.connection import Connection, Connections
 
 PREFIX = "tallyhouse_relay_"
 HEALTH_PATHS = "/healthz", "/readyz"
@@ -45,25 +48,28 @@ class RelayCollector(Collector):
             yield family
 
 
-def serve_metrics(relay: Relay, where: str) -> None:
+async def serve_metrics(relay: Relay, where: str) -> asyncio.Server:
+    """No caller shows a token, so each has a stranger's limits: see web/connection.py."""
     check_address("--metrics", where, 65535)
     registry = CollectorRegistry()
     registry.register(RelayCollector(relay))
     ProcessCollector(registry=registry)
-    host, port = endpoint(where, 0)
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.path not in HEALTH_PATHS:
+            encode, media = choose_encoder(request.headers.get("Accept", ""))
+            response = web.Response(body=encode(registry), headers={"Content-Type": media})
+        elif relay.links.active:
+            response = web.Response(text="ok\n")
+        else:
+            response = web.Response(text="linked to no node\n", status=503)
+        response.force_close()
+        return response
+
+    server, connections = web.Server(answer), Connections()
     try:
-        server, _ = start_http_server(port, host, registry)
+        return await asyncio.get_running_loop().create_server(
+            lambda: Connection(server, connections), *endpoint(where, 0)
+        )
     except OSError as error:
         raise Invalid(f"cannot serve metrics on {where}: {error.strerror}") from None
-    server.set_app(_with_health(relay, make_wsgi_app(registry)))
-
-
-def _with_health(relay: Relay, metrics: WSGIApplication) -> WSGIApplication:
-    def answer(request: WSGIEnvironment, start: StartResponse) -> Iterable[bytes]:
-        if request["PATH_INFO"] not in HEALTH_PATHS:
-            return metrics(request, start)
-        is_linked = relay.links.active is not None
-        start("200 OK" if is_linked else "503 Service Unavailable", [("Content-Type", "text/plain")])
-        return [b"ok\n" if is_linked else b"linked to no node\n"]
-
-    return answer

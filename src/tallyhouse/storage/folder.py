@@ -1,7 +1,9 @@
 """The few file operations that storage needs, so that a simulator can stand in for the disk."""
 
 import contextlib
+import errno
 import os
+import stat
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
@@ -41,7 +43,7 @@ class DiskFolder:
         return sorted(os.listdir(self._prefix))
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
-        with open(self._prefix + name, "rb") as file:
+        with open(self._prefix + name, "rb", opener=self._open) as file:
             file.seek(offset)
             return file.read(size)
 
@@ -54,7 +56,7 @@ class DiskFolder:
 
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         create = 0 if offset else os.O_CREAT
-        descriptor = os.open(self._prefix + name, os.O_WRONLY | os.O_DSYNC | create, 0o600)
+        descriptor = self._open(self._prefix + name, os.O_WRONLY | os.O_DSYNC | create)
         try:
             written = os.pwritev(descriptor, parts, offset)
             while written < sum(map(len, parts)):  # the next attempt raises the reason
@@ -74,19 +76,39 @@ class DiskFolder:
         Path(self._prefix + name).unlink(missing_ok=True)
 
     def sync(self) -> None:
-        descriptor = os.open(self._prefix, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_path(self._prefix)
+
+    def _open(self, path: str, flags: int) -> int:
+        return os.open(path, flags, 0o600)
 
 
 class MemoryFolder(DiskFolder):
-    """A folder in shared memory, made on demand because the system's cleaners may remove it at any time."""
+    """A folder in shared memory, made on demand because the system's cleaners may remove it at any time.
 
-    def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
-        try:
-            super().write(name, offset, parts)
-        except FileNotFoundError:
-            os.makedirs(self._prefix, mode=0o700, exist_ok=True)
-            super().write(name, offset, parts)
+    Any user can make files there first, so it uses none that another could have made or could replace.
+    """
+
+    def make(self) -> None:
+        folder = Path(self._prefix)
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        found = folder.stat()
+        is_open_to_all = found.st_mode & stat.S_IWOTH and not found.st_mode & stat.S_ISVTX
+        if is_open_to_all or {folder.lstat().st_uid, found.st_uid} - {0, os.geteuid()}:
+            raise PermissionError(errno.EPERM, "another user owns it or can change it", str(folder))
+
+    def _open(self, path: str, flags: int) -> int:
+        self.make()
+        descriptor = super()._open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
+        found = os.fstat(descriptor)
+        if not stat.S_ISREG(found.st_mode) or found.st_uid != os.geteuid() or found.st_nlink > 1:
+            os.close(descriptor)
+            raise PermissionError(errno.EPERM, "this node did not make the file", path)
+        return descriptor
+
+
+def sync_path(path: str | Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

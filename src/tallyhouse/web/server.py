@@ -10,13 +10,14 @@ from msgspec.json import encode
 
 from tallyhouse.errors import TallyhouseError, Unauthorized
 from tallyhouse.front.api import Front
-from tallyhouse.web.connection import GREET_S, IDLE_S, Connection
+from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.openapi import describe
 from tallyhouse.web.replies import EVENTS, JSON, Refused, problem, refusal
 from tallyhouse.web.routes import API, Route, choose, fixed
 from tallyhouse.web.seals import event
 from tallyhouse.web.site import Site
+from tallyhouse.wire.handshakes import serve
 
 _MEDIA = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 
@@ -30,13 +31,7 @@ class Web:
     async def listen(self, where: tuple[str, int]) -> asyncio.Server:
         server = web.Server(self._handle, handler_cancellation=True)
         tls = self.site.front.config.server_tls()
-        return await asyncio.get_running_loop().create_server(
-            lambda: Connection(server, self.site.connections),
-            *where,
-            ssl=tls,
-            ssl_handshake_timeout=GREET_S if tls else None,
-            backlog=1024,
-        )
+        return await serve(where, lambda: Connection(server, self.site.connections), tls, GREET_S, STRANGERS)
 
     def cut_revoked(self) -> None:
         for x in self._authorized:

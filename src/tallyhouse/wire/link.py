@@ -15,6 +15,7 @@ from msgspec.msgpack import Decoder, encode
 from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
+from tallyhouse.wire.handshakes import serve
 from tallyhouse.wire.names import resolve
 from tallyhouse.wire.preamble import GroupListener, connect_to_group
 
@@ -321,9 +322,7 @@ def reason_for(error: OSError) -> str:
 
 
 async def listen(where: tuple[str, int], tls: ssl.SSLContext | None, handler: Handler) -> asyncio.Server:
-    return await asyncio.get_running_loop().create_server(
-        lambda: Link(handler), *where, ssl=tls, ssl_handshake_timeout=GREET_S if tls else None, backlog=1024
-    )
+    return await serve(where, lambda: Link(handler), tls, GREET_S, limits.STRANGERS)
 
 
 def listen_as_group(

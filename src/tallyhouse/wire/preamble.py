@@ -13,6 +13,8 @@ import ssl
 import struct
 from collections.abc import Callable
 
+from tallyhouse import limits
+from tallyhouse.wire.handshakes import Handshakes
 from tallyhouse.wire.names import family_of
 
 PREAMBLE = struct.Struct("<4sI")  # MAGIC, and the group
@@ -62,9 +64,8 @@ class GroupListener:
         tls: ssl.SSLContext | None,
         handshake_s: float,
     ) -> None:
-        self._new_protocol, self._tls, self._handshake_s = new_protocol, tls, handshake_s if tls else None
+        self._handshakes = Handshakes(new_protocol, tls, handshake_s, limits.STRANGERS)
         self._loop = asyncio.get_running_loop()
-        self._starting: set[asyncio.Task[None]] = set()
         self._acceptor = Acceptor(
             socket.create_server(channel_name(where, group), family=socket.AF_UNIX, backlog=BACKLOG),
             self._await_socket,
@@ -83,17 +84,7 @@ class GroupListener:
         self._loop.remove_reader(channel.fileno())
         with channel, contextlib.suppress(OSError):
             for descriptor in socket.recv_fds(channel, 1, 1)[1]:
-                task = asyncio.create_task(self._start(socket.socket(fileno=descriptor)))
-                self._starting.add(task)
-                task.add_done_callback(self._starting.discard)
-
-    async def _start(self, sock: socket.socket) -> None:
-        try:
-            await self._loop.connect_accepted_socket(
-                self._new_protocol, sock, ssl=self._tls, ssl_handshake_timeout=self._handshake_s
-            )
-        except OSError:  # the caller has gone, or failed its handshake
-            sock.close()
+                self._handshakes.begin(socket.socket(fileno=descriptor))
 
 
 class Acceptor:
