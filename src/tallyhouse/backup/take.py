@@ -9,7 +9,8 @@ from msgspec import Raw
 from msgspec.msgpack import decode
 
 from tallyhouse.backup.file import Head, Part
-from tallyhouse.wire.api import ClusterInfo, DescribeCluster
+from tallyhouse.model.view import View
+from tallyhouse.wire.api import ClusterInfo, DescribeCluster, ReadView
 from tallyhouse.wire.backup import (
     ExportHistory,
     ExportInputs,
@@ -31,8 +32,9 @@ def parts(ask: Ask) -> Iterator[Part]:
     the jobs, so they lack only rounds that were submitted after the backup began.
     """
     info: ClusterInfo = ask(DescribeCluster(), ClusterInfo)
-    shards = range(1, len(info.groups))
-    yield Head(info.id, len(shards), datetime.now(UTC).isoformat(timespec="seconds"))
+    view: View = ask(ReadView(), View)
+    shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]  # they are empty
+    yield Head(info.id, len(view.groups) - 1, datetime.now(UTC).isoformat(timespec="seconds"))
     copied, index = {}, {}
     for shard in shards:
         copied[shard] = yield from _history(ask, shard, 0, ask(ReadIndex(shard=shard), int))

@@ -9,7 +9,16 @@ from msgspec import Struct
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import View
-from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
+from tallyhouse.wire.api import (
+    AddNode,
+    IssueToken,
+    ListTokens,
+    OpenJob,
+    ReadView,
+    RemoveNode,
+    RevokeToken,
+    TokenInfo,
+)
 from tallyhouse.wire.calls import Call
 
 FORMAT = 4  # earlier, a job's definition lacks some fields, which have defaults, and some values
@@ -53,9 +62,25 @@ class Measured(Call, kw_only=True):
 
 
 class Relist(Call, kw_only=True):
-    """None. Jobs found in a shard after a forced recovery, which may have lost their names and ids."""
+    """None. What formats up to 3 logged in place of Reconcile."""
 
     jobs: list[Listing]
+
+
+class Reconcile(Call, kw_only=True):
+    """list[Listing]: the jobs to delete. Lists a shard's jobs again, after a forced recovery of any group.
+
+    Of two jobs with one name the newer is kept, since the other was deleted before it was made.
+    """
+
+    shard: int
+    jobs: list[Listing]
+
+
+class NoteTokens(Call, kw_only=True):
+    """None. Lists tokens that are in use, whose issue a forced recovery may have lost."""
+
+    tokens: list[TokenInfo]
 
 
 class Adopt(Call, kw_only=True):
@@ -63,6 +88,13 @@ class Adopt(Call, kw_only=True):
 
     view: View
     tokens: list[TokenInfo]
+    gap: int = 0  # after a forced recovery: job ids to pass over, as lost jobs may have had them
+
+
+class OfferView(Call, kw_only=True):
+    """None, from any replica, and not logged. The view to go on from if a recovery is now forced."""
+
+    view: View
 
 
 class Reshape(Call, kw_only=True):
@@ -77,6 +109,7 @@ class ClaimFounding(Call, kw_only=True):
     group: int
     node: str
     nonce: bytes  # the same in each retry, and new in each process
+    born: int = 0  # as in the view
 
 
 Command = (
@@ -85,6 +118,9 @@ Command = (
     | Weigh
     | Measured
     | Relist
+    | Reconcile
+    | NoteTokens
+    | ReadView
     | Adopt
     | Reshape
     | ClaimFounding

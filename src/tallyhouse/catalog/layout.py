@@ -36,20 +36,44 @@ def resting(view: View) -> bool:
     return step(view, everyone, set(), every, {}) == view
 
 
-def step(view: View, up: Set[str], crowded: Set[str], sound: Set[int], loads: Mapping[int, float]) -> View:
+def step(
+    view: View,
+    up: Set[str],
+    crowded: Set[str],
+    sound: Set[int],
+    loads: Mapping[int, float],
+    steady: Set[int] = frozenset(),
+    stalled: Set[int] = frozenset(),
+) -> View:
     """The next view, or the same one. A group changes one replica at a time.
 
     `crowded` nodes still have workers. A `sound` group has exactly its listed nodes as members, all voting
-    and with whole history. `loads` are the shards', as measured.
+    and with whole history. A `steady` one lacks only a minority, which are down and were not joining it.
+    A `stalled` shard is new, and has not got started. `loads` are the shards', as measured.
     """
-    plan = _Plan(view, up, sound, loads)
+    plan = _Plan(view, up, sound, steady, loads)
     shards = plan.wanted_shards() if view.shards is None else view.shards
     plan.vacate()
+    plan.found_again(stalled)
     plan.spread_replicas()  # before new shards fill a new node, so that it relieves the jobs that exist
     plan.add_shards(shards)
     held = {node for nodes in (*plan.groups, *plan.retiring.values()) for node in nodes}
     nodes = {name: info for name, info in view.nodes.items() if not info.leaving or name in held | crowded}
-    after = replace(view, nodes=nodes, groups=plan.groups, retiring=plan.retiring, founding=plan.founding)
+    former = view.former | {
+        name: sorted({*view.former.get(name, ()), info.address})
+        for name, info in view.nodes.items()
+        if name not in nodes
+    }
+    after = replace(
+        view,
+        nodes=nodes,
+        groups=plan.groups,
+        retiring=plan.retiring,
+        joining=plan.joining,
+        founding=plan.founding,
+        born=plan.born,
+        former=former,
+    )
     return view if after == view else replace(after, version=view.version + 1)
 
 
@@ -58,12 +82,17 @@ def _staying(nodes: dict[str, NodeInfo]) -> list[str]:
 
 
 class _Plan:
-    def __init__(self, view: View, up: Set[str], sound: Set[int], loads: Mapping[int, float]) -> None:
+    def __init__(
+        self, view: View, up: Set[str], sound: Set[int], steady: Set[int], loads: Mapping[int, float]
+    ) -> None:
+        settled = {*sound, *steady}
         self.groups = [list(nodes) for nodes in view.groups]
-        self.retiring = {group: nodes for group, nodes in view.retiring.items() if group not in sound}
-        self.founding = [group for group in view.founding if group not in sound]
-        self._nodes, self._up, self._loads = view.nodes, up, loads
-        self._movable = set(sound)
+        self.retiring = {group: nodes for group, nodes in view.retiring.items() if group not in settled}
+        self.joining = {group: nodes for group, nodes in view.joining.items() if group not in settled}
+        self.founding = [group for group in view.founding if group not in settled]
+        self.born = dict(view.born)
+        self._nodes, self._up, self._loads, self._version = view.nodes, up, loads, view.version + 1
+        self._sound, self._movable = sound, settled
         self._takers = [node for node in _staying(view.nodes) if node in up]
         self._held = Counter(node for nodes in self.groups[1:] for node in nodes)
 
@@ -76,10 +105,23 @@ class _Plan:
     def add_shards(self, wanted: int) -> None:
         size = len(self.groups[CATALOG])
         while len(self._takers) >= size and len(self.groups) < min(wanted + 1, GROUPS):
-            nodes = sorted(self._takers, key=self._held.__getitem__)[:size]
-            self._held.update(nodes)
             self.founding.append(len(self.groups))
-            self.groups.append(nodes)
+            self.groups.append(self._founders(len(self.groups)))
+
+    def found_again(self, stalled: Set[int]) -> None:
+        """A first election needs every founder. The shard has no jobs yet, so others can start it afresh."""
+        for group in self.founding:
+            if group in stalled and len(self._takers) >= len(self.groups[CATALOG]):
+                self._held.subtract(self.groups[group])
+                self.groups[group] = self._founders(group)
+                self.retiring.pop(group, None)
+                self.joining.pop(group, None)
+
+    def _founders(self, group: int) -> list[str]:
+        nodes = sorted(self._takers, key=self._held.__getitem__)[: len(self.groups[CATALOG])]
+        self._held.update(nodes)
+        self.born[group] = self._version
+        return nodes
 
     def vacate(self) -> None:
         """A dead node's groups are never sound, so its replicas are replaced without waiting for that."""
@@ -92,7 +134,8 @@ class _Plan:
     def spread_replicas(self) -> None:
         """Only their numbers call for a move, since it copies history. Load picks which one moves."""
         held = self._held
-        for group in sorted(self._movable - {CATALOG}, key=lambda group: (-self._loads.get(group, 0), group)):
+        shards = (self._movable & self._sound) - {CATALOG}
+        for group in sorted(shards, key=lambda group: (-self._loads.get(group, 0), group)):
             nodes = self.groups[group]
             source = max(nodes, key=self._burden)
             spare = [node for node in self._takers if node not in nodes]
@@ -109,6 +152,7 @@ class _Plan:
         nodes = self.groups[group]
         nodes[nodes.index(source)] = target
         self.retiring[group] = [node for node in (*self.retiring.get(group, ()), source) if node != target]
+        self.joining[group] = [node for node in (*self.joining.get(group, ()), target) if node != source]
         self._movable.discard(group)
         if group != CATALOG:
             self._held[source] -= 1

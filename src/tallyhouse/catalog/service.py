@@ -10,7 +10,7 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.catalog.commands import FORMAT, Command, Mark
+from tallyhouse.catalog.commands import FORMAT, Command, Mark, Reconcile
 from tallyhouse.catalog.state import Catalog, Stored
 from tallyhouse.errors import Invalid, NotLeader, TallyhouseError, Unavailable
 
@@ -85,6 +85,7 @@ class CatalogService:
 
     def _reply(self, command: Command) -> Any:
         self.needs_purge |= isinstance(command, Mark) and command.event in ("gone", "refused")
+        self.needs_purge |= isinstance(command, Reconcile)
         try:
             return self.catalog.apply(command)
         except TallyhouseError as error:

@@ -16,14 +16,27 @@ from tallyhouse.catalog.commands import (
     Listing,
     Mark,
     Measured,
+    NoteTokens,
+    Reconcile,
     Relist,
     Reshape,
     Weigh,
 )
-from tallyhouse.errors import Conflict, NotFound, Overloaded
+from tallyhouse.consensus.ballot import epoch
+from tallyhouse.errors import Conflict, NotFound, Overloaded, Unavailable
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo, View
-from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, TokenInfo
+from tallyhouse.wire.api import (
+    UNKNOWN_ROLE,
+    AddNode,
+    IssueToken,
+    ListTokens,
+    OpenJob,
+    ReadView,
+    RemoveNode,
+    RevokeToken,
+    TokenInfo,
+)
 
 TOKENS = 10_000
 TRIAL_JOBS = 5  # new jobs that are taken to weigh as much, together, as the largest excess
@@ -44,6 +57,8 @@ class Stored(Struct):
     tokens: dict[str, TokenInfo] = {}
     founders: dict[int, dict[str, bytes]] = {}  # by shard and node: the nonce that claimed it, if any
     excess: dict[int, int] = {}  # by shard: its measured load, less its jobs' weights
+    last_deleted: int | None = None  # no job with a higher id has gone. None until a create first has `seen`.
+    unlisted: list[int] = []  # shards that may have jobs whose names a forced recovery lost
 
 
 class Catalog:
@@ -55,7 +70,7 @@ class Catalog:
             self._tally(job, 1)
 
     def apply(self, command: Command) -> Any:
-        """The reply. A command that raises has changed nothing."""
+        """The reply. A command that raises has changed nothing that a caller can see."""
         stored, view = self.stored, self.stored.view
         match command:
             case OpenJob():
@@ -75,38 +90,87 @@ class Catalog:
                     stored.last_job = max(stored.last_job, job.id)
                     if stored.jobs.setdefault(job.name, job) is job:
                         self._tally(job, 1)
+            case Reconcile():
+                return self._reconcile(command)
+            case ReadView():
+                return view
             case Adopt() if command.view.version > view.version:
-                stored.view = command.view
-                stored.tokens = {token.id: token for token in command.tokens} | stored.tokens
+                self._adopt(command)
             case Reshape() if command.view.version == view.version + 1:
-                stored.view = command.view
+                self._take(command.view)
             case ClaimFounding():
                 return self._claim(command)
+            case AddNode() | RemoveNode() if command.seen not in (None, view.version):
+                return view.version
             case AddNode():
                 stored.view = layout.add(view, command.name, NodeInfo(command.address, command.replicas))
             case RemoveNode():
                 stored.view = layout.remove(view, command.name)
             case IssueToken():
                 self._issue(TokenInfo(id=command.id, role=command.role, note=command.note))
+            case NoteTokens():
+                for token in command.tokens:
+                    stored.tokens.setdefault(token.id, token)
             case ListTokens():
                 revoked = set(view.revoked)
                 return [replace(token, revoked=token.id in revoked) for token in stored.tokens.values()]
             case RevokeToken() if command.id not in view.revoked:
-                if command.id not in stored.tokens:
-                    raise NotFound(f"there is no token {command.id!r}; `tallyhouse token list` shows them")
-                stored.view = replace(view, version=view.version + 1, revoked=[*view.revoked, command.id])
+                self._revoke(command.id)
         return None
 
-    def _create(self, call: OpenJob) -> Listing:
+    def _adopt(self, adopt: Adopt) -> None:
         stored = self.stored
+        self._take(adopt.view)
+        stored.tokens = {token.id: token for token in adopt.tokens} | stored.tokens
+        if adopt.gap:
+            stored.last_job = stored.last_deleted = min(stored.last_job + adopt.gap, LAST_JOB)
+            stored.unlisted = list(range(1, len(adopt.view.groups)))
+            for id in adopt.view.revoked:
+                stored.tokens.setdefault(id, TokenInfo(id=id, role=UNKNOWN_ROLE))
+
+    def _take(self, view: View) -> None:
+        """A shard that is laid out afresh has new founders."""
+        stored, born = self.stored, self.stored.view.born
+        stored.founders = {
+            g: nodes for g, nodes in stored.founders.items() if view.born.get(g) == born.get(g)
+        }
+        stored.view = view
+
+    def _reconcile(self, found: Reconcile) -> list[Listing]:
+        stored, superseded = self.stored, []
+        stored.unlisted = [shard for shard in stored.unlisted if shard != found.shard]
+        for job in found.jobs:
+            stored.last_job = max(stored.last_job, job.id)
+            listed = stored.jobs.get(job.name)
+            if listed and listed.id > job.id:
+                superseded.append(job)
+            elif not listed or listed.id < job.id:
+                if listed:
+                    superseded.append(listed)
+                    self._tally(listed, -1)
+                stored.jobs[job.name] = job
+                self._tally(job, 1)
+        return superseded
+
+    def _create(self, call: OpenJob) -> Listing | int:
+        stored = self.stored
+        if stored.unlisted:
+            raise Unavailable(f"a forced recovery has yet to list the jobs of shard {stored.unlisted[0]}")
         if call.spec is None:
             raise NotFound(f"there is no job {call.name!r}; give its definition to create it")
+        if call.seen is not None:
+            if stored.last_deleted is None:
+                stored.last_deleted = stored.last_job
+            if not stored.last_deleted <= call.seen <= stored.last_job:
+                return stored.last_job
         shards = [
             shard
             for shard in range(1, len(stored.view.groups))
             if shard not in stored.view.founding and self._counts[shard] < limits.JOBS
         ]
         if not shards or stored.last_job == LAST_JOB:
+            if call.seen is not None:  # or a late copy could make the job that was refused
+                stored.last_job = stored.last_deleted = min(stored.last_job + 1, LAST_JOB)
             raise Overloaded(f"every shard has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
         shard = min(shards, key=self._burden)
         self._expect_excess(shard)
@@ -140,6 +204,8 @@ class Catalog:
             case ("refused", "creating") | ("gone", _):
                 del self.stored.jobs[job.name]
                 self._tally(job, -1)
+                if self.stored.last_deleted is not None:
+                    self.stored.last_deleted = max(self.stored.last_deleted, job.id)
                 return None
             case ("made", "creating") | ("deleting", _):
                 job = self.stored.jobs[job.name] = replace(job, state=mark.event, first=None)
@@ -147,7 +213,7 @@ class Catalog:
 
     def _claim(self, claim: ClaimFounding) -> list[str]:
         view = self.stored.view
-        if claim.group not in view.founding:
+        if claim.group not in view.founding or claim.born != view.born.get(claim.group, 0):
             return []
         founders = self.stored.founders.get(claim.group) or dict.fromkeys(view.groups[claim.group], b"")
         if founders.get(claim.node) not in (b"", claim.nonce):
@@ -161,6 +227,15 @@ class Catalog:
             raise Overloaded(f"the limit of {TOKENS:,} tokens has been reached; a fleet can share one")
         if tokens.setdefault(token.id, token) != token or token.id in self.stored.view.revoked:
             raise Conflict(f"the token id {token.id!r} has been used; choose another")
+
+    def _revoke(self, id: str) -> None:
+        """A token is good by its signature, so one whose issue a forced recovery lost still works."""
+        stored, view = self.stored, self.stored.view
+        if id not in stored.tokens:
+            if not epoch(view.version) or id.startswith("node-"):
+                raise NotFound(f"there is no token {id!r}; `tallyhouse token list` shows them")
+            stored.tokens[id] = TokenInfo(id=id, role=UNKNOWN_ROLE)
+        stored.view = replace(view, version=view.version + 1, revoked=[*view.revoked, id])
 
     def _find(self, name: str, id: int) -> Listing | None:
         job = self.stored.jobs.get(name)

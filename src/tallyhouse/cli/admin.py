@@ -1,5 +1,6 @@
 """An operator's commands: status, capacity, tokens, nodes and forced recovery."""
 
+import contextlib
 import secrets
 import shlex
 import shutil
@@ -18,14 +19,16 @@ from rich.text import Text
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import connected
 from tallyhouse.cli.nodes import gateways_option
-from tallyhouse.config.profile import PROFILES, ProfileSource, load_profile, write_profile
-from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.config.profile import PROFILES, Profile, ProfileSource, load_profile, write_profile
+from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.text import counted, printable
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import Call
 
 POLL_S = 0.5
+LEAVING_S = 3600.0
+TELL_S = 10.0  # between reports of what a leaving node waits for
 
 node_option = click.option("--node", "through", metavar="NAME", help="Ask this node alone.")
 dir_type = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -175,6 +178,11 @@ def revoke(id: str, profile: str | None) -> None:
     """Refuse a token from now on, and cut the connections that use it."""
     _call(profile, api.RevokeToken(id=id))
     click.echo(f"Revoked {id}.")
+    tokens: list[api.TokenInfo] = []
+    with contextlib.suppress(Unavailable):
+        tokens = _call(profile, api.ListTokens(), list[api.TokenInfo])
+    if any((each.id, each.role) == (id, api.UNKNOWN_ROLE) for each in tokens):
+        click.echo("It was not listed. A forced recovery may have lost its issue, but check its spelling.")
 
 
 @click.group()
@@ -199,11 +207,10 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     if not equals:
         raise Invalid(f"{pair} must be NAME=HOST:PORT")
     admin = load_profile(dir / "admin.toml")
-    info: api.ClusterInfo = _call(admin, api.DescribeCluster(), api.ClusterInfo)
-    view = View(0, info.nodes, info.groups)
+    view: View = _call(admin, api.ReadView(), View)
     folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only)
     try:
-        _call(admin, api.AddNode(name=name, address=address, replicas=not gateway_only))
+        _change_nodes(admin, api.AddNode(name=name, address=address, replicas=not gateway_only))
     except BaseException:
         shutil.rmtree(folder)  # so that the command can be run again
         raise
@@ -218,7 +225,14 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
 @click.argument("dir", type=dir_type)
 @click.argument("name")
 @click.option("--wait/--no-wait", default=True, help="Default: return when the node can be switched off.")
-def remove(dir: Path, name: str, wait: bool) -> None:
+@click.option(
+    "--timeout",
+    type=click.FloatRange(min=0),
+    default=LEAVING_S,
+    show_default=True,
+    help="Seconds to wait, before it fails with the cause. The node goes on leaving.",
+)
+def remove(dir: Path, name: str, wait: bool, timeout: float) -> None:
     """Move a node's workers and replicas to the others, and drop it. It may be dead already.
 
     DIR is the folder that `init` wrote. The profiles in it stop listing the node.
@@ -226,13 +240,50 @@ def remove(dir: Path, name: str, wait: bool) -> None:
     admin = load_profile(dir / "admin.toml")
     if admin.nodes.keys() == {name}:
         raise Conflict(f"{dir / 'admin.toml'} lists no other node to talk to")
-    _call(admin, api.RemoveNode(name=name))
+    _change_nodes(admin, api.RemoveNode(name=name))
     _edit_profiles(dir, lambda nodes: {other: at for other, at in nodes.items() if other != name})
     click.echo(f"Node {name} is leaving. If it runs, keep it running until `tallyhouse status` drops it.")
     if wait:
-        while name in _call(dir / "admin.toml", api.DescribeCluster(), api.ClusterInfo).nodes:
-            time.sleep(POLL_S)
+        _await_departure(dir / "admin.toml", name, timeout)
         click.echo(f"Node {name} has left, and can be switched off.")
+
+
+def _change_nodes(admin: Profile, change: api.AddNode | api.RemoveNode) -> None:
+    """It names the view that it was made for, so that a late copy cannot undo a later change."""
+    with connected(admin, advice="") as client:
+        view: View = client.call(api.ReadView(), View)
+        while client.call(replace(change, seen=view.version), int | None) is not None:
+            view = client.call(api.ReadView(), View)
+            if isinstance(change, api.RemoveNode) and change.name not in view.nodes:
+                return  # an attempt whose reply was lost has done it
+
+
+def _await_departure(profile: Path, name: str, timeout: float) -> None:
+    began = told_at = time.monotonic()
+    with connected(profile, advice="") as client:
+        while name in (view := client.call(api.ReadView(), View)).nodes:
+            now = time.monotonic()
+            if now - began >= timeout:
+                cause = _hindrance(name, view, client.status())
+                raise Unavailable(f"node {name} has not left within {timeout:g} s: {cause}")
+            if now - told_at >= TELL_S:
+                told_at = now
+                click.echo(f"Waiting: {_hindrance(name, view, client.status())}", err=True)
+            time.sleep(POLL_S)
+
+
+def _hindrance(name: str, view: View, seen: api.Status) -> str:
+    """What keeps a leaving node in the view."""
+    held = [str(group or "catalog") for group in range(len(view.groups)) if name in view.holders(group)]
+    causes = [f"it holds replicas of {', '.join(held)}" if held else "its workers are moving"]
+    for other in seen.nodes:
+        if other.name != name and other.state != "serving":
+            causes.append(
+                f"node {other.name} is {other.state}" + "".join(f" ({why})" for why in other.waiting[:1])
+            )
+    if seen.live.count is None:
+        causes.append("the live count is unknown")
+    return "; ".join(causes)
 
 
 def _edit_profiles(dir: Path, edit: Callable[[dict[str, str]], dict[str, str]]) -> None:

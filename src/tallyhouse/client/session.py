@@ -12,6 +12,7 @@ from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo, check_name, encode_input
 from tallyhouse.wire.api import (
+    UNSEEN,
     AllJobs,
     Capacity,
     ClusterInfo,
@@ -87,9 +88,11 @@ class Client:
 
         def call() -> OpenJob:
             start_in = 0.0 if start_at is None else seconds_until(start_at)
-            return OpenJob(name=name, spec=spec, input=standing, start_in=start_in, paused=paused)
+            return OpenJob(name=name, spec=spec, input=standing, start_in=start_in, paused=paused, seen=seen)
 
-        info = await self._connected.call(call, JobInfo)
+        seen, deadline = UNSEEN, Deadline(self._connected.timeout)
+        while isinstance(info := await self._connected.call(call, JobInfo | int, deadline), int):
+            seen = info
         return Job(self._connected, self._changes, info, Named().after(definition))
 
     async def jobs(self) -> list[JobInfo]:

@@ -12,12 +12,16 @@ from typing import Any
 
 from msgspec import Raw
 
+from tallyhouse.catalog.commands import NoteTokens
 from tallyhouse.cluster.tasks import Beats
 from tallyhouse.config.node import NodeConfig
+from tallyhouse.config.tokens import Token
+from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.patience import Patience
 from tallyhouse.periods import EARLY_S, next_multiple
+from tallyhouse.wire.api import TokenInfo
 from tallyhouse.wire.link import Greeting, Handler, Link, dial, reason_for
 from tallyhouse.wire.mesh import (
     ECHO_S,
@@ -33,6 +37,7 @@ from tallyhouse.wire.mesh import (
     ViaFollower,
     WorkerCounts,
 )
+from tallyhouse.wire.preamble import MAGIC
 
 REDIAL_S = 0.1
 COMPLAINT_GAP_S = 60.0
@@ -42,6 +47,7 @@ DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than le
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
 _LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4}
 _STALL_S = {"front": LEAD_SILENT_S / 2, "gateway": PROBE_S}
+_PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # as protocols 1 and 2 read it
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +69,10 @@ class Mesh(Handler):
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
         self._role, self._index = role, index
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
+        self._aims: dict[tuple[int, str], tuple[str, int]] = {}  # each dialer's address and `born`
+        self._own_born = {index: self.view.born.get(index, 0)} if role == "replica" else {}
+        self._noted: set[Token] = set()  # those that the catalog has been told of, in this epoch
+        self._noting: asyncio.Task[None] | None = None
         self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._complained_at: dict[str, float] = {}  # by node
@@ -89,15 +99,27 @@ class Mesh(Handler):
                 if now >= next_multiple(PROBE_S, probed) - EARLY_S:
                     probed = now
                     self._probe(awake, now)
+                    self._follow_watcher()
+                    self._note_tokens()
         finally:
-            for task in self._dialers.values():
+            for task in filter(None, [*self._dialers.values(), self._noting]):
                 task.cancel()
 
     def learn(self, view: View) -> None:
         if view.version > self.view.version:
+            if epoch(view.version) != epoch(self.view.version):
+                self._noted = set()
             self.view = view
             self._redial()
             self.on_view(view)
+
+    def born(self, group: int) -> int:
+        """Which shard of that number it means. A replica stays with the one that its files belong to."""
+        return self._own_born.get(group, self.view.born.get(group, 0))
+
+    def epoch(self, group: int) -> int | None:
+        """That of the group's leader, if it has been heard lately."""
+        return epoch(self._leaders[group][0]) if self.leader(group) else None
 
     def hurry(self, node: str) -> None:
         """The node has just reached this process. An older dial may be waiting on what it was before."""
@@ -192,6 +214,23 @@ class Mesh(Handler):
             if now - max(link.heard, awake) > DEAD_S:
                 link.close()
 
+    def _follow_watcher(self) -> None:
+        """The catalog may have left all the nodes that this process knows. Then the watcher is told of it."""
+        if any(group == CATALOG for group, _ in self._dialers.keys() - self.links.keys()):
+            self.learn(self.config.view())
+
+    def _note_tokens(self) -> None:
+        """After a forced recovery, the catalog may not list a token that works."""
+        is_free = self._noting is None or self._noting.done()
+        if epoch(self.view.version) and is_free and (tokens := self.config.accepted - self._noted):
+            self._noting = asyncio.create_task(self._send_tokens(tokens, self._noted))
+
+    async def _send_tokens(self, tokens: set[Token], noted: set[Token]) -> None:
+        infos = [TokenInfo(id=id, role=role, note="found in use after a recovery") for id, role in tokens]
+        with contextlib.suppress(TallyhouseError):
+            await self.call(CATALOG, NoteTokens(tokens=infos))
+            noted |= tokens
+
     def _note_rest(self, group: int, is_resting: bool) -> None:
         if is_resting:
             self._resting.add(group)
@@ -219,22 +258,30 @@ class Mesh(Handler):
         wanted = {(group, node) for group in groups if group in every for node in self.view.holders(group)}
         if self._role == "replica":
             wanted.discard((self._index, self.config.name))
-        for key in sorted(self._dialers.keys() - wanted):
+        aims = {key: (self.config.address_of(key[1], self.view), self.born(key[0])) for key in wanted}
+        for key in sorted(key for key in self._dialers if self._aims[key] != aims.get(key)):
             self._dialers.pop(key).cancel()
+        self._aims = aims
+        self.obstacles = {node: why for node, why in self.obstacles.items() if node in self.view.nodes}
         for key in sorted(wanted - self._dialers.keys()):
             self._dialers[key] = asyncio.create_task(self._keep(*key))
 
     async def _keep(self, group: int, node: str) -> None:
         role = "watcher" if self._role == "replica" and group != self._index else self._role
-        config = self.config
+        config, (address, born) = self.config, self._aims[group, node]
         greeting = Greeting(
-            token=config.node_token, role=role, node=config.name, index=self._index, to=node, group=group
+            token=config.node_token,
+            role=role,
+            node=config.name,
+            index=self._index,
+            to=node,
+            group=group,
+            born=born,
         )
         while True:
             self._dialled_at[group, node] = monotonic()
             try:
-                where = endpoint(config.address_of(node, self.view), REPLICA_PORT)
-                link = await dial(where, config.client_tls(), greeting, self, group)
+                link = await dial(endpoint(address, REPLICA_PORT), config.client_tls(), greeting, self, group)
                 self.obstacles.pop(node, None)
                 with contextlib.closing(link):
                     await asyncio.shield(link.ended)
@@ -244,7 +291,9 @@ class Mesh(Handler):
 
     def _note_failure(self, node: str, error: TallyhouseError) -> None:
         """A node that is merely down is no news, but a refusal, a bad certificate or a bad name is."""
-        if not isinstance(error, Unavailable):
+        if _PREAMBLE_AS_FRAME in str(error):
+            obstacle = f"incompatible versions: it runs an older release than node {self.config.name}"
+        elif not isinstance(error, Unavailable):
             obstacle = f"it refuses node {self.config.name}: {error}"
         elif isinstance(error.__cause__, ssl.SSLError | socket.gaierror):
             obstacle = f"node {self.config.name} cannot link to it: {reason_for(error.__cause__)}"

@@ -1,5 +1,6 @@
 """One node's folder: node.toml, its secret and certificates, and the last view it saved."""
 
+import hashlib
 import logging
 import math
 import os
@@ -59,6 +60,10 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
                 raise Invalid(f"{key} has {min(unknown)!r}, which is not under [nodes]")
 
 
+class _SavedView(View, frozen=True, forbid_unknown_fields=True):
+    checksum: str | None = None  # earlier releases wrote none
+
+
 class NodeConfig:
     def __init__(self, folder: Path, settings: NodeSettings, secret: bytes) -> None:
         self.folder, self.settings, self.secret = folder, settings, secret
@@ -66,7 +71,9 @@ class NodeConfig:
         self.data = folder / "data"
         self.marks = folder / (settings.marks or f"/dev/shm/tallyhouse-{self.cluster}-{self.name}")
         self.node_token = tokens.issue(secret, self.cluster, "node", f"node-{self.name}")
+        self.accepted: set[Token] = set()  # the clients' and workers' tokens that this process has let in
         self._listen = settings.listen or settings.nodes[self.name]
+        self._view_damage = ""  # as last logged
         self._server = self._client = None
         if uses_tls(settings.tls, [self._listen, *settings.nodes.values()]):
             self._server = tls.renewable_server(folder / settings.tls_cert, folder / settings.tls_key)
@@ -81,24 +88,42 @@ class NodeConfig:
         self._listen = f"[{host}]:{self.listen(0)[1]}"
 
     def address_of(self, node: str, view: View) -> str:
-        """node.toml wins, because a cluster whose nodes have all moved cannot agree on a new view."""
-        return self.settings.nodes.get(node) or view.nodes[node].address
+        """node.toml wins, because a cluster whose nodes have all moved cannot agree on a new view.
+
+        But it may still list an earlier node of that name.
+        """
+        listed = self.settings.nodes.get(node)
+        return listed if listed and listed not in view.former.get(node, ()) else view.nodes[node].address
 
     def view(self) -> View:
         """The last view saved, or else the one that this folder was made with."""
         try:
-            return msgspec.json.decode((self.data / "view.json").read_bytes(), type=View)
+            return self._read_view()
         except FileNotFoundError:
             pass
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-            log.warning("the saved view is damaged, and will be fetched from the catalog: %s", error)
+        except (OSError, msgspec.DecodeError, ValueError) as error:
+            if str(error) != self._view_damage:
+                log.warning("the saved view is damaged, and will be fetched from the catalog: %s", error)
+            self._view_damage = str(error)
         settings = self.settings
         nodes = {name: NodeInfo(at, name not in settings.gateway_only) for name, at in settings.nodes.items()}
         shards = len(settings.groups) - 1 if settings.fixed_shards else None
         return View(0, nodes, settings.groups, shards=shards)
 
     def save_view(self, view: View) -> None:
-        write_file(self.data / "view.json", msgspec.json.encode(view))
+        write_file(self.data / "view.json", self._with_checksum(msgspec.json.encode(view)[:-1]))
+
+    def _read_view(self) -> View:
+        data = (self.data / "view.json").read_bytes()
+        *fields, checksum = msgspec.structs.astuple(msgspec.json.decode(data, type=_SavedView))
+        if checksum is not None and data != self._with_checksum(data.rpartition(b',"checksum":')[0]):
+            raise ValueError("it fails its checksum")
+        return View(*fields)
+
+    def _with_checksum(self, fields: bytes) -> bytes:
+        """Ends a JSON object. Another cluster's file fails the checksum too."""
+        checksum = hashlib.sha256(self.cluster.encode() + fields).hexdigest()[:16]
+        return b'%s,"checksum":"%s"}' % (fields, checksum.encode())
 
     def log(self, group: int) -> Path:
         return self.data / f"group-{group}"
@@ -125,6 +150,8 @@ class NodeConfig:
         """The token's claims, if it may act as one of the roles. With none named, any role will do."""
         claims = tokens.verify(self.secret, self.cluster, token)
         tokens.permit(claims, view.revoked, *roles)
+        if claims.role != "node":
+            self.accepted.add(claims)
         return claims
 
     def server_tls(self) -> ssl.SSLContext | None:

@@ -57,10 +57,14 @@ def verify(secret: bytes, cluster: str, text: str) -> Token:
 
 def permit(token: Token, revoked: Container[str], *roles: str) -> None:
     """Refuse a token that is revoked, or that may act as none of the roles given."""
-    if token.id in revoked:
-        raise Unauthorized(f"the token {token.id} has been revoked")
+    check_unrevoked(token.id, revoked)
     if roles and GRANTS[token.role].isdisjoint(roles):
         raise Unauthorized(f"this needs the role {' or '.join(roles)}; the token's role is {token.role}")
+
+
+def check_unrevoked(id: str, revoked: Container[str]) -> None:
+    if id in revoked:
+        raise Unauthorized(f"the token {id} has been revoked")
 
 
 def _sign(secret: bytes, claims: str) -> str:

@@ -18,11 +18,11 @@ from tallyhouse.front.capacity import read_capacity
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
 from tallyhouse.front.room import Room
-from tallyhouse.front.router import Router
+from tallyhouse.front.router import Router, on_behalf_of
 from tallyhouse.front.status import read_status, survey
 from tallyhouse.front.submits import Submits
 from tallyhouse.front.usage import read_usage
-from tallyhouse.model.view import CATALOG
+from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire import api
 from tallyhouse.wire.backup import ReadIndex, ShardRead
 from tallyhouse.wire.calls import (
@@ -71,21 +71,21 @@ class Front:
     async def answer(self, token: str, call: api.ApiCall) -> Any:
         """The reply that the call's docstring names. That of a Forward may still be encoded, as Raw."""
         caller = self.authorize(token, role_for(call))
-        with self._room.hold(call):
+        with self._room.hold(call), on_behalf_of(caller.id):
             reply = await (
-                self._forward(call) if isinstance(call, api.Forward) else self._answer(caller, call)
+                self._forward(caller, call) if isinstance(call, api.Forward) else self._answer(caller, call)
             )
         self.authorize(token)  # it may have been revoked while the call waited
         return reply
 
-    async def _forward(self, forward: api.Forward) -> Any:
+    async def _forward(self, caller: Token, forward: api.Forward) -> Any:
         shard, call = forward.shard, forward.call
         if shard <= CATALOG:
             raise Invalid(f"shards are numbered from 1, not {shard}")
         if isinstance(call, ChangeJob):
             return await self.jobs.change(shard, call)
         if isinstance(call, Submit):
-            return Raw(encode(await self._submits.submit(shard, call, forward.resent)))
+            return Raw(encode(await self._submits.submit(shard, call, forward.resent, caller.id)))
         if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadPage):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
@@ -109,6 +109,8 @@ class Front:
                 return api.ClusterInfo(
                     id=config.cluster, node=config.name, nodes=view.nodes, groups=view.groups, leaders=leaders
                 )
+            case api.ReadView():
+                return await self.router.view()
             case api.ReadStatus():
                 return await read_status(self.router)
             case api.ReadUsage():
@@ -120,12 +122,14 @@ class Front:
                 return await self.router.leader(CATALOG, call, list[api.TokenInfo])
             case api.RevokeToken() if call.id == caller.id:
                 raise Conflict("a token cannot revoke itself; issue another admin token, and use that one")
+            case api.RevokeToken():
+                limits.check_size("the token's id", len(call.id), limits.NAME_CHARS, "characters")
+                return await self.router.leader(CATALOG, call, NoneType)
             case api.AddNode():
-                known = {name: config.address_of(name, view) for name in view.nodes}
-                check_layout(known | {call.name: call.address})
-                return await self.router.leader(CATALOG, call, NoneType)
-            case api.RevokeToken() | api.RemoveNode():
-                return await self.router.leader(CATALOG, call, NoneType)
+                self._check_address(call, await self.router.view())
+                return await self.router.leader(CATALOG, call, int | None)
+            case api.RemoveNode():
+                return await self.router.leader(CATALOG, call, int | None)
             case ShardRead() if call.shard <= CATALOG:
                 raise Invalid(f"shards are numbered from 1, not {call.shard}")
             case ReadIndex():
@@ -134,6 +138,17 @@ class Front:
                 return await self.router.follower(call.shard, call)
             case api.Recover():
                 return await self._recover()
+
+    def _check_address(self, call: api.AddNode, view: View) -> None:
+        config, name = self.config, call.name
+        check_layout({other: config.address_of(other, view) for other in view.nodes} | {name: call.address})
+        if name not in view.nodes and any(name in nodes for nodes in config.settings.groups):
+            listed = config.settings.nodes[name]
+            if listed not in (call.address, *view.former.get(name, ())):
+                raise Conflict(
+                    f"node {config.name} would dial {name} at {listed}, as its node.toml says; "
+                    "change that line on every node and restart it, or choose another name"
+                )
 
     async def _issue(self, call: api.IssueToken) -> str:
         limits.check_size("the note", len(call.note), limits.NAME_CHARS, "characters")
@@ -155,6 +170,4 @@ class Front:
         except TimeoutError:
             raise Unavailable("a replica did not answer the order to recover") from None
         groups = sorted({group for group, _ in stuck})
-        if CATALOG in groups:
-            await self.jobs.relist(RECOVER_S)
         return sorted({*groups, *abandoned})

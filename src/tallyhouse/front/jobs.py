@@ -5,39 +5,47 @@ import contextlib
 import math
 from time import monotonic
 
+from msgspec.structs import replace
+
 from tallyhouse import limits
-from tallyhouse.catalog.commands import Listing, Mark, Relist, Weigh
+from tallyhouse.catalog.commands import Listing, Mark, Weigh
 from tallyhouse.catalog.state import weight_of
 from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from tallyhouse.front.router import Router
-from tallyhouse.model.job import JobInfo, check_name
+from tallyhouse.model.job import JobInfo, JobSpec, check_name
 from tallyhouse.model.view import CATALOG
-from tallyhouse.wire.api import OpenJob
-from tallyhouse.wire.calls import ChangeJob, CreateJob, DescribeJob, ListJobs
+from tallyhouse.wire.api import UNSEEN, OpenJob
+from tallyhouse.wire.calls import ChangeJob, CreateJob, DescribeJob, ListJobs, ListNames, NamedJob
 
-TRIES = 3  # an open starts over when it meets a job that is being deleted
+TRIES = 8  # an open starts over when it meets a job that is being deleted, and to learn what is `seen`
 
 
 class Jobs:
     def __init__(self, router: Router) -> None:
         self._router = router
 
-    async def open(self, call: OpenJob) -> JobInfo:
+    async def open(self, call: OpenJob) -> JobInfo | int:
         check_name("a job's name", call.name)
         limits.check_size("the input", len(call.input or b""), limits.INPUT_BYTES)
         if not math.isfinite(call.start_in) or call.start_in < 0:
             raise Invalid(f"start_in must be zero or more seconds, not {call.start_in}")
-        since = monotonic()
+        since, is_own = monotonic(), call.seen is None
+        call = replace(call, seen=UNSEEN) if is_own else call
         for _ in range(TRIES):
-            job: Listing = await self._router.leader(CATALOG, call, Listing, since)
-            if info := await self._reach(job, call, since):
-                if call.spec is not None and not call.spec.attaches_to(job.spec, info.spec):
-                    raise Conflict(
-                        f"job {call.name!r} exists with another definition: "
-                        f"{info.spec.differences(call.spec)}. Change it, or use another name"
-                    )
-                return info
-            await self._drop(job.shard, job.name, job.id)
+            try:
+                job: Listing | int = await self._router.leader(CATALOG, call, Listing | int, since)
+            except Unavailable:
+                if found := await self._find_in_shards(call.name):
+                    return _attach(call, found.first_spec, found.info)
+                raise
+            if isinstance(job, int):
+                if not is_own:
+                    return job
+                call = replace(call, seen=job)
+            elif info := await self._reach(job, call, since):
+                return _attach(call, job.spec, info)
+            else:
+                await self.drop(job)
         raise Unavailable(f"job {call.name!r} keeps being deleted as it is opened")
 
     async def change(self, shard: int, call: ChangeJob) -> JobInfo:
@@ -46,37 +54,40 @@ class Jobs:
         info: JobInfo = await self._router.leader(shard, call, JobInfo)
         if call.spec or call.state == "closed":
             with contextlib.suppress(Unavailable):  # it only tunes placement
-                await self._router.leader(CATALOG, Weigh(name=info.name, job=info.id, load=_load(info)))
+                await self._router.leader(CATALOG, Weigh(name=info.name, job=info.id, load=load_of(info)))
         return info
 
     async def delete(self, name: str, id: int) -> None:
         if job := await self._mark(Mark(name=name, job=id, event="deleting")):
-            await self._drop(job.shard, name, id)
+            await self.drop(job)
 
     async def all(self) -> list[JobInfo]:
-        view = self._router.mesh.view
+        view = await self._router.view()
         shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]
         lists = await asyncio.gather(*(self._router.leader(s, ListJobs(), list[JobInfo]) for s in shards))
         return sorted((job for jobs in lists for job in jobs), key=lambda job: job.name)
 
-    async def relist(self, wait_s: float) -> None:
-        """Tell the catalog of the jobs in each shard that finds a leader in time."""
-        shards = range(1, len(self._router.mesh.view.groups))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(wait_s):
-                await asyncio.gather(*map(self._relist, shards))
+    async def drop(self, job: Listing) -> None:
+        """Delete it in its shard, and then free its name if that is still its own."""
+        with contextlib.suppress(NotFound):
+            change = ChangeJob(job=job.id, client=b"delete", serial=1, state="deleted")
+            await self._router.leader(job.shard, change)
+        await self._mark(Mark(name=job.name, job=job.id, event="gone"))
 
-    async def _relist(self, shard: int) -> None:
-        while True:
+    async def _find_in_shards(self, name: str) -> NamedJob | None:
+        """A job is there while its shard has it, so a node that is cut off from the catalog can attach."""
+
+        async def ask(shard: int) -> list[NamedJob]:
             with contextlib.suppress(Unavailable):
-                jobs = [
-                    Listing(
-                        name=job.name, id=job.id, shard=shard, spec=job.spec, load=_load(job), state="made"
-                    )
-                    for job in await self._router.leader(shard, ListJobs(), list[JobInfo])
-                ]
-                await self._router.leader(CATALOG, Relist(jobs=jobs))
-                return
+                jobs: list[NamedJob] = await self._router.leader(shard, ListNames(name=name), list[NamedJob])
+                return jobs
+            return []
+
+        mesh = self._router.mesh
+        if mesh.leader(CATALOG):
+            return None
+        lists = await asyncio.gather(*map(ask, filter(mesh.leader, range(1, len(mesh.view.groups)))))
+        return max((job for jobs in lists for job in jobs), key=lambda job: job.info.id, default=None)
 
     async def _reach(self, job: Listing, call: OpenJob, since: float) -> JobInfo | None:
         """The job as its shard has it, or None if it is deleted or about to be."""
@@ -108,15 +119,19 @@ class Jobs:
         made = await self._mark(Mark(name=job.name, job=job.id, event="made"))
         return info if made and made.state == "made" else None
 
-    async def _drop(self, shard: int, name: str, id: int) -> None:
-        with contextlib.suppress(NotFound):
-            await self._router.leader(shard, ChangeJob(job=id, client=b"delete", serial=1, state="deleted"))
-        await self._mark(Mark(name=name, job=id, event="gone"))
-
     async def _mark(self, mark: Mark) -> Listing | None:
         job: Listing | None = await self._router.leader(CATALOG, mark, Listing | None)
         return job
 
 
-def _load(job: JobInfo) -> int:
+def _attach(call: OpenJob, first: JobSpec, info: JobInfo) -> JobInfo:
+    if call.spec is not None and not call.spec.attaches_to(first, info.spec):
+        raise Conflict(
+            f"job {call.name!r} exists with another definition: "
+            f"{info.spec.differences(call.spec)}. Change it, or use another name"
+        )
+    return info
+
+
+def load_of(job: JobInfo) -> int:
     return 0 if job.state == "closed" else weight_of(job.spec)

@@ -1,6 +1,9 @@
 """Carries a call to a group's leader through an election, or to chosen replicas without waiting long."""
 
 import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from time import monotonic
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -9,14 +12,27 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from tallyhouse.cluster.mesh import Mesh
-from tallyhouse.errors import TallyhouseError, Unavailable
-from tallyhouse.wire.api import OpenJob
+from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.model.view import CATALOG, View
+from tallyhouse.wire.api import OnBehalf, OpenJob, ReadView
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals
 from tallyhouse.wire.link import Link
 
 PATIENCE_S = 0.3  # without a leader, before the client is told to try another node
 RETRY_S = 0.01
 LOCAL_S = 1.0  # for this node's own replica to read its history
+
+_caller: ContextVar[str | None] = ContextVar("caller", default=None)
+
+
+@contextmanager
+def on_behalf_of(token_id: str) -> Iterator[None]:
+    """Replicas refuse the calls that are routed in this block, or its tasks, if that token is revoked."""
+    before = _caller.set(token_id)
+    try:
+        yield
+    finally:
+        _caller.reset(before)
 
 
 class Router:
@@ -32,7 +48,8 @@ class Router:
         since = since or now
         while True:
             try:
-                return await self.mesh.call(group, attempt, reply, give_up - now if give_up else PATIENCE_S)
+                patience_s = give_up - now if give_up else PATIENCE_S
+                return await self.mesh.call(group, _with_caller(attempt), reply, patience_s)
             except Unavailable:
                 failed = monotonic()
                 # A long poll that a leader held past our patience has met another election, not the same one.
@@ -44,6 +61,12 @@ class Router:
                     await asyncio.sleep(RETRY_S)
             now = monotonic()
             attempt = _aged(call, now - since)
+
+    async def view(self) -> View:
+        """The catalog's view, no older than this call. The mesh's own may be of any age."""
+        view: View = await self.leader(CATALOG, ReadView(), View)
+        self.mesh.learn(view)
+        return view
 
     async def nearest(self, group: int, call: Any) -> Any:
         """The reply of this node's own replica if it has one to give, or else the leader's."""
@@ -72,12 +95,19 @@ class Router:
         asked = monotonic()
         try:
             async with asyncio.timeout(wait_s):
-                return await link.call(call, reply)
+                return await link.call(_with_caller(call), reply)
         except TimeoutError:
             self._ignored[link] = asked
+        except Unauthorized:
+            raise
         except TallyhouseError:
             pass
         return None
+
+
+def _with_caller(call: Any) -> Any:
+    token_id = _caller.get()
+    return call if token_id is None else OnBehalf(token_id=token_id, call=call)
 
 
 def _waits(call: Any, elapsed: float) -> bool:

@@ -2,7 +2,10 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from tallyhouse.catalog.balancer import Survey, leaders_of
+from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
@@ -25,6 +28,8 @@ async def read_status(router: Router) -> Status:
     pools, live.groups = list_pools(live, waiting), []
     view, config = router.mesh.view, router.mesh.config
     led = leaders_of(view, replicas)
+    if router.mesh.obstacles:
+        _withhold_advice(view, replicas, router.mesh.obstacles)
     nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
     for node in nodes:
         node.address = config.address_of(node.name, view)
@@ -35,13 +40,26 @@ async def read_status(router: Router) -> Status:
     return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live, pools=pools)
 
 
+def _withhold_advice(view: View, replicas: Survey, obstacles: dict[str, str]) -> None:
+    """A peer that answers and refuses the link is not gone, and may be confirming results without us."""
+    for (group, _), status in replicas.items():
+        barred = (
+            [node for node in view.holders(group) if node in obstacles] if group < len(view.groups) else []
+        )
+        if barred and FORCE_COMMAND in status.member.waiting:
+            waiting = f"waiting for {', '.join(barred)}: {obstacles[barred[0]]}"
+            status.member = replace(status.member, waiting=waiting)
+
+
 def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: Live) -> NodeStatus:
     held = {group: replicas.get((group, name)) for group in range(len(led)) if name in view.holders(group)}
     heard = {group: status for group, status in held.items() if status}
     waiting = [
         f"{_title(group)}: {why}"
         for group, status in held.items()
-        if name in view.groups[group] and (why := _obstacle(status, group in view.founding))
+        if name in view.groups[group]
+        and (why := _obstacle(status, group in view.founding))
+        and not (status and _lacks_a_founder(view, group, replicas))
     ]
     if _lacks_gateways(name, replicas, live):
         waiting.append("its gateways are not heard")
@@ -64,6 +82,13 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
         ],
         replicas=list(heard.values()),
     )
+
+
+def _lacks_a_founder(view: View, group: int, replicas: Survey) -> bool:
+    """Such a shard has no jobs, so it is not held against the nodes that do answer."""
+    statuses = (replicas.get((group, node)) for node in view.groups[group])
+    founders = sorted(view.groups[group])
+    return group in view.founding and not all(each and each.member.members == founders for each in statuses)
 
 
 def _lacks_gateways(name: str, replicas: Survey, live: Live) -> bool:

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import logging
 from time import monotonic
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,7 +17,9 @@ from tallyhouse.catalog.commands import Measured, Reshape
 from tallyhouse.catalog.leaders import Move
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import Unavailable
+from tallyhouse.front.introducing import Introducer
 from tallyhouse.front.live import count_live
+from tallyhouse.front.relisting import Relister
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import WAIT_S, survey
 from tallyhouse.model.view import CATALOG, View
@@ -27,6 +30,8 @@ STEP_S = 0.4  # while the layout changes
 LOOK_S = 1.0  # otherwise
 HAND_OVER_S = 0.4  # for one to end before the next begins
 DRIFT = 0.25  # of a shard's load, before the catalog is told again
+FOUNDING_S = 10.0  # for a new shard to find a leader, before it is laid out afresh,
+LONGEST_FOUNDING_S = 80.0  # doubling each time up to this
 
 log = logging.getLogger(__name__)
 
@@ -45,17 +50,28 @@ async def tend(router: Router) -> None:
             steward = None
 
 
+class _Founding(NamedTuple):
+    born: int
+    since: float  # it has had no leader
+    patience_s: float
+
+
 class _Steward:
     def __init__(self, router: Router) -> None:
         self._router = router
         self._balancer = Balancer()
         self._told: dict[int, float] | None = None  # the loads that the catalog has
+        self._relister, self._introducer = Relister(router), Introducer(router.mesh)
+        self._foundings: dict[int, _Founding] = {}
 
     async def look(self, view: View) -> None:
+        with contextlib.suppress(Unavailable):
+            await self._relister.look()
         replicas = await survey(self._router)
         self._balancer.observe(view, replicas, monotonic())
         after = view if layout.resting(view) else await self._next_layout(view, replicas)
         if catalog := replicas.get((CATALOG, self._router.mesh.config.name)):
+            self._introducer.tell(view, view.nodes.keys() - set(catalog.gateway_nodes))
             after = replace(after, slowness=self._balancer.slowness(after, catalog.chores_s, monotonic()))
         if after != view:
             await self._propose(replace(after, version=view.version + 1))
@@ -70,7 +86,26 @@ class _Steward:
             return view
         up = live.nodes.keys() | {node for _, node in replicas}
         crowded = {node for node, workers in live.nodes.items() if workers}
-        return layout.step(view, up, crowded, _sound(view, replicas), self._balancer.loads)
+        sound, steady = _sound(view, replicas), _steady(view, replicas, up)
+        return layout.step(
+            view, up, crowded, sound, self._balancer.loads, steady, self._stalled(view, replicas)
+        )
+
+    def _stalled(self, view: View, replicas: Survey) -> set[int]:
+        now, leaders, before = monotonic(), leaders_of(view, replicas), self._foundings
+        used = {
+            group for (group, _), status in replicas.items() if status.jobs
+        }  # the view may be a recovered one
+        self._foundings = {}
+        for group in view.founding:
+            born = view.born.get(group, 0)
+            founding = before.get(group) or _Founding(born, now, FOUNDING_S)
+            if founding.born != born:
+                founding = _Founding(born, now, min(2 * founding.patience_s, LONGEST_FOUNDING_S))
+            elif leaders[group] or group in used:
+                founding = founding._replace(since=now)
+            self._foundings[group] = founding
+        return {group for group, each in self._foundings.items() if now - each.since > each.patience_s}
 
     async def _propose(self, view: View) -> None:
         text = "proposing view %d: groups %s, retiring %s, slow nodes %s"
@@ -106,3 +141,21 @@ def _sound(view: View, replicas: Survey) -> set[int]:
         for group, leader in enumerate(leaders_of(view, replicas))
         if leader in view.groups[group] and all(ready(group, node) for node in view.groups[group])
     }
+
+
+def _steady(view: View, replicas: Survey, up: set[str]) -> set[int]:
+    """The groups that would be sound but for a minority that is down, and that has no move to finish."""
+
+    def is_steady(group: int, leader: str) -> bool:
+        listed, members = set(view.groups[group]), replicas[group, leader].member.members
+        statuses = {node: status for node in listed if (status := replicas.get((group, node)))}
+        ready = {node for node, s in statuses.items() if is_ready(s) and s.member.members == members}
+        joining = view.joining.get(group, listed if group in view.retiring else ())
+        return (
+            ready >= {leader, *joining, *(listed & up)}
+            and listed >= set(members)
+            and 2 * len(ready) > len(listed)
+        )
+
+    leaders = enumerate(leaders_of(view, replicas))
+    return {group for group, leader in leaders if leader and is_steady(group, leader)}

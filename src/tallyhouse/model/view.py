@@ -11,6 +11,7 @@ HTTP_PORT = 1
 WORKER_PORT = 2
 REPLICA_PORT = 10  # for all of its groups
 PORTS = REPLICA_PORT + 1
+WATCHER = GROUPS  # what a caller of that port names in place of a group, to reach the node's watcher
 
 
 class NodeInfo(Struct, frozen=True):
@@ -20,7 +21,7 @@ class NodeInfo(Struct, frozen=True):
 
 
 class View(Struct, frozen=True):
-    version: int
+    version: int  # its high bits are the catalog's epoch, as in a term, so no abandoned view is newer
     nodes: dict[str, NodeInfo]
     groups: list[list[str]]  # by group number: the nodes that should hold its replicas
     revoked: list[str] = []  # token ids
@@ -28,6 +29,9 @@ class View(Struct, frozen=True):
     founding: list[int] = []  # new shards: their nodes may start them from nothing, and they have no jobs yet
     shards: int | None = None  # as many as were asked for; None for one for each node that holds replicas
     slowness: dict[str, float] = {}  # how many times slower than usual a node is, if that is notable
+    joining: dict[int, list[str]] = {}  # by group: the nodes that are taking the retiring ones' places
+    born: dict[int, int] = {}  # by added shard: the version that laid it out. A number can be used again.
+    former: dict[str, list[str]] = {}  # by name: the addresses of nodes that have left
 
     def holders(self, group: int) -> list[str]:
         """The nodes that run a replica of this group."""

@@ -5,16 +5,20 @@ import logging
 import os
 import secrets
 import signal
-from contextlib import suppress
+from contextlib import closing, suppress
+
+from msgspec.structs import replace
 
 from tallyhouse.catalog.commands import ClaimFounding
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.cluster.tasks import running
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.errors import TallyhouseError, Unavailable
-from tallyhouse.model.view import View
+from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.model.view import REPLICA_PORT, WATCHER, View
 from tallyhouse.node.speed import keep_timing
 from tallyhouse.node.sweep import keep_sweeping
+from tallyhouse.wire.link import Handler, Link, listen_as_group
+from tallyhouse.wire.mesh import NewView
 
 VIEW_SAVED = signal.SIGUSR1
 RETRY_S = 0.5
@@ -23,10 +27,29 @@ ANSWER_S = 1.0
 log = logging.getLogger(__name__)
 
 
+class _Door(Handler):
+    """Takes the view from the steward, for a node that knows none of the catalog's present nodes."""
+
+    notices = NewView
+
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh = mesh
+
+    def admit(self, link: Link) -> None:
+        config = self._mesh.config
+        config.authorize(link.greeting.token, self._mesh.view, "node")
+        if link.greeting.to != config.name:
+            raise Unauthorized(f"this is node {config.name}, not {link.greeting.to}; check the addresses")
+
+    def notice(self, link: Link, message: NewView) -> None:
+        self._mesh.learn(message.view)
+
+
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
     mesh = Mesh(config, "watcher")
-    async with running(mesh.run(), _follow(config, mesh), keep_sweeping(config), keep_timing(mesh)):
-        await stop.wait()
+    with closing(listen_as_group(config.listen(REPLICA_PORT), WATCHER, config.server_tls(), _Door(mesh))):
+        async with running(mesh.run(), _follow(config, mesh), keep_sweeping(config), keep_timing(mesh)):
+            await stop.wait()
 
 
 async def _follow(config: NodeConfig, mesh: Mesh) -> None:
@@ -41,6 +64,7 @@ async def _follow(config: NodeConfig, mesh: Mesh) -> None:
             await changed.wait()
         view = mesh.view
         try:
+            give_up_lost_shards(config, view)
             await found_new_shards(config, mesh, saved, view, nonce)
             config.save_view(view)
             saved, trouble = view, ""
@@ -48,14 +72,37 @@ async def _follow(config: NodeConfig, mesh: Mesh) -> None:
             if str(error) != trouble:
                 log.warning("cannot take up view %d yet: %s", view.version, error)
             trouble = str(error)
+            os.kill(supervisor, VIEW_SAVED)
             await asyncio.sleep(RETRY_S)
+
+
+def give_up_lost_shards(config: NodeConfig, view: View) -> None:
+    """Raises until nothing is left of the shards that the view no longer has, as their numbers are reused.
+
+    It saves the old view without them, so that their replicas stop and their files are swept.
+    """
+    saved = config.view()
+    lost = [
+        group
+        for group in range(len(saved.groups))
+        if saved.version and (group >= len(view.groups) or saved.born.get(group) != view.born.get(group))
+    ]
+    if any(config.name in saved.holders(group) for group in lost):
+        groups = [[] if group in lost else nodes for group, nodes in enumerate(saved.groups)]
+        retiring = {group: nodes for group, nodes in saved.retiring.items() if group not in lost}
+        config.save_view(replace(saved, groups=groups, retiring=retiring))
+    elif not any(path.exists() for group in lost for path in config.files(group)):
+        return
+    raise Unavailable(f"the files of an earlier shard {lost[0]} are being removed")
 
 
 async def found_new_shards(config: NodeConfig, mesh: Mesh, saved: View, view: View, nonce: bytes) -> None:
     """To a wiped or rolled-back disk a shard looks new twice, so the catalog grants each founding once."""
     for group in view.founding:
-        if group >= len(saved.groups) and config.name in view.groups[group]:
-            claim = ClaimFounding(group=group, node=config.name, nonce=nonce)
+        born = view.born.get(group, 0)
+        is_new = group >= len(saved.groups) or saved.born.get(group, 0) != born
+        if is_new and config.name in view.groups[group]:
+            claim = ClaimFounding(group=group, node=config.name, nonce=nonce, born=born)
             if members := await _ask(mesh, claim):
                 config.allow_founding(group, members)
 

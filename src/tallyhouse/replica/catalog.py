@@ -1,12 +1,16 @@
 """Group 0's application: the catalog's state, and the live count that every one of its replicas keeps."""
 
+import random
 from time import monotonic
 from typing import Any
 
-from tallyhouse.catalog.commands import Adopt, Command
+from msgspec.structs import replace
+
+from tallyhouse.catalog.commands import Adopt, Command, OfferView
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.config.profile import PROFILES
+from tallyhouse.consensus.ballot import EPOCH_SHIFT, epoch
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.liveness.listing import DESERTED_S
 from tallyhouse.model.view import View
@@ -20,11 +24,12 @@ from tallyhouse.wire.mesh import ChoreTime, NewView, WorkerCounts
 TICK_S = 0.1
 CROWD_S = 1.0
 RUNNING_S = 0.5  # a node that froze has been silent for longer by the time that its censuses are stale
+JOB_GAP = 1 << 20, 1 << 24  # at random, so that two recoveries from one old disk give different ids
 
 
 class CatalogApp(App):
     service: CatalogService
-    calls = Command | CountLive
+    calls = Command | CountLive | OfferView
     notices = LiveWorkers | ChoreTime
 
     def __init__(self, replica: Replica) -> None:
@@ -35,6 +40,7 @@ class CatalogApp(App):
         self._chores_s: dict[Link, float] = {}
         self._told: View = self.service.catalog.stored.view
         self._adopting: tuple[int, int] | None = None  # the term and version last proposed
+        self._offered = self._told
 
     @property
     def leading(self) -> int | None:
@@ -66,10 +72,13 @@ class CatalogApp(App):
             gateway = link.greeting.node, link.greeting.index
             self._count.hear(link, gateway, message, monotonic(), self._opened[link])
 
-    async def answer(self, link: Link, call: Command | CountLive) -> Any:
+    async def answer(self, link: Link, call: Command | CountLive | OfferView) -> Any:
         if isinstance(call, CountLive):
             now = self._tick()
             return self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
+        if isinstance(call, OfferView):
+            self._offered = call.view
+            return None
         self._adopt()
         return await self.through_log(lambda done: self.service.submit(call, done))
 
@@ -92,14 +101,28 @@ class CatalogApp(App):
 
     def _adopt(self) -> None:
         """Nodes' settings may differ, so the first view comes through the log, from the first leader."""
-        view, term = self.replica.mesh.view, self.leading
-        if term is None or view.version <= self.service.catalog.stored.view.version:
+        view, stored, term = self.replica.mesh.view, self.service.catalog.stored.view, self.leading
+        if term is None:
             return
-        if self._adopting != (term, view.version):
-            self._adopting = term, view.version
-            tokens = [TokenInfo(id=id, role=role, note=f"{id}.toml") for id, role in PROFILES.items()]
-            self.service.submit(Adopt(view=view, tokens=tokens), lambda reply: None)
-            self.replica.host.poke()
+        if epoch(term) > max(epoch(stored.version), 0):
+            if self._adopting is None or self._adopting[0] != term:
+                self._propose(
+                    term, self._recovered(term, [self._offered, view, stored]), random.randint(*JOB_GAP)
+                )
+        elif view.version > stored.version and self._adopting != (term, view.version):
+            self._propose(term, view, 0)
+
+    def _recovered(self, term: int, views: list[View]) -> View:
+        """The best view, under a version that passes every one of the abandoned history."""
+        best = max(views, key=lambda view: view.version)
+        revoked = list(dict.fromkeys(id for view in (best, *views) for id in view.revoked))
+        return replace(best, version=max(epoch(term) << EPOCH_SHIFT, best.version) + 1, revoked=revoked)
+
+    def _propose(self, term: int, view: View, gap: int) -> None:
+        self._adopting = term, view.version
+        tokens = [TokenInfo(id=id, role=role, note=f"{id}.toml") for id, role in PROFILES.items()]
+        self.service.submit(Adopt(view=view, tokens=tokens, gap=gap), lambda reply: None)
+        self.replica.host.poke()
 
     def _running(self, now: float) -> set[str]:
         """A new link does not count, since a node that has rebooted has none of its old gateways."""

@@ -9,16 +9,19 @@ from typing import Any, get_args
 from tallyhouse.cluster.mesh import DEAD_S, PROBE_S, Mesh
 from tallyhouse.cluster.tasks import Beats, linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
+from tallyhouse.config.tokens import check_unrevoked
 from tallyhouse.consensus.messages import Message, Vote
-from tallyhouse.errors import Unauthorized
+from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
 from tallyhouse.replica.catalog import CatalogApp
 from tallyhouse.replica.host import Host
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
+from tallyhouse.wire.api import OnBehalf
 from tallyhouse.wire.calls import ForceRecover, PassLead, ReplicaCall, ReplicaStatus
-from tallyhouse.wire.link import Handler, Link, listen_as_group
+from tallyhouse.wire.frames import decode
+from tallyhouse.wire.link import Handler, Link, decoder, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
 
 HAND_OVER_S = 3.0
@@ -36,7 +39,7 @@ class Server(Handler):
         self.mesh = Mesh(config, "replica", group)
         self.mesh.on_view = self._view_changed
         self.app: App = CatalogApp(self) if group == CATALOG else ShardApp(self)
-        self.notices, self.calls = Message | self.app.notices, ReplicaCall | self.app.calls
+        self.notices, self.calls = Message | self.app.notices, ReplicaCall | OnBehalf | self.app.calls
         self._told: int | None = None
         self._told_resting = False
         self._beats = Beats()
@@ -63,6 +66,8 @@ class Server(Handler):
         self.config.authorize(greeting.token, self.mesh.view, "node")
         if (greeting.to, greeting.group) != (self.config.name, self.group):
             raise Unauthorized(f"this is node {self.config.name}, not {greeting.to}; check the addresses")
+        if greeting.born != self.mesh.born(self.group):
+            raise Unavailable(f"node {self.config.name} holds another shard {self.group}")
 
     def opened(self, link: Link) -> None:
         for old in [
@@ -88,6 +93,9 @@ class Server(Handler):
             self.app.notice(link, message)
 
     def answer(self, link: Link, call: Any) -> Awaitable[Any]:
+        if isinstance(call, OnBehalf):
+            check_unrevoked(call.token_id, self.mesh.view.revoked)
+            call = decode(decoder(self.calls), call.call)
         return self._manage(call) if isinstance(call, ReplicaCall) else self.app.answer(link, call)
 
     async def beat(self) -> None:

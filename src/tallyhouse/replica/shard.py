@@ -42,6 +42,8 @@ from tallyhouse.wire.calls import (
     FindShort,
     FindVersions,
     ListJobs,
+    ListNames,
+    NamedJob,
     ReadClock,
     ReadDetail,
     ReadPage,
@@ -183,6 +185,10 @@ class ShardApp(App):
                 return [
                     self._info(job) for job in self.service.machine.jobs.values() if job.state != "deleted"
                 ]
+            case ListNames():
+                await self._barrier()
+                jobs = (job for job in self.service.machine.jobs.values() if call.name in (None, job.name))
+                return [NamedJob(self._info(job), job.first_spec) for job in jobs if job.state != "deleted"]
             case ReadIndex():
                 await self._barrier()
                 return self.replica.host.status().applied

@@ -6,7 +6,7 @@ so a client may leave one that has been silent for SILENT_S with a call in fligh
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Raw, Struct
 
 from tallyhouse import limits
 from tallyhouse.model.job import JobSpec
@@ -32,6 +32,8 @@ from tallyhouse.wire.calls import (
 BUSY_BEAT_S = 0.04
 IDLE_BEAT_S = 1.0
 SILENT_S = 0.15
+UNSEEN = -1
+UNKNOWN_ROLE = "unknown"  # of a token that was revoked after a forced recovery, and never listed
 
 Role = Literal["worker", "reader", "submitter", "admin"]
 Forwarded = (
@@ -54,6 +56,9 @@ class OpenJob(Call, kw_only=True):
     """JobInfo. With a spec, creates the job or attaches to it; Conflict if it has another definition.
 
     Without one it only attaches, or raises NotFound. The other fields count only when it creates.
+
+    A copy that arrives late must not bring back a job that has been deleted since. So a caller first sends
+    `seen=UNSEEN`. If the reply is an int, nothing was done, and it asks again with that as `seen`.
     """
 
     name: str
@@ -61,6 +66,7 @@ class OpenJob(Call, kw_only=True):
     input: bytes | None = None  # the standing input
     start_in: float = 0.0  # seconds to a periodic job's first start
     paused: bool = False
+    seen: int | None = None  # with None, the front is the caller
 
 
 class Forward(Call, kw_only=True):
@@ -138,6 +144,10 @@ class Capacity(Struct, kw_only=True):
 
 class DescribeCluster(Call, kw_only=True):
     """ClusterInfo, from what this node already knows."""
+
+
+class ReadView(Call, kw_only=True):
+    """View, no older than the call. It needs the catalog's majority."""
 
 
 class ClusterInfo(Struct, kw_only=True):
@@ -218,21 +228,36 @@ class RevokeToken(Call, kw_only=True):
 
 
 class AddNode(Call, kw_only=True):
-    """None. Replicas move to the node once it runs."""
+    """None. Replicas move to the node once it runs.
+
+    If the view is no longer the one `seen`, nothing is done, and the reply is an int: its version.
+    """
 
     name: str
     address: str
     replicas: bool = True
+    seen: int | None = None
 
 
 class RemoveNode(Call, kw_only=True):
-    """None. The node is `leaving` until its workers and replicas have moved, and then leaves the view."""
+    """None. The node is `leaving` until its workers and replicas have moved, and then leaves the view.
+
+    `seen` is as for AddNode.
+    """
 
     name: str
+    seen: int | None = None
 
 
 class Recover(Call, kw_only=True):
     """list[int]: the groups that had no leader or had lost history, and go on with what they can reach."""
+
+
+class OnBehalf(Call, kw_only=True):
+    """The call's reply. A front sends a client's call to a replica in this, as its own view may be old."""
+
+    token_id: str
+    call: Raw
 
 
 ApiCall = (
@@ -243,6 +268,7 @@ ApiCall = (
     | CountLive
     | ReadCapacity
     | DescribeCluster
+    | ReadView
     | ReadStatus
     | ReadUsage
     | IssueToken

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
-from tallyhouse.model.job import UNDECIDED, JobSpec
+from tallyhouse.model.job import UNDECIDED, JobInfo, JobSpec
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
 
@@ -184,6 +184,17 @@ class ListJobs(Call, kw_only=True):
     """list[JobInfo] of one shard, from its leader."""
 
 
+class ListNames(Call, kw_only=True):
+    """list[NamedJob] of one shard, from its leader: what the catalog would say of its jobs, or of one."""
+
+    name: str | None = None
+
+
+class NamedJob(Struct, array_like=True):
+    info: JobInfo
+    first_spec: JobSpec
+
+
 class ReadWaiting(Call, kw_only=True):
     """list[Waiting] of one shard, from its leader."""
 
@@ -254,6 +265,7 @@ ShardCall = (
     | ReadDetail
     | ReadPage
     | ListJobs
+    | ListNames
     | ReadWaiting
     | Recall
     | AbandonGaps

@@ -39,6 +39,7 @@ class Greeting(Struct, kw_only=True):
     index: int = 0  # which of that node's gateways
     to: str = ""  # the node that it means to reach, if it cares
     group: int = 0  # and which of its replicas
+    born: int = 0  # and which shard of that number, as in the view
 
 
 @cache

@@ -1,0 +1,32 @@
+"""Takes the view to nodes that do not come for it, as they may know none of the catalog's present nodes."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.errors import TallyhouseError
+from tallyhouse.model.view import REPLICA_PORT, WATCHER, View, endpoint
+from tallyhouse.wire.link import Greeting, Handler, dial
+from tallyhouse.wire.mesh import NewView
+
+
+class Introducer:
+    def __init__(self, mesh: Mesh) -> None:
+        self._config = mesh.config
+        self._calls: dict[str, asyncio.Task[None]] = {}  # by node. A dial ends by itself.
+
+    def tell(self, view: View, nodes: Iterable[str]) -> None:
+        self._calls = {node: task for node, task in self._calls.items() if not task.done()}
+        for node in nodes:
+            if node not in self._calls:
+                self._calls[node] = asyncio.create_task(self._tell(view, node))
+
+    async def _tell(self, view: View, node: str) -> None:
+        config = self._config
+        where = endpoint(config.address_of(node, view), REPLICA_PORT)
+        greeting = Greeting(token=config.node_token, role="front", node=config.name, to=node, group=WATCHER)
+        with contextlib.suppress(TallyhouseError):
+            link = await dial(where, config.client_tls(), greeting, Handler(), WATCHER)
+            link.send(NewView(view))
+            link.close()

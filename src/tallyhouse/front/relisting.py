@@ -1,0 +1,68 @@
+"""Makes the catalog's names agree with the shards' jobs again, after a forced recovery of either."""
+
+import asyncio
+import contextlib
+from time import monotonic
+
+from tallyhouse.catalog.commands import Listing, Reconcile
+from tallyhouse.errors import Unavailable
+from tallyhouse.front.jobs import Jobs, load_of
+from tallyhouse.front.router import Router
+from tallyhouse.model.view import CATALOG
+from tallyhouse.wire.calls import ListNames, NamedJob
+
+PATIENCE_S = 15.0  # for which new names wait for a shard that has no leader, since it may have them already
+
+
+class Relister:
+    """It lasts for as long as its node leads the catalog. The next one starts over."""
+
+    def __init__(self, router: Router) -> None:
+        self._router, self._jobs = router, Jobs(router)
+        self._listed: dict[int, tuple[int, int | None]] = {}  # by shard: the catalog's epoch, and its own
+        self._superseded: dict[int, Listing] = {}  # by id: still to be deleted
+        self._epoch, self._since = 0, monotonic()
+
+    async def look(self) -> None:
+        mesh = self._router.mesh
+        if (epoch := mesh.epoch(CATALOG)) is None:
+            return
+        if epoch != self._epoch:
+            self._epoch, self._since = epoch, monotonic()
+        await asyncio.gather(*map(self._look_at, range(1, len(mesh.view.groups))))
+        for job in list(self._superseded.values()):
+            if mesh.leader(job.shard):
+                await self._jobs.drop(job)
+                del self._superseded[job.id]
+
+    async def _look_at(self, shard: int) -> None:
+        epoch = self._router.mesh.epoch(shard)
+        epochs, listed = (self._epoch, epoch), self._listed.get(shard, (0, 0))
+        with contextlib.suppress(Unavailable):
+            if epoch is not None and epochs != listed:
+                await self._relist(shard)
+                self._listed[shard] = epochs
+            elif listed[0] != self._epoch and monotonic() - self._since > PATIENCE_S:
+                await self._router.leader(CATALOG, Reconcile(shard=shard, jobs=[]))
+                self._listed[shard] = epochs
+
+    async def _relist(self, shard: int) -> None:
+        jobs = await self._list(shard)
+        superseded = await self._router.leader(CATALOG, Reconcile(shard=shard, jobs=jobs), list[Listing])
+        self._superseded |= {job.id: job for job in superseded}
+        remaining = {job.id for job in await self._list(shard)}  # one may have been deleted meanwhile
+        self._superseded |= {job.id: job for job in jobs if job.id not in remaining}
+
+    async def _list(self, shard: int) -> list[Listing]:
+        jobs: list[NamedJob] = await self._router.leader(shard, ListNames(), list[NamedJob])
+        return [
+            Listing(
+                name=job.info.name,
+                id=job.info.id,
+                shard=shard,
+                spec=job.first_spec,
+                load=load_of(job.info),
+                state="made",
+            )
+            for job in jobs
+        ]
