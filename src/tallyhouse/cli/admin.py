@@ -1,5 +1,6 @@
 """An operator's commands: status, capacity, tokens, nodes and forced recovery."""
 
+import asyncio
 import contextlib
 import secrets
 import shlex
@@ -16,6 +17,7 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
+from tallyhouse.cli import recovery
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import connected
 from tallyhouse.cli.nodes import gateways_option
@@ -119,21 +121,33 @@ def _node_row(node: api.NodeStatus, leaders: list[str | None]) -> list[object]:
 @click.command()
 @click.option("--accept-data-loss", is_flag=True, help="Required.")
 @profile_option
-@node_option
-def recover(accept_data_loss: bool, profile: str | None, through: str | None) -> None:
+@click.option("--node", "through", metavar="NAME", help="Give the orders through this node alone.")
+@click.option("--without", multiple=True, metavar="NAME", help="Go on though this node answers and refuses.")
+def recover(
+    accept_data_loss: bool, profile: str | None, through: str | None, without: tuple[str, ...]
+) -> None:
     """Make each group that has no leader go on from the replicas within reach.
 
+    It first asks every node what it sees, and does nothing if one is running but refuses.
     Seals and receipts that only the missing replicas held are lost, and their round numbers are used again.
     History that no replica within reach has is given up too, and reads as expired.
     Bring back every node that can be brought back first, and keep the rest switched off.
     """
     if not accept_data_loss:
         raise Invalid("this can lose confirmed seals and receipts; to go on, add --accept-data-loss")
-    groups: list[int] = _call(profile, api.Recover(), list[int], through)
-    if groups:
-        click.echo(f"Recovering groups {', '.join(map(str, groups))}. Follow it with `tallyhouse status`.")
+    orders, out_of_reach = asyncio.run(recovery.recover(load_profile(profile), through, without))
+    if orders:
+        groups = ", ".join(str(order.group) for order in orders)
+        click.echo(f"Recovering groups {groups}. Follow it with `tallyhouse status`.")
     else:
         click.echo("No group within reach has lost its leader or any history, so nothing was done.")
+    for order in orders:
+        if order.gone:
+            click.echo(f"Group {order.group} goes on without {', '.join(order.gone)}.")
+    for group in out_of_reach:
+        click.echo(
+            f"Group {group} has no replica within reach. Start one, even an empty one, and run this again."
+        )
 
 
 @click.group()

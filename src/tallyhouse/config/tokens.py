@@ -10,6 +10,7 @@ from typing import NamedTuple
 from tallyhouse.errors import Invalid, Unauthorized
 
 FORMAT = "th1"
+OTHER_CLUSTER = "the token is for another cluster"
 
 # What each role may act as.
 GRANTS = {
@@ -49,7 +50,7 @@ def verify(secret: bytes, cluster: str, text: str) -> Token:
         raise Unauthorized("the token is malformed; copy it whole from a profile")
     claims, issuer, role, id, signature = match.groups()
     if issuer != cluster:
-        raise Unauthorized(f"the token is for another cluster: it names {issuer}, and this is {cluster}")
+        raise Unauthorized(f"{OTHER_CLUSTER}: it names {issuer}, and this is {cluster}")
     if not hmac.compare_digest(signature, _sign(secret, claims)):
         raise Unauthorized("the token has a bad signature")
     return Token(id, role)

@@ -24,6 +24,7 @@ class Follower:
         self._verified = 0  # the log is known to be the leader's up to here
         self._reported = 0
         self._goal = math.inf  # the leader's commit, when it was first known to be the current leader
+        self._aim: tuple[int, float] | None = None  # a commit of the leader's to apply, and when it was heard
         self._sent_at = -math.inf
         self._reply_due = False
         self._rewind_to: int | None = None
@@ -34,7 +35,15 @@ class Follower:
         log = self._log
         return log.commit >= max(self._goal, log.membership_index) and log.term(log.commit) == self._term
 
+    def level_at(self, applied: int) -> float:
+        """The last time as of which it has newly applied all that the leader had committed."""
+        if not self._aim or self.diverged or min(applied, self._verified) < self._aim[0]:
+            return -math.inf
+        (_, heard_at), self._aim = self._aim, None
+        return heard_at
+
     def append(self, message: Append, uptime_s: float) -> None:
+        self._aim = self._aim or (message.commit, self.heard_at)
         log = self._log
         if message.contact_age < uptime_s:
             self._goal = min(self._goal, message.commit)

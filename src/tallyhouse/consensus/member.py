@@ -44,6 +44,7 @@ from tallyhouse.patience import Patience
 
 IDENTITY_BITS = 62
 MAX_HELD_MESSAGES = 64
+BEHIND_S = 2.0  # a follower that lacks what was committed this long ago is catching up
 
 
 class Member:
@@ -79,7 +80,7 @@ class Member:
         self._installing: Save | None = None
         self._damage = stored.damage
         self._patience = Patience()
-        self._contact_at = -math.inf
+        self._contact_at = self._level_at = -math.inf
         self._started_at = self._stepped_at = self._applied_at = now
         self._load(stored, founders, random, now)
 
@@ -176,6 +177,9 @@ class Member:
         if self._leader:
             self._leader.step(now)
             self._contact_at = max(self._contact_at, self._leader.contact_at)
+            self._level_at = now
+        elif self._follower:
+            self._level_at = max(self._level_at, self._follower.level_at(self._machine.applied))
         if self._writer.state.lost and self._is_repaired():
             self._writer.change(lost=False)
         self._start_jobs(now)
@@ -199,7 +203,7 @@ class Member:
             members=sorted(self._log.membership.seats) if self._log.membership else [],
             commit=self._log.commit,
             applied=self._machine.applied,
-            waiting=self._waiting(leader),
+            waiting=self._waiting(leader, now),
             alarm=self._writer.alarm(now) or self._machine.error or damage,
             contact_age=now - self._contact_at,
         )
@@ -241,10 +245,12 @@ class Member:
     def _may_lead(self, now: float) -> bool:
         return not (self._placement.retiring or self._installing or self._writer.alarm(now))
 
-    def _waiting(self, leader: str | None) -> str:
+    def _waiting(self, leader: str | None, now: float) -> str:
         if not leader:
             return self._election.obstacle or "waiting for an election"
-        return "" if self._is_voting() else f"catching up from {leader} before it votes"
+        if not self._is_voting():
+            return f"catching up from {leader} before it votes"
+        return f"catching up from {leader}" if self._follower and now - self._level_at > BEHIND_S else ""
 
     def _force(self, now: float, first_hand: bool) -> None:
         if not self._has_leader(now):

@@ -13,30 +13,27 @@ from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config import tokens
 from tallyhouse.config.addresses import check_layout
 from tallyhouse.config.tokens import Token
-from tallyhouse.errors import Conflict, Invalid, Unavailable
+from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.front.capacity import read_capacity
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
+from tallyhouse.front.recovery import pass_orders, read_sighting
 from tallyhouse.front.room import Room
 from tallyhouse.front.router import Router, on_behalf_of
-from tallyhouse.front.status import read_status, survey
+from tallyhouse.front.status import read_status
 from tallyhouse.front.submits import Submits
 from tallyhouse.front.usage import read_usage
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire import api
 from tallyhouse.wire.backup import ReadIndex, ShardRead
 from tallyhouse.wire.calls import (
-    AbandonGaps,
     ChangeJob,
-    ForceRecover,
     ReadDetail,
     ReadPage,
     ReadSeals,
     Submit,
     SubmitMany,
 )
-
-RECOVER_S = 10.0
 
 
 def role_for(call: api.ApiCall) -> str:
@@ -137,7 +134,9 @@ class Front:
             case ShardRead():
                 return await self.router.follower(call.shard, call)
             case api.Recover():
-                return await self._recover()
+                return await pass_orders(self.router, call)
+            case api.ReadSighting():
+                return await read_sighting(self.router)
 
     def _check_address(self, call: api.AddNode, view: View) -> None:
         config, name = self.config, call.name
@@ -157,17 +156,3 @@ class Front:
         token = tokens.issue(self.config.secret, self.config.cluster, call.role, call.id)
         await self.router.leader(CATALOG, call)
         return token
-
-    async def _recover(self) -> list[int]:
-        replicas = await survey(self.router)
-        stuck = [key for key in replicas if self.mesh.leader(key[0]) is None]
-        links = [link for key in stuck if (link := self.mesh.links.get(key))]
-        holed = [link for key, link in self.mesh.links.items() if key in replicas and not replicas[key].whole]
-        try:
-            async with asyncio.timeout(RECOVER_S):
-                await asyncio.gather(*(link.call(ForceRecover()) for link in links))
-                abandoned = {link.greeting.group for link in holed if await link.call(AbandonGaps(), bool)}
-        except TimeoutError:
-            raise Unavailable("a replica did not answer the order to recover") from None
-        groups = sorted({group for group, _ in stuck})
-        return sorted({*groups, *abandoned})

@@ -9,7 +9,6 @@ from tallyhouse.front.router import Router
 from tallyhouse.liveness.count import Count, best
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import CountLive, Live
-from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 from tallyhouse.wire.census import CENSUS_S
 from tallyhouse.wire.link import Link
 
@@ -44,17 +43,9 @@ async def _gather(router: Router, query: CountLive) -> list[Count]:
     if count.whole:
         return [count]
     others = await asyncio.gather(*(_ask(router, link, query) for link in links if link is not first))
-    if not any(other.whole or other.counted for other in others) and not await _is_alone(router, first):
+    if not count.alone and not any(other.whole or other.counted for other in others):
         return []  # it misses someone, and nobody can say that they are gone
     return [count, *others]
-
-
-async def _is_alone(router: Router, link: Link | None) -> bool:
-    """Whether that replica is the whole catalog. After a forced recovery, the view may still list others."""
-    if len(router.mesh.view.holders(CATALOG)) == 1:
-        return True
-    status = await router.poll(link, ReplicaState(), ReplicaStatus, WAIT_S) if link else None
-    return status is not None and status.member.role == "leader" and len(status.member.members) == 1
 
 
 async def _ask(router: Router, link: Link | None, query: CountLive) -> Count:

@@ -16,9 +16,9 @@ from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 WAIT_S = 0.25
 
 
-async def survey(router: Router) -> Survey:
+async def survey(router: Router, wait_s: float = WAIT_S) -> Survey:
     links = dict(router.mesh.links)
-    polls = (router.poll(link, ReplicaState(), ReplicaStatus, WAIT_S) for link in links.values())
+    polls = (router.poll(link, ReplicaState(), ReplicaStatus, wait_s) for link in links.values())
     return {key: status for key, status in zip(links, await asyncio.gather(*polls), strict=True) if status}
 
 

@@ -37,6 +37,7 @@ class Count(Struct, array_like=True):
     heard: set[Gateway] = set()  # those with workers that a count must include: fresh, or behind
     whole: bool = False  # it has a fresh census from every gateway of every node, so it names none
     unheard_s: float = 0.0  # the longest that a worker in it may have been silent
+    alone: bool = False  # the catalog has no other member that could bear it out
 
 
 def best(counts: list[Count]) -> Count | None:

@@ -75,7 +75,9 @@ class CatalogApp(App):
     async def answer(self, link: Link, call: Command | CountLive | OfferView) -> Any:
         if isinstance(call, CountLive):
             now = self._tick()
-            return self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
+            count = self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
+            count.alone = self.replica.host.status().members == [self.replica.config.name]
+            return count
         if isinstance(call, OfferView):
             self._offered = call.view
             return None

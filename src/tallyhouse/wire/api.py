@@ -10,7 +10,7 @@ from msgspec import Meta, Raw, Struct
 
 from tallyhouse import limits
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.view import NodeInfo
+from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.backup import BackupCall
 from tallyhouse.wire.calls import (
     Call,
@@ -249,8 +249,29 @@ class RemoveNode(Call, kw_only=True):
     seen: int | None = None
 
 
+class ReadSighting(Call, kw_only=True):
+    """Sighting, by the node that answers."""
+
+
+class Sighting(Struct, kw_only=True):
+    view: View
+    replicas: list[tuple[str, ReplicaStatus]]  # those that answered it, each with its node
+    obstacles: dict[str, str]  # by node: why one that is not merely down has no link to it
+
+
+class Order(Struct, kw_only=True):
+    group: int
+    gone: list[str]  # the nodes whose replicas nobody could reach
+    term: int  # the highest seen, so that a late copy does nothing
+    force: bool  # it has no leader. Otherwise it only gives up history.
+
+
 class Recover(Call, kw_only=True):
-    """list[int]: the groups that had no leader or had lost history, and go on with what they can reach."""
+    """list[int]: the groups that had no leader or had lost history, and go on without the nodes named."""
+
+    orders: tuple[Order, ...] = ()
+    view: View | None = None  # for the catalog to go on from
+    least_epoch: int = 0
 
 
 class OnBehalf(Call, kw_only=True):
@@ -276,6 +297,7 @@ ApiCall = (
     | RevokeToken
     | AddNode
     | RemoveNode
+    | ReadSighting
     | Recover
     | BackupCall
 )
