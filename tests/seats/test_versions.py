@@ -1,6 +1,6 @@
 """A round of a job that names no version is never tied to one that no worker of its own has."""
 
-from tests.seats.bench import TICK_S, Bench
+from tests.seats.bench import FAIL, TICK_S, Bench
 
 
 def test_a_worker_that_lacks_the_tags_does_not_lend_the_round_its_version():
@@ -48,3 +48,29 @@ def test_a_round_is_dealt_to_a_worker_that_came_while_its_opening_was_logged():
     bench.submit()
     bench.run(100 * TICK_S)
     assert [(seal.status, seal.version) for seal in bench.seals] == [("complete", "v1")]
+
+
+def test_late_work_of_a_draining_fleet_joins_the_next_round():
+    bench = Bench(every=1, deadline=0.9, input=0)
+    workers = bench.hire("abc", work_s=1.5, version="v1")
+    while not workers[0].tasks:
+        bench.run(TICK_S)
+    for worker in workers:
+        worker.core.drain(bench.now)
+    bench.run(3)
+    assert sum(seal.late for seal in bench.seals) == sum(len(worker.tasks) for worker in workers)
+
+
+def test_a_round_that_opens_while_all_of_its_workers_are_benched_is_dealt_as_their_probe():
+    bench = Bench(fanout=3, floor=0.3)
+    *failing, sound = bench.hire("abc", work_s=0, value=FAIL, version="v1")
+    sound.value = 1
+    for _ in range(4):
+        bench.submit()
+    sound.freeze()
+    for worker in failing:
+        worker.value = 1
+    bench.run(1.7)
+    bench.submit(key="next")
+    bench.run(3)
+    assert [(seal.key, seal.fresh) for seal in bench.seals[4:]] == [("next", 2)]

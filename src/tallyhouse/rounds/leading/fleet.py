@@ -12,7 +12,7 @@ from tallyhouse.rounds.leading.setbacks import Setbacks
 from tallyhouse.rounds.leading.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire.mesh import Claim, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
@@ -104,12 +104,11 @@ class Fleet:
 
     def free_choices(self, job: Job, spec: JobSpec) -> list[Need]:
         """As `choices`, for a round whose input is bound to no version."""
-        needs = self._needs_of(spec)
+        needs, last = self._needs_of(spec), self._machine.rounds.get(round_key(job.id, job.opened))
         if spec.version is None and not any(self.total(need).able for need in needs):
-            return [spec.need.at(UNDECIDED)]
+            return self._with_no_able_worker(spec, needs, last) or [spec.need.at(UNDECIDED)]
         if len(needs) == 1:
             return needs
-        last = self._machine.rounds.get(round_key(job.id, job.opened))
 
         def merit(need: Need) -> tuple[bool, bool, float]:
             free = self.total(need).free
@@ -118,6 +117,13 @@ class Fleet:
             return is_proven, stays, self._rng.random() ** (1 / (free + 1))
 
         return sorted(self.sound(job, spec), key=merit, reverse=True)
+
+    def _with_no_able_worker(self, spec: JobSpec, needs: list[Need], last: Round | None) -> list[Need]:
+        """Workers that are only benched will be probed, and those that drain may yet bring late work."""
+        live = [need for need in needs if self.total(need).live]
+        if self.total(spec.need).able:  # under any version, for which they are not benched
+            return sorted(live, key=lambda need: -self.total(need).live)
+        return [need for need in live if last and last.carries and last.version == need.version]
 
     def sound(self, job: Job, spec: JobSpec) -> list[Need]:
         """The versions with enough workers, of those that reach the floor and are not failing the job."""
