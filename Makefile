@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
 
-.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-faults test-lowest test-slow
+.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-lowest test-slow
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -11,13 +11,15 @@ demo: .venv/.runtime
 test: lint
 	$(PYTEST) -m "not slow"
 
-# All the rest: faults and operations on real processes, and hundreds of the simulator's seeds.
+# All the rest, in three steps. The first needs only CPU. The second runs real processes, with cores to spare.
+# The third has bounds on speed, and so little beside it.
+SIMULATED_TESTS := tests/consensus tests/search tests/seats tests/sim
+SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py tests/fuzz/test_ports.py \
+	tests/operations/test_large_states.py
 test-slow: .venv/.dev
-	$(PYTEST) --maxprocesses 12 -m slow
-
-# The part of those that CI runs. Some of the others have bounds on speed, and fail when they share a machine.
-test-faults: .venv/.dev
-	$(PYTEST) -m slow tests/faults tests/promises tests/search tests/sim
+	$(PYTEST) --maxprocesses 32 -m slow $(SIMULATED_TESTS)
+	$(PYTEST) --maxprocesses 10 -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS))
+	$(PYTEST) --maxprocesses 3 -m slow $(SPEED_TESTS)
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \

@@ -2,6 +2,7 @@ import compileall
 import contextlib
 import gc
 import os
+import signal
 import socket
 
 import pytest
@@ -24,6 +25,7 @@ def pytest_configure():
     """Tests start hundreds of processes, which must not each compile the source or start a thread pool."""
     compileall.compile_dir(tallyhouse.__path__[0], quiet=1)
     os.environ.update(ONE_BLAS_THREAD)
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # or they ignore it under a background shell
 
 
 def pytest_collection_finish():

@@ -85,18 +85,22 @@ def test_many_drivers_backlogs_get_full_quorums_and_spoil_neither_the_count_nor_
 
 
 def test_a_failed_seat_goes_to_another_worker(crew):
-    first_tries = set()
+    """Each input fails once. No worker fails twice in a row, since four times would bench it."""
+    failed, have_just_failed = set(), set()
 
     def answer(task, number):
-        if task.input not in first_tries:
-            first_tries.add(task.input)
+        if task.input not in failed and number not in have_just_failed:
+            failed.add(task.input)
+            have_just_failed.add(number)
             raise RuntimeError("try again")
+        have_just_failed.discard(number)
         return 1
 
     crew.hire(answer, 6)
     job = crew.job(th.Sum(), fanout=3, quorum=0.9, deadline=20)
-    seals = job.map({str(n): n for n in range(60)}, retry=False)
+    seals = list(job.map({str(n): n for n in range(90)}, retry=False))
     assert [str(seal.explain()) for seal in seals if seal.fresh < 3] == []
+    assert {int(seal.key) for seal in seals if seal.record.retried} == failed and len(failed) >= 60
 
 
 def test_a_round_in_which_every_judge_abstains_seals_at_once(crew):

@@ -121,6 +121,10 @@ def roll_out_in_the_middle(team):
             assert any("Live: 5 with version 'r2'" in line for line in submit.stderr)
         finally:
             submit.send_signal(signal.SIGINT)
+            try:
+                submit.wait(60)
+            finally:
+                submit.kill()
         return lines + rest.result()
 
 
