@@ -153,7 +153,9 @@ async function onTask(ticket, [, handler, , input, startMs, remainingMs]) {
   busy++;
   if (startMs) await new Promise((start) => setTimeout(start, startMs));
   try {
-    task.frame = [NUMBERS, row(task.ticket, FLOAT, await handlers[handler](unpack(input)))];
+    const value = await handlers[handler](unpack(input));
+    if (typeof value !== "number") throw new TypeError(`the handler must return a number, not ${value === null ? value : typeof value}`);
+    task.frame = [NUMBERS, row(task.ticket, FLOAT, value)];
   } catch (error) {
     task.frame = [VALUES, pack([row(task.ticket, ERROR), [Buffer.from(redact(String(error)).slice(0, 500))]])];
   }

@@ -60,3 +60,14 @@ def test_it_is_back_within_its_grace_when_two_nodes_of_five_are_frozen(gateway, 
                 lost_at = time.monotonic()
                 gateway.accept()
                 assert time.monotonic() - lost_at < timers.LONGEST_GRACE_S - timers.GATEWAY_SILENT_S
+
+
+def test_what_is_no_number_is_an_error_and_not_a_score(gateway, profile, tmp_path):
+    write_profile(profile, replace(gateway.profile, token="the-token"))
+    echoing = JS_WORKER.read_text().replace("return input.text", "return input.score; input.text")
+    (tmp_path / "worker.js").write_text(echoing.replace("async words", "async h"))
+    with running("node", tmp_path / "worker.js", profile):
+        gateway.accept()
+        for origin, given in enumerate([{}, {"score": None}, {"score": "6"}, {"score": True}], 1):
+            assert b"must return a number" in gateway.ask(origin, given)[1]
+        assert gateway.ask(9, {"score": 0}) == (values.FLOAT, 0)

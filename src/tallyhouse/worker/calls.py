@@ -1,13 +1,13 @@
 """Calls a handler, and turns whatever it does into a result."""
 
 import asyncio
+import concurrent.futures
 import inspect
 import os
-import signal
-import traceback
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol
 
+from tallyhouse.worker.offshoots import is_the_programs
 from tallyhouse.worker.results import Result, of_exception, of_retry, of_value
 from tallyhouse.worker.task import Task
 
@@ -37,20 +37,25 @@ def call_plain(handler: Handler, wait: Wait, task: Task) -> Result:
         _end_fork(pid, error)
         return of_exception(error)
     _end_fork(pid, None)
-    if hasattr(type(value), "__await__"):
+    if not hasattr(type(value), "__await__"):
+        return of_value(value)
+    try:
         return wait(call_async(lambda _: value, task))
-    return of_value(value)
+    except concurrent.futures.CancelledError:
+        return INTERRUPTED
+    except BaseException as error:
+        return of_exception(error)
 
 
 async def call_async(handler: Handler, task: Task) -> Result:
     pid = os.getpid()
     try:
         value = await handler(task)
-    except (KeyboardInterrupt, GeneratorExit):
+    except GeneratorExit:
         raise
     except BaseException as error:
         _end_fork(pid, error)
-        if isinstance(error, SystemExit) and _came_from_signal(error):
+        if is_the_programs(error):
             raise
         running = asyncio.current_task()
         if isinstance(error, asyncio.CancelledError) and running and running.cancelling():
@@ -65,10 +70,3 @@ def _end_fork(pid: int, error: BaseException | None) -> None:
     if os.getpid() != pid:
         code = error.code if isinstance(error, SystemExit) else int(error is not None)
         os._exit(code if isinstance(code, int) else int(code is not None))
-
-
-def _came_from_signal(error: SystemExit) -> bool:
-    """Python runs the program's signal handlers inside whatever code is running, a handler's included."""
-    handlers = [signal.getsignal(number) for number in signal.valid_signals()]
-    codes = {getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers}
-    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(error.__traceback__))

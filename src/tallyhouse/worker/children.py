@@ -1,36 +1,45 @@
 """Runs each task in a child process, which takes one task at a time and is kept for the next."""
 
 import asyncio
-import os
 import signal
-import threading
 from collections.abc import Callable
-from concurrent.futures import Future
-from contextlib import ExitStack, suppress
-from io import FileIO
-from typing import Protocol
+from contextlib import suppress
+from time import monotonic
+from typing import Protocol, TypeVar
 
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.calls import Finish
 from tallyhouse.worker.forker import Forked, Forker
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.process import private
+from tallyhouse.worker.pipes import Pipes
 from tallyhouse.worker.results import Result, of_retry, of_text
 from tallyhouse.worker.task import Task
 
-SIGNAL_GAP_S = 0.5  # a SIGTERM for a whole service may reach a child before the worker has acted on it
+# A SIGTERM for a whole service may reach a child before the worker has acted on it.
+SIGNAL_GAP_S = 0.5  # after an end that looks like that signal's work
+CRASH_GAP_S = 0.05  # after any other
 LAST_WORDS_S = 1.0  # for a child to exit by itself, once its input has ended
-_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)  # the second is how a shell reports it
+LAST_OUTPUT_S = 0.2  # after a child's exit, for its reply to pass through a helper such as `tee`
+FIRST_START_S = 30.0  # after which a child that has read no task may be stuck. It doubles each time.
+QUICK_BYTES = 4096  # more is converted on another thread, so that heartbeats go on
+_TERMINATED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # the last is how a shell reports it
+
+T = TypeVar("T")
+U = TypeVar("U")
 
 
 class Conversation(Protocol):
     """What is said to one child, and what it says back."""
 
     goes_on: bool  # whether its next reply could be told from more output for the last task
+    is_costly: bool  # whether the time that `request` and `hear` take grows with their sizes
 
     def request(self, task: Task) -> bytes: ...
-    def reply(self, output: bytearray) -> Result | None:
-        """Take a whole reply off the front of `output`. ValueError if the child is out of step."""
+    def take(self, output: bytearray) -> bytes:
+        """A whole message off the front of `output`, if there is one. ValueError if it is too long."""
+
+    def hear(self, message: bytes) -> Result | None:
+        """The task's result, if this is it. ValueError if the child is out of step."""
 
 
 class Program(Forked, Protocol):
@@ -40,159 +49,221 @@ class Program(Forked, Protocol):
     def close(self) -> None: ...
 
 
-class Child(asyncio.Protocol):
+class Child:
     """One process. Anything unexpected ends it, and so does a conversation that cannot go on.
 
-    Its last task is finished only once the process is dead, since that frees its slot.
+    A task that it has begun is finished only once it answers or is dead, since that frees a slot.
     """
 
-    def __init__(self, conversation: Conversation, idle: list["Child"], draining: Callable[[], bool]) -> None:
-        self._draining = draining
-        self._failure: str | None = None
-        self._conversation = conversation
-        self._last_result: Result | None = None
-        self._idle = idle
+    def __init__(self, family: "Children") -> None:
+        self._family = family
+        self._conversation = family.program.converse()
+        self._changed = asyncio.Event()
+        self._born_at = monotonic()
+        self._born_draining = family.draining()
         self._work: tuple[Task, Finish] | None = None
-        self._requests: asyncio.WriteTransport | None = None
-        self._output = bytearray()
-        self._over = asyncio.Event()
+        self._is_sent = False  # the request for that work
+        self._is_stopped = False  # that work is no longer wanted
+        self._has_answered = False
+        self._is_leaving = False
+        self._last_result: Result | None = None
+        self._end_at: asyncio.TimerHandle | None = None
+        self._is_over = False
 
     def give(self, task: Task, finish: Finish) -> None:
-        self._work = task, finish
-        self._send()
+        self._work, self._is_sent, self._is_stopped = (task, finish), False, False
+        self._changed.set()
 
-    def works_on(self, task: Task) -> bool:
-        return self._work is not None and self._work[0] is task
+    def stop(self, task: Task) -> None:
+        if self._work and self._work[0] is task:
+            self._is_stopped = True
+            self._changed.set()
 
-    def end(self) -> None:
-        self._over.set()
-        with suppress(ValueError):
-            self._idle.remove(self)
+    def leave(self) -> None:
+        self._is_leaving = True
+        self._changed.set()
 
-    async def live(self, forker: Forker) -> None:
+    async def live(self) -> None:
         try:
-            with ExitStack() as pipes:
-                pid = await self._start(forker, pipes)
-                self._send()
-                await self._over.wait()
-                code = await _in_thread(lambda: forker.reap(pid))
-        except (OSError, RuntimeError) as error:
-            code = 0
-            self._fail(f"failed: {error}")
-        if self._last_result and not self._failure:
-            self._finish(self._last_result)
+            self._pipes = Pipes(self._changed.set)
+        except OSError as error:
+            self._finish(_failure(f"could not be started: {error}"))
             return
-        text = f"the handler's process {self._failure or _fate(code)}"
-        if code in _TERMINATED and not self._draining():
-            await asyncio.sleep(SIGNAL_GAP_S)
-        if code in _TERMINATED and self._draining():  # the worker's SIGTERM went to all of its processes
-            self._finish(of_retry(0, text))
-        else:
-            self._finish(of_text(ERROR, text))
-
-    def data_received(self, data: bytes) -> None:
-        if self._work is None or self._over.is_set():
-            self.end()
-            return
-        self._output += data
+        number, exited = self._family.forker.spawn(self._pipes.theirs)
+        exited.add_done_callback(lambda _: self._end_in(LAST_OUTPUT_S))
         try:
-            result = self._conversation.reply(self._output)
-        except ValueError as error:
-            self._fail(f"failed: {error}")
-            return
-        if result is not None and not self._conversation.goes_on:
-            self._last_result = result
-            self._let_exit()
-        elif result is not None:
-            self._idle.append(self)
-            if self._output:
-                self.end()
-            self._finish(result)  # last, since it may start the next task
+            failure = await self._converse()
+            self._retire()
+            self._pipes.stop_reading()
+            self._family.forker.kill(number)
+            code = await asyncio.shield(exited)
+            was_unread = not self._last_result and (not self._is_sent or self._pipes.is_unread())
+        except OSError as error:
+            failure, code, was_unread = f"could not be started: {error}", 0, False
+        finally:
+            self._pipes.close()
+        if failure or self._last_result:
+            self._finish(self._last_result if self._last_result and not failure else _failure(failure))
+        elif self._work:
+            await self._explain_exit(code, was_unread)
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.end()
-
-    async def _start(self, forker: Forker, pipes: ExitStack) -> int:
-        loop = asyncio.get_running_loop()
-        with ExitStack() as theirs:
-            their_reads, writes = os.pipe()
-            theirs.callback(os.close, their_reads)
-            requests, _ = await loop.connect_write_pipe(asyncio.Protocol, private(FileIO(writes, "w")))
-            pipes.callback(requests.abort)
-            reads, their_writes = os.pipe()
-            theirs.callback(os.close, their_writes)
-            replies, _ = await loop.connect_read_pipe(lambda: self, private(FileIO(reads, "r")))
-            pipes.callback(replies.close)
-            pid = await _in_thread(lambda: forker.spawn(their_reads, their_writes))
-        self._requests = requests
-        return pid
-
-    def _send(self) -> None:
-        if self._work and self._requests and not self._requests.is_closing() and not self._over.is_set():
+    async def _converse(self) -> str:
+        """Until the process is of no more use. Returns what it did wrong, if anything."""
+        while True:
+            self._changed.clear()
             try:
-                self._requests.write(self._conversation.request(self._work[0]))
+                await self._listen()
             except ValueError as error:
-                self._fail(f"could not be given its input: {error}")
+                return f"failed: {error}"
+            if self._is_over or (self._pipes.has_ended and not self._changed.is_set()):
+                return ""
+            if self._work and self._is_stopped:
+                if not self._spare():
+                    return ""
+            elif self._work and not self._is_sent:
+                try:
+                    await self._ask(self._work[0])
+                except ValueError as error:
+                    return f"could not be given its input: {error}"
+            elif self._is_leaving and not self._work:
+                self._let_exit()
+            if not self._pipes.has_ended:
+                await self._changed.wait()
+
+    async def _ask(self, task: Task) -> None:
+        request = await self._convert(self._conversation.request, task, len(task.offer.input))
+        if not self._is_stopped:
+            self._pipes.send(request)
+            self._is_sent = True
+
+    async def _listen(self) -> None:
+        """A reply that ends the conversation stands only if no other message follows it."""
+        output = self._pipes.output
+        while message := self._conversation.take(output):
+            result = await self._convert(self._conversation.hear, message, len(message))
+            if result is None:
+                continue
+            if not self._is_sent:
+                raise ValueError("it replied before it was given a task")
+            if not self._conversation.goes_on:
+                self._last_result = result
+                self._let_exit()
+            elif not self._is_stopped:
+                self._has_answered = True
+                if not (self._end_at or self._pipes.has_ended or output):
+                    self._family.idle.append(self)
+                else:
+                    self._is_over = True
+                self._finish(result)  # last, since it may start the next task
+                return
+
+    async def _convert(self, convert: Callable[[T], U], what: T, size_bytes: int) -> U:
+        if size_bytes <= QUICK_BYTES or not self._conversation.is_costly:
+            return convert(what)
+        return await asyncio.wrap_future(self._family.hub.converter.submit(convert, what))
+
+    def _spare(self) -> bool:
+        """Keep a process that is still loading. If each died with its task, none might ever be ready."""
+        family = self._family
+        if self._has_answered or self._last_result or self._end_at or self._is_leaving:
+            return False
+        if monotonic() - self._born_at > family.longest_start_s:
+            family.longest_start_s *= 2 if self._pipes.is_unread() else 1
+            return False
+        if self._is_sent and not self._pipes.take_back():
+            return False
+        family.idle.insert(0, self)  # those that are ready go first
+        self._finish(_failure("was not ready in time"))
+        return True
+
+    async def _explain_exit(self, code: int, was_unread: bool) -> None:
+        family = self._family
+        if self._has_answered and (was_unread or code == 0) and self._work and not self._is_stopped:
+            work, self._work = self._work, None  # it ended after its last task, and not because of this one
+            family.new_child().give(*work)
+            return
+        if not family.draining() and not self._is_stopped:
+            await asyncio.sleep(SIGNAL_GAP_S if code in _TERMINATED else CRASH_GAP_S)
+        if family.draining() and (not self._born_draining or code in _TERMINATED[1:]):
+            self._finish(of_retry(0, f"the handler's process {_fate(code)}"))
+        else:
+            self._finish(_failure(_fate(code)))
 
     def _let_exit(self) -> None:
-        if self._requests:
-            self._requests.close()
-        asyncio.get_running_loop().call_later(LAST_WORDS_S, self.end)
+        self._pipes.end_input()
+        self._end_in(LAST_WORDS_S)
 
-    def _fail(self, what: str) -> None:
-        self._failure = self._failure or what
-        self.end()
+    def _end_in(self, wait_s: float) -> None:
+        self._retire()
+        loop = asyncio.get_running_loop()
+        self._end_at = self._end_at or loop.call_later(wait_s, self._end)
+
+    def _end(self) -> None:
+        self._is_over = True
+        self._changed.set()
+
+    def _retire(self) -> None:
+        with suppress(ValueError):
+            self._family.idle.remove(self)
 
     def _finish(self, result: Result) -> None:
         if self._work:
-            (task, finish), self._work = self._work, None
+            (task, finish), self._work, self._is_sent = self._work, None, False
             finish(task, result)
 
 
 class Children:
     """Stopping a task kills its child, and a crash costs one task. The worker's slots bound their number."""
 
-    def __init__(self, hub: Hub, program: Program, draining: Callable[[], bool]) -> None:
-        self._draining = draining
-        self._hub = hub
-        self._program = program
-        self._forker = Forker(program)
-        self._idle: list[Child] = []
+    def __init__(
+        self, hub: Hub, program: Program, draining: Callable[[], bool], on_broken: Callable[[str], None]
+    ) -> None:
+        self.draining = draining
+        self.hub = hub
+        self.program = program
+        self.forker = Forker(program)
+        self.idle: list[Child] = []
+        self.longest_start_s = FIRST_START_S
         self._lives: dict[asyncio.Task[None], Child] = {}
+        self._is_broken = False
+        self._on_broken = on_broken
+        hub.io.post(self.forker.listen, self._break)
 
     def start(self, task: Task, finish: Finish) -> None:
-        (self._idle.pop() if self._idle else self._new_child()).give(task, finish)
+        (self.idle.pop() if self.idle else self.new_child()).give(task, finish)
 
     def stop(self, task: Task) -> None:
         for child in self._lives.values():
-            if child.works_on(task):
-                child.end()
+            child.stop(task)
 
-    def close(self) -> None:
-        self._forker.close()
-        self._program.close()
+    async def close(self, wait_s: float) -> None:
+        await self.hub.io.run(self._end_all(wait_s))
+        self.program.close()
 
-    def _new_child(self) -> Child:
-        child = Child(self._program.converse(), self._idle, self._draining)
-        life = self._hub.io.loop.create_task(child.live(self._forker))
+    def new_child(self) -> Child:
+        child = Child(self)
+        life = self.hub.io.loop.create_task(child.live())
         self._lives[life] = child
         life.add_done_callback(self._lives.pop)
         return child
 
+    def _break(self, why: str) -> None:
+        self._is_broken = True
+        self._on_broken(why)
 
-async def _in_thread(call: Callable[[], int]) -> int:
-    """Not `asyncio.to_thread`, which refuses work once the program's main thread has ended."""
-    result: Future[int] = Future()
+    async def _end_all(self, wait_s: float) -> None:
+        """An idle child's input ends, so that it can save what it has."""
+        for child in self._lives.values():
+            child.leave()
+        if self._lives and not self._is_broken:
+            await asyncio.wait(self._lives, timeout=wait_s)
+        for life in self._lives:
+            life.cancel()
+        await self.forker.close()
 
-    def run() -> None:
-        try:
-            result.set_result(call())
-        except Exception as error:
-            result.set_exception(error)
 
-    result.set_running_or_notify_cancel()
-    threading.Thread(target=run, name="tallyhouse-forker", daemon=True).start()
-    return await asyncio.wrap_future(result)
+def _failure(what: str) -> Result:
+    return of_text(ERROR, f"the handler's process {what}")
 
 
 def _fate(code: int) -> str:

@@ -7,6 +7,7 @@ process gets another task only if its replies repeat their task's `task_id`.
 import json
 import math
 import os
+import select
 import shutil
 import signal
 import threading
@@ -19,9 +20,10 @@ from itertools import count
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ABSTAINED, ERROR
-from tallyhouse.worker.process import log, private
+from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import Result, of_retry, of_text, of_value
+from tallyhouse.worker.shared_locks import Holdings
 from tallyhouse.worker.task import Task
 
 LINE_BYTES = 8 * limits.VALUE_BYTES  # JSON is longer than the encoding that the limit is on
@@ -42,20 +44,21 @@ def check_command(argv: Sequence[str]) -> list[str]:
 
 
 class Command:
-    def __init__(self, argv: list[str]) -> None:
+    def __init__(self, argv: list[str], warn: Callable[..., None]) -> None:
         self._argv = argv
         self._task_ids = count(1)
-        self._warn_once = cache(partial(log.warning, "the command %r %s", argv[0]))
+        self._warn_once = cache(partial(warn, "the command %r %s", argv[0]))
         reads, self._stderr = os.pipe()
         self.descriptors: Sequence[int] = [self._stderr]
         logs = BufferedReader(private(FileIO(reads, "r")))
         self._copier = threading.Thread(target=_copy_logs, args=[logs], name="tallyhouse-logs", daemon=True)
         self._copier.start()
 
-    def prepare(self) -> None:
+    def prepare(self) -> Callable[[], Holdings]:
         """A program that is run afresh inherits no memory."""
+        return Holdings
 
-    def main(self, reads: int, writes: int) -> None:
+    def main(self, reads: int, writes: int, holdings: Holdings) -> None:
         os.dup2(reads, 0)
         os.dup2(writes, 1)
         os.dup2(self._stderr, 2)
@@ -73,11 +76,13 @@ class Command:
 class Lines:
     """The conversation with one process."""
 
+    is_costly = True
+
     def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
         self._task_ids = task_ids
         self._warn = warn
         self._task_id = 0
-        self._has_answered = False
+        self._answered_id = 0
         self.goes_on = True
 
     def request(self, task: Task) -> bytes:
@@ -86,43 +91,41 @@ class Lines:
         asked = {"task_id": self._task_id, **fields, "input": values.to_json(task.input)}
         return json.dumps(asked).encode() + b"\n"
 
-    def reply(self, output: bytearray) -> Result | None:
-        """A reply with no id is the process's last, and stands only if no other line follows it."""
-        result = None
-        while not (result and self.goes_on) and (line := _take_line(output)):
-            result = self._hear(line) if line.strip() else result
-        return result
+    def take(self, output: bytearray) -> bytes:
+        end = output.find(b"\n") + 1
+        if (end or len(output)) > LINE_BYTES:
+            raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
+        line = bytes(output[:end])
+        del output[:end]
+        return line
 
-    def _hear(self, line: bytes) -> Result | None:
+    def hear(self, line: bytes) -> Result | None:
+        """A reply with no id is the process's last."""
+        if not line.strip():
+            return None
         if not self.goes_on:
             raise _unexpected(line, "nothing after its reply")
         reply = _parse(line)
         task_id = reply.get("task_id")
-        if self._has_answered and isinstance(task_id, int) and task_id < self._task_id:
+        if isinstance(task_id, int) and 0 < task_id <= self._answered_id:
             self._warn("answered a task twice; such lines are dropped")
             return None
         if (result := _result_of(reply)) is None:
             raise _unexpected(line, _FORMS)
-        if task_id is None and not self._has_answered:
+        if task_id is None and not self._answered_id:
             self._warn('is started afresh for each task; to keep it running, copy "task_id" into its replies')
             self.goes_on = False
         elif task_id != self._task_id:
             raise _unexpected(line, f'"task_id": {self._task_id}')
-        self._has_answered = True
+        self._answered_id = self._task_id
         return result
 
 
-def _take_line(output: bytearray) -> bytes:
-    """Nothing, until a line is whole."""
-    end = output.find(b"\n") + 1
-    if (end or len(output)) > LINE_BYTES:
-        raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
-    line = bytes(output[:end])
-    del output[:end]
-    return line
-
-
 def _result_of(reply: dict[str, object]) -> Result | None:
+    """Some languages write every field, so beside a value one that is empty, false or 0 is not set."""
+    said = {name: reply[name] for name in ("retry", "error", "abstain") if reply.get(name)}
+    if "value" in reply and (said or reply["value"] is not None):
+        reply = {"value": reply["value"], **said}
     match reply:
         case {"retry": int(after) | float(after), **rest} if after is not False and 0 <= after < math.inf:
             return of_retry(min(after, _LONGEST_RETRY_S), str(rest.get("error") or ""))
@@ -130,7 +133,7 @@ def _result_of(reply: dict[str, object]) -> Result | None:
             return of_text(ERROR, str(error))
         case {"abstain": reason} if reason not in (None, False):
             return of_text(ABSTAINED, str(reason))
-        case {"value": value}:
+        case {"value": value} if not said:
             return of_value(values.from_json(value))
     return None
 
@@ -145,8 +148,16 @@ def _copy_logs(logs: BufferedReader) -> None:
     with logs:
         lines = iter(lambda: logs.readline(_LOG_LINE_BYTES).decode(errors="surrogateescape"), "")
         for line in redact_lines(lines):
-            with suppress(OSError), open(2, "wb", closefd=False) as stderr:
-                stderr.write(line.encode(errors="surrogateescape"))
+            with suppress(OSError):
+                _write_all(2, line.encode(errors="surrogateescape"))
+
+
+def _write_all(descriptor: int, data: bytes) -> None:
+    """Another process may have made a shared pipe non-blocking."""
+    while data:
+        select.select([], [descriptor], [])
+        with suppress(BlockingIOError):
+            data = data[os.write(descriptor, data) :]
 
 
 def _parse(line: bytes) -> dict[str, object]:

@@ -34,7 +34,7 @@ async def _call_and_check(hook: Hook) -> None:
     """Only its author knows whether the handlers need what it left open, and whether it can run twice."""
     before = inherited.unshareable()
     await call_hook(hook)
-    if left_open := {name for inode, name in inherited.unshareable().items() if inode not in before}:
+    if left_open := {name for which, name in inherited.unshareable().items() if which not in before}:
         raise Invalid(
             f"the on_start hook {getattr(hook, '__name__', type(hook).__name__)} left open "
             f"{' and '.join(sorted(left_open))}, which isolated handlers cannot share. If they use it, "

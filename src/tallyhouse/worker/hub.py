@@ -1,24 +1,29 @@
 """The thread that carries the connections of all workers on one event loop.
 
 Heartbeats have to go on while an async handler blocks its loop, so they cannot be sent from that loop.
+Nor may this thread run the program's code, such as its log handlers, or do anything else that takes long.
 """
 
 import asyncio
+import logging
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, ClassVar, Protocol, TypeVar
 
 import uvloop
 
+from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.process import log
 from tallyhouse.worker.stalls import blocked_by_program, describe
 from tallyhouse.worker.task import Task
 
 TICK_S = 0.5
 STALL_S = 1.0
+UNWRITTEN_LOGS = 1000  # past which more are dropped
 
 T = TypeVar("T")
 
@@ -45,12 +50,22 @@ class Mailbox:
         """Run it on the loop, and block until it is done."""
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result()
 
+    async def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        """The same from another loop. Cancelling the wait does not stop it."""
+        return await asyncio.shield(
+            asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, self.loop))
+        )
+
     def _deliver(self) -> None:
         self._woken = False
         self._before()
-        for _ in range(len(self._calls)):
-            function, args = self._calls.popleft()
-            function(*args)
+        try:
+            for _ in range(len(self._calls)):
+                function, args = self._calls.popleft()
+                function(*args)
+        except BaseException:
+            self.loop.call_soon(self._deliver)
+            raise
 
 
 class Member(Protocol):
@@ -68,6 +83,8 @@ class Hub:
         self.io = Mailbox(uvloop.new_event_loop(), self._notice_stall)
         self.members: set[Member] = set()  # touched on the hub's thread only
         self.on_app_loop: set[Task] = set()  # the tasks of async handlers, started or about to be
+        self.converter = Errands("tallyhouse-convert")
+        self._logs = Errands("tallyhouse-log")
         self._app_thread = threading.get_ident()
         self._users = 0
         self._closing = asyncio.Event()
@@ -77,6 +94,7 @@ class Hub:
         self._block_logged = False
         self._thread = threading.Thread(target=self._main, name="tallyhouse-io", daemon=True)
         self._thread.start()
+        self.io.wait(asyncio.sleep(0))  # so that the loop's descriptors are not taken for a start-up hook's
 
     @classmethod
     @contextmanager
@@ -93,9 +111,19 @@ class Hub:
                 del cls._by_loop[loop]
                 hub.io.post(hub._closing.set)
                 hub._thread.join(STALL_S)
+                hub.converter.close(TICK_S)
+                hub._logs.close(TICK_S)
+
+    def log(self, level: int, message: str, *args: object) -> None:
+        if len(self._logs) < UNWRITTEN_LOGS:
+            self._logs.submit(log.log, level, message, *args)
+
+    def warn(self, message: str, *args: object) -> None:
+        self.log(logging.WARNING, message, *args)
 
     def _main(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self.io.loop) as runner:
+            self.io.loop.set_exception_handler(partial(self._logs.submit, _log_error))
             self.io.loop.call_later(TICK_S, self._tick)
             runner.run(self._closing.wait())
 
@@ -135,9 +163,13 @@ class Hub:
                 self._blame(what, "make a handler that blocks a plain function")
             elif self.on_app_loop:
                 advice = "async handlers need it, so await there or serve the worker on another thread"
-                log.warning("%s, not by a handler but at %s; %s", what, place, advice)
+                self.warn("%s, not by a handler but at %s; %s", what, place, advice)
 
     def _blame(self, what: str, advice: str) -> None:
         tasks = [task for member in self.members for task in member.running()]
         if tasks:
-            log.warning("%s; %s; %s", what, describe(tasks), advice)
+            self.warn("%s; %s; %s", what, describe(tasks), advice)
+
+
+def _log_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    log.error("%s", context["message"], exc_info=context.get("exception"))

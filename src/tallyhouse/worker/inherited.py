@@ -3,16 +3,19 @@
 A forked process has a copy of its parent's memory, but the very same sockets, pipes and file positions. Two
 processes that read one connection get each other's replies. So only what goes one way is passed on:
 
-- a file that is open only for reading has a position of its own;
+- a folder, or a file that is open only for reading, has a position of its own;
 - a file that is open for writing, a standard stream or a `multiprocessing` queue is shared, to write to;
-- a datagram socket is a new one with the same peer, so that replies come to the process that asked.
+- a datagram socket is a new one with the same peer, so that replies come to the process that asked;
+- a device that keeps no state, such as /dev/null, is shared.
 
-Everything else is cut: any use of it raises an error. Descriptors are replaced, not closed, since the objects
+All else is cut: any use of it raises an error. Descriptors are replaced, not closed, since the objects
 that hold their numbers are still about.
 """
 
 import fcntl
 import gc
+import multiprocessing.forkserver
+import multiprocessing.resource_tracker
 import os
 import socket
 import stat
@@ -22,7 +25,7 @@ from http.client import HTTPConnection
 from io import FileIO
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tallyhouse.worker.process import private_descriptors
 
@@ -30,6 +33,7 @@ T = TypeVar("T")
 
 DESCRIPTORS = "/proc/self/fd"
 _STANDARD = (0, 1, 2)
+_STATELESS = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, full, random and urandom
 
 
 def instances(kind: type[T]) -> list[T]:
@@ -37,29 +41,36 @@ def instances(kind: type[T]) -> list[T]:
     return [each for each in gc.get_objects() if issubclass(type(each), kind)]
 
 
-def unshareable() -> dict[int, str]:
-    """What the program has open that a handler would find cut, with a name for each, by inode."""
-    usable = {*private_descriptors(), *_queue_ends(), *_reconnecting(), *_file_objects()}
+def unshareable() -> dict[tuple[int, int], str]:
+    """What the program has open that a handler would find cut, with a name for each, by number and inode."""
     descriptors = dict(_descriptors())
-    exempt = {status.st_ino for number, status in descriptors.items() if number in usable} | _mapped_files()
+    usable = {*private_descriptors(), *_shared_ends(), *_reconnecting(), *_file_objects()}
+    exempt = {_identity(status) for number, status in descriptors.items() if number in usable}
+    mapped = _mapped_files()
     found = {}
     for number, status in descriptors.items():
+        if _identity(status) in exempt or (stat.S_ISREG(status.st_mode) and status.st_ino in mapped):
+            continue
         with suppress(OSError):  # another thread has closed it, or it is a socket with no peer
-            if status.st_ino not in exempt and (name := _two_way(number, status)):
-                found[status.st_ino] = name
+            if not _is_safe(number, status) and (name := _name(number, status)):
+                found[number, status.st_ino] = name
     return found
 
 
 def cut_the_unshareable(keep: Collection[int]) -> None:
     """Call this in a forked process that has no other threads."""
-    kept = {*keep, *_queue_ends(), *_file_objects()}
+    kept = {*keep, *_shared_ends(), *_file_objects()}
     shared = [(number, status) for number, status in _descriptors() if number not in kept]
     with socket.socket() as unconnected:  # a pool takes it for a connection that its server has closed
         for number, status in shared:
-            if _is_stream(number, status):
-                _replace(number, unconnected.fileno())
-            elif _is_file(number, status, os.O_RDWR):  # a database's, most likely
+            if _is_safe(number, status):
+                continue
+            if stat.S_ISREG(status.st_mode):  # a database's, most likely
                 _cut_file(number)
+            else:
+                _replace(number, unconnected.fileno())
+    if 0 not in kept:
+        _cut_standard_input()
     for connection in instances(HTTPConnection):  # it has no pool, but connects again once it is closed
         with suppress(Exception):
             connection.close()
@@ -68,7 +79,7 @@ def cut_the_unshareable(keep: Collection[int]) -> None:
 def separate_readers() -> None:
     """Give this process its own position in each read-only file, and its own datagram sockets."""
     for number, status in list(_descriptors()):
-        if _is_file(number, status, os.O_RDONLY):
+        if _has_read_position(number, status):
             _separate_file(number)
         elif _is_datagram(number, status):
             _separate_datagram(number)
@@ -94,22 +105,34 @@ def is_regular(file: FileIO) -> bool:
         return False
 
 
+def queue_ends() -> list["Connection[Any, Any]"]:
+    return [end for end in instances(Connection) if not end.closed and not end.readable]
+
+
 def _descriptors() -> Iterator[tuple[int, os.stat_result]]:
-    """All that are open, but for the standard streams and copies of them."""
-    standard = set()
+    """All that are open, but for the standard streams and copies of the two for output."""
+    output = set()
     for number in sorted(map(int, os.listdir(DESCRIPTORS))):
         try:
             status = os.fstat(number)
+            can_write = _access(number) != os.O_RDONLY
         except OSError:  # the listing's own, or closed since
             continue
-        if number in _STANDARD:
-            standard.add((status.st_dev, status.st_ino))
-        elif (status.st_dev, status.st_ino) not in standard:
+        if number in _STANDARD[1:]:
+            output.add(_identity(status))
+        elif number not in _STANDARD and not (can_write and _identity(status) in output):
             yield number, status
 
 
-def _queue_ends() -> list[int]:
-    return [end.fileno() for end in instances(Connection) if not end.closed and not end.readable]
+def _identity(status: os.stat_result) -> tuple[int, int]:
+    return status.st_dev, status.st_ino
+
+
+def _shared_ends() -> list[int]:
+    """Those of queues, and the two by which the helpers of `multiprocessing` know that they are needed."""
+    tracker = vars(multiprocessing.resource_tracker._resource_tracker)["_fd"]
+    server = vars(multiprocessing.forkserver._forkserver)["_forkserver_alive_fd"]
+    return [end.fileno() for end in queue_ends()] + [end for end in (tracker, server) if end is not None]
 
 
 def _reconnecting() -> list[int]:
@@ -127,27 +150,35 @@ def _mapped_files() -> set[int]:
     return {int(line.split()[4]) for line in Path("/proc/self/maps").read_bytes().splitlines()}
 
 
-def _two_way(number: int, status: os.stat_result) -> str | None:
-    if _is_file(number, status, os.O_RDWR):
-        return f"the file {os.readlink(f'{DESCRIPTORS}/{number}')}"
+def _is_safe(number: int, status: os.stat_result) -> bool:
+    """Whether it is of a kind that is known to carry nothing from one process to another."""
+    if stat.S_ISREG(status.st_mode):
+        return _access(number) != os.O_RDWR
+    if stat.S_ISCHR(status.st_mode):
+        return status.st_rdev in _STATELESS
+    return stat.S_ISDIR(status.st_mode) or _is_datagram(number, status)
+
+
+def _name(number: int, status: os.stat_result) -> str | None:
+    """None for the parts of a server, which only the worker's own threads would use."""
     if stat.S_ISFIFO(status.st_mode):
         return "a pipe"
-    if stat.S_ISSOCK(status.st_mode) and not _is_datagram(number, status):
+    if stat.S_ISSOCK(status.st_mode):
         with _borrowed(number) as sock:
             return f"a connection to {sock.getpeername() or 'a local socket'}"
-    return None
+    path = os.readlink(f"{DESCRIPTORS}/{number}")
+    if path.startswith("anon_inode:"):
+        return None if "eventpoll" in path else f"a descriptor of the kind {path.partition(':')[2]}"
+    kind = "terminal" if os.isatty(number) else "file" if stat.S_ISREG(status.st_mode) else "device"
+    return f"the {kind} {path}"
 
 
-def _is_file(number: int, status: os.stat_result, access: int) -> bool:
-    if not stat.S_ISREG(status.st_mode):
-        return False
-    return fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_PATH) == access
+def _access(number: int) -> int:
+    return fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_PATH)
 
 
-def _is_stream(number: int, status: os.stat_result) -> bool:
-    """A descriptor with no file type is an event loop's, such as an epoll."""
-    kind = stat.S_IFMT(status.st_mode)
-    return kind in (stat.S_IFIFO, stat.S_IFSOCK, 0) and not _is_datagram(number, status)
+def _has_read_position(number: int, status: os.stat_result) -> bool:
+    return (stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)) and _access(number) == os.O_RDONLY
 
 
 def _is_datagram(number: int, status: os.stat_result) -> bool:
@@ -171,6 +202,17 @@ def _cut_file(number: int) -> None:
     unusable = os.open(os.devnull, os.O_PATH)
     _replace(number, unusable)
     os.close(unusable)
+
+
+def _cut_standard_input() -> None:
+    """Reading fails, as under `nohup`. A terminal's modes can still be set."""
+    with suppress(OSError):  # there is none, or the terminal is another user's
+        if os.fstat(0).st_rdev not in _STATELESS:
+            terminal = os.ttyname(0) if os.isatty(0) else None
+            for path in filter(None, [os.devnull, terminal]):
+                unreadable = os.open(path, os.O_WRONLY | os.O_NOCTTY)
+                _replace(0, unreadable)
+                os.close(unreadable)
 
 
 def _separate_file(number: int) -> None:

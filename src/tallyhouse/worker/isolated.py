@@ -1,23 +1,28 @@
 """A Python handler as a program for child processes."""
 
 import asyncio
+import atexit
 import gc
+import json
 import re
-from collections.abc import Sequence
+import select
+from collections.abc import Callable, Sequence
+from functools import partial
 from io import BufferedReader, BufferedWriter, FileIO
 
 import msgspec
 
 from tallyhouse.wire.worker import ERROR, Offer
-from tallyhouse.worker import inherited, shared_files
+from tallyhouse.worker import forked_libraries, inherited, redaction, shared_files
 from tallyhouse.worker.calls import Handler, call_plain
 from tallyhouse.worker.hooks import Hook, call_hook
 from tallyhouse.worker.process import flush_output, ignore_sigterm, private
 from tallyhouse.worker.randomness import Generators
-from tallyhouse.worker.results import Result, of_text
+from tallyhouse.worker.results import Result, of_exception, of_text, redacted_again
+from tallyhouse.worker.shared_locks import Holdings, Shared
 from tallyhouse.worker.task import Task
 
-_tasks = msgspec.msgpack.Decoder(tuple[bytes, Offer, float])
+_tasks = msgspec.msgpack.Decoder(tuple[bytes, Offer, float, str])
 _results = msgspec.msgpack.Decoder(Result)
 _CUT = re.compile(rb"Broken pipe|endpoint is not connected|Bad file descriptor|disk I/O error")
 _ADVICE = f"If the handler used a connection or a database that the worker had opened, {shared_files.ADVICE}."
@@ -31,26 +36,36 @@ class Isolated:
     def __init__(self, handler: Handler, hooks: Sequence[Hook]) -> None:
         self._handler = handler
         self._hooks = list(hooks)
+        self._known_at_fork = len(redaction.known_since(0))
 
-    def prepare(self) -> None:
+    def prepare(self) -> Callable[[], Holdings]:
         """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
         self._generators = Generators()
         shared_files.allow_only_writing()
+        forked_libraries.forget_the_workers_helpers()
+        shared = Shared()
         self._files = shared_files.Flusher()
         self._inherited = gc.get_objects()  # kept, or a finalizer here might delete the worker's own files
         gc.freeze()
+        return partial(Holdings, shared)
 
-    def main(self, reads: int, writes: int) -> None:
+    def main(self, reads: int, writes: int, holdings: Holdings) -> None:
         ignore_sigterm()  # a service manager may send it to every process; the worker decides when this ends
         inherited.separate_readers()
+        forked_libraries.start_process()
+        holdings.keep()
         self._generators.reseed()
         self._runner = asyncio.Runner()
         requests = BufferedReader(private(FileIO(reads, "r")))
         replies = BufferedWriter(private(FileIO(writes, "w")))
-        while size := int.from_bytes(requests.read(4), "little"):
-            task = Task(*_tasks.decode(requests.read(size)))
-            handler = self._start_and_handle if self._hooks else self._handler
-            result = call_plain(handler, self._runner.run, task)
+        while True:
+            failure = self._start(reads)
+            if not (size := int.from_bytes(requests.read(4), "little")):
+                break
+            ticket, offer, starts, secrets = _tasks.decode(requests.read(size))
+            redaction.learn(json.loads(secrets))
+            result = failure or call_plain(self._handler, self._runner.run, Task(ticket, offer, starts))
+            holdings.end_task()
             try:
                 self._files.flush()
             except OSError as error:
@@ -58,38 +73,67 @@ class Isolated:
             flush_output()
             replies.write(_message(_with_advice(result)))
             replies.flush()
+        atexit._run_exitfuncs()
+        shared_files.close_own(replies, replies.raw)  # the worker kills this process once that pipe closes
+        flush_output()
+        holdings.wait_for_queues()
 
     def converse(self) -> "Messages":
-        return Messages()
+        return Messages(self._known_at_fork)
 
     def close(self) -> None:
         """The worker's side holds nothing."""
 
-    def _start_and_handle(self, task: Task) -> object:
-        """A hook that fails costs this task, and is run again for the next."""
+    def _start(self, reads: int) -> Result | None:
+        """Run the hooks while the task is unread, so that the worker can take it back and keep this process.
+
+        A hook that fails costs the task that waits for it, and is run again for the next.
+        """
+        if not self._hooks:
+            return None
+        requests = select.poll()
+        requests.register(reads, select.POLLIN)
         while self._hooks:
-            self._runner.run(call_hook(self._hooks[0]))
-            del self._hooks[0]
+            if not any(events & select.POLLIN for _, events in requests.poll()):
+                return None
+            try:
+                while self._hooks:
+                    self._runner.run(call_hook(self._hooks[0]))
+                    del self._hooks[0]
+            except BaseException as error:
+                if requests.poll(0):
+                    return of_exception(error)
         self._generators.reseed()  # the hooks may have seeded these, or made others, alike in every process
         Generators().reseed()
-        return self._handler(task)
+        return None
 
 
 class Messages:
     """The conversation with one process. Only the library writes to its pipe, once for each task."""
 
     goes_on = True
+    is_costly = False
+
+    def __init__(self, known_at_fork: int) -> None:
+        self._known = known_at_fork  # how many spellings of secrets the process has
+        self._sent = 0  # with the last request, which may be taken back
 
     def request(self, task: Task) -> bytes:
-        return _message((task.ticket, task.offer, task.starts))
+        secrets = redaction.known_since(self._known)
+        self._sent = len(secrets)
+        return _message((task.ticket, task.offer, task.starts, json.dumps(secrets)))
 
-    def reply(self, output: bytearray) -> Result | None:
+    def take(self, output: bytearray) -> bytes:
         end = 4 + int.from_bytes(output[:4], "little")
         if len(output) < end:
-            return None
-        result: Result = _results.decode(output[4:end])
+            return b""
+        message = bytes(output[4:end])
         del output[:end]
-        return result
+        return message
+
+    def hear(self, message: bytes) -> Result:
+        self._known += self._sent
+        return redacted_again(_results.decode(message))  # a secret may have been added during the task
 
 
 def _with_advice(result: Result) -> Result:

@@ -6,6 +6,7 @@ A program that has gone on to code of its own is left alone.
 """
 
 import asyncio
+import ctypes
 import logging
 import multiprocessing
 import os
@@ -26,6 +27,7 @@ Descriptor = TypeVar("Descriptor", socket.socket, FileIO)
 LEAST_GRACE_S = 0.5  # even a worker with no grace needs a moment to close
 
 log = logging.getLogger("tallyhouse.worker")
+libc = ctypes.CDLL(None)
 
 _private: weakref.WeakValueDictionary[int, socket.socket | FileIO] = weakref.WeakValueDictionary()
 _listeners: dict[Callable[[], None], float] = {}  # with the grace of each

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from tallyhouse.worker.inherited import instances
+from tallyhouse.worker.process import libc
 
 
 class Generators:
@@ -31,5 +32,8 @@ class Generators:
         for sequence in self._sequences:  # it keeps its own seed, but spawns from another place in its series
             state: dict[str, Any] = {**sequence.state, "n_children_spawned": secrets.randbits(31)}
             np.random.SeedSequence.__init__(sequence, **state)
+        libc.srand(secrets.randbits(31))  # the C library's, which native code that has none of its own uses
+        libc.srandom(secrets.randbits(31))
+        libc.srand48(secrets.randbits(31))
         if torch := sys.modules.get("torch"):
             torch.default_generator.seed()

@@ -8,7 +8,7 @@ import json
 import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise, takewhile
+from itertools import islice, pairwise, takewhile
 from urllib.parse import quote, quote_plus, unquote
 
 from tallyhouse.aggregates.credentials import URL_PASSWORD, key_spans, looks_random, without_credentials
@@ -16,6 +16,7 @@ from tallyhouse.aggregates.quoting import SEARCHED_BYTES, marked_private
 
 SHORTEST_CHARS = 6  # a shorter value would match ordinary words and numbers
 _SHORTEST_PART_CHARS = 16  # of a value that is a list of keys, a header, a URL or a JSON document
+_ESCAPES = 3  # one upon another, as for a key in a JSON body, in a dict, in an exception's repr
 _END_CHARS = 12  # of a key, by which it is known in a message that has cut it short
 
 # These are matched against a name in upper case, with "_" between its words and around it.
@@ -33,12 +34,17 @@ _NAMES_SETTING = re.compile(
     r"|_(?:SORT|PRIMARY|PARTITION|CACHE|ANSWER|LABEL|INPUT|OUTPUT|TEXT|PROMPT|SCORE|ID|PUBLIC)_KEYS?_$"
 )
 _PATH = re.compile(r"[~.]{0,2}/[\w.-]+(?:/[\w.-]*)*")
+# One run, with capitals or digits after small letters. A short key of this form can pass for words by chance.
+_MIXED = re.compile(r"(?=.*(?:[a-z][A-Z0-9]|[A-Z]{2}[a-z0-9]|[0-9][A-Za-z]))[A-Za-z0-9]{10,}")
 _PART = re.compile(r"[\w+=.~-]+")
 _KEY_LINE = re.compile(r"\s*[A-Za-z0-9+/=]*\s*")
 
-# Each known spelling, with the texts that give it away.
-_known: dict[str, tuple[str, ...]] = {}
+Known = dict[str, Sequence[str]]  # each spelling of a secret, with the texts that give it away
+
+_known: Known = {}
+_environ = os.environ  # a program may bind that name to a copy
 _environment: dict[bytes, bytes] = {}  # as it was when it was last learnt from
+_copy: dict[str, str] = {}  # and so for such a copy
 
 
 def add_secret(value: str) -> None:
@@ -47,16 +53,22 @@ def add_secret(value: str) -> None:
     if len(value) < SHORTEST_CHARS:
         return
     raw = os.fsencode(value)
-    escaped = {repr(value)[1:-1], repr(raw)[2:-1], json.dumps(value)[1:-1]}
-    encoded = {quote(raw), quote(raw, safe=""), quote_plus(raw), base64.b64encode(raw).decode().rstrip("=")}
-    _known.update({spelling: (spelling,) for spelling in {value, *escaped, *encoded}})
+    spellings = {value}
+    for _ in range(_ESCAPES):
+        spellings |= {escaped for spelling in spellings for escaped in _escaped(spelling)}
+    spellings.add(base64.b64encode(raw).decode().rstrip("="))
+    _known.update({spelling: (spelling,) for spelling in spellings if spelling not in _known})
     _add_random_parts(value)
 
 
 def remember_environment() -> None:
     """Learn the environment's secrets as they are now. A program may later unset them and still use them."""
-    global _environment
-    current = os.environ._data  # type: ignore[attr-defined]  # reading `environ` costs more than a whole task
+    global _environment, _copy
+    if os.environ is not _environ and (copy := dict(os.environ)) != _copy:
+        for setting, text in copy.items():
+            _remember_setting(str(setting), str(text))
+        _copy = copy
+    current = _environ._data  # type: ignore[attr-defined]  # reading `environ` costs more than a whole task
     if current != _environment:
         variables = current.copy()
         for name, value in variables.items():
@@ -72,6 +84,20 @@ def remember_arguments(argv: Sequence[str]) -> None:
             _remember_setting(name, value)
         if not argument.startswith("--"):
             _remember_setting(before if re.fullmatch(r"--[\w-]+", before) else "", argument)
+
+
+def known_since(count: int) -> Known:
+    """What this process has learnt since it knew `count` spellings, for a fork of that time to `learn`."""
+    return dict(islice(_known.copy().items(), count, None)) if len(_known) > count else {}
+
+
+def learn(known: Known) -> None:
+    _known.update(known)
+
+
+def holds_known(text: str) -> bool:
+    remember_environment()
+    return any(_known_spans(text))
 
 
 def redact(text: str, start: int = 0, end: int | None = None) -> str:
@@ -103,6 +129,15 @@ def safe_to_refuse(blob: bytes) -> bytes:
     return blob if all(found_by_shape.issuperset(range(*span)) for span in spans) else marked_private(blob)
 
 
+def _escaped(text: str) -> set[str]:
+    """As Python, JSON or a URL would show it. Which quotes a repr escapes depends on the rest of its text."""
+    raw, as_json = os.fsencode(text), json.dumps(text)[1:-1]
+    reprs = {repr(text)[1:-1], repr(f'{text}"')[1:-2], repr(raw)[2:-1], repr(raw + b'"')[2:-2]}
+    for_html = re.sub("[<>&]", lambda found: f"\\u{ord(found[0]):04x}", json.dumps(text, ensure_ascii=False))
+    jsons = {as_json, as_json.replace("/", "\\/"), json.dumps(text, ensure_ascii=False)[1:-1], for_html[1:-1]}
+    return {*reprs, *jsons, quote(raw), quote(raw, safe=""), quote_plus(raw)}
+
+
 def _remember_setting(name: str, value: str) -> None:
     """A name such as JUDGE_KEY is believed. One such as TOKEN_FOR_JUDGE needs a value that looks random."""
     words = f"_{re.sub(r'[^A-Z0-9]+', '_', name.upper()).strip('_')}_"
@@ -110,7 +145,8 @@ def _remember_setting(name: str, value: str) -> None:
     if _NAMES_SECRET.search(words) and not _NAMES_SETTING.search(words) and not is_path:
         add_secret(value)
     elif _HINTS_AT_SECRET.search(words) and not is_path:
-        if looks_random(value) and not re.search(r"://|\s", value):
+        is_mixed = _MIXED.fullmatch(value) and not _NAMES_SETTING.search(words)
+        if (is_mixed or looks_random(value)) and not re.search(r"://|\s", value):
             add_secret(value)
         _add_random_parts(value)
     for password in re.findall(URL_PASSWORD, value):

@@ -1,5 +1,6 @@
 """A handler's answer as the rows and frames that carry it."""
 
+import math
 import struct
 import traceback
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from tallyhouse import limits, values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import ROW_BYTES
-from tallyhouse.worker.redaction import redact, safe_to_refuse
+from tallyhouse.worker.redaction import holds_known, redact, safe_to_refuse
 from tallyhouse.worker.task import Abstain, Retry, Task
 
 Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
@@ -34,20 +35,51 @@ def of_value(value: object) -> Result:
         kind, word, blob = values.split(value)
         if blob is not None:
             limits.check_size("the result", len(blob), limits.VALUE_BYTES)
-    except Exception as error:  # encoding runs the methods of a user's subclasses
-        return of_text(wire.ERROR, f"{type(error).__name__}: {error}")
-    return kind, word, blob and safe_to_refuse(blob)
+        return kind, word, blob and safe_to_refuse(blob)
+    except BaseException as error:  # encoding runs the methods of a user's subclasses
+        return of_text(wire.ERROR, _summary(error))
 
 
 def of_exception(error: BaseException) -> Result:
-    """What a handler raised, as text: the exception itself may hold anything, even a lock."""
-    if isinstance(error, Abstain):
-        with suppress(Exception):  # a reason that cannot be shown is an error
-            return of_text(wire.ABSTAINED, str(error))
-    frames = error.__traceback__ and error.__traceback__.tb_next  # the first frame is the library's
-    pieces = traceback.format_exception(type(error), error, frames, limit=-_TRACEBACK_FRAMES)
-    text = "".join(map(_clipped, pieces)).rstrip()
-    return of_retry(error.after, text) if isinstance(error, Retry) else of_text(wire.ERROR, text)
+    """What a handler raised, as text: the exception itself may hold anything. This never raises."""
+    text = _traceback(error)
+    with suppress(BaseException):  # a reason that cannot be shown, or a wait that is none, is an error
+        causes = list(_leaves(error))
+        if all(isinstance(cause, Abstain | Retry) for cause in causes):
+            if reasons := [str(cause) for cause in causes if isinstance(cause, Abstain)]:
+                return of_text(wire.ABSTAINED, reasons[0])
+            after_s = max(float(cause.after) for cause in causes if isinstance(cause, Retry))
+            if 0 <= after_s < math.inf:
+                return of_retry(after_s, text)
+    return of_text(wire.ERROR, text)
+
+
+def _leaves(error: BaseException) -> Iterator[BaseException]:
+    """A task group wraps what its tasks raise."""
+    if isinstance(error, BaseExceptionGroup):
+        for each in error.exceptions:
+            yield from _leaves(each)
+    else:
+        yield error
+
+
+def _traceback(error: BaseException) -> str:
+    """Formatting runs the exception's own methods, and those of its causes, which may raise in turn."""
+    frames = error.__traceback__
+    frames = frames and frames.tb_next  # the first is the library's
+    try:
+        pieces = traceback.format_exception(type(error), error, frames, limit=-_TRACEBACK_FRAMES)
+    except BaseException:
+        pieces = [_summary(error)]
+        with suppress(BaseException):
+            pieces[:0] = traceback.format_tb(frames, limit=-_TRACEBACK_FRAMES)
+    return "".join(map(_clipped, pieces)).rstrip()
+
+
+def _summary(error: BaseException) -> str:
+    with suppress(BaseException):
+        return f"{type(error).__name__}: {error}"
+    return type(error).__name__
 
 
 def _clipped(piece: str) -> str:
@@ -61,6 +93,15 @@ def of_text(kind: int, text: str) -> Result:
     safe = redact(text, start=max(0, len(text) - limits.ERROR_BYTES))
     tail = safe.encode(errors="replace")[-limits.ERROR_BYTES :]
     return kind, NO_WORD, tail.decode(errors="ignore").encode()
+
+
+def redacted_again(result: Result) -> Result:
+    """The result of another process, without the credentials that only this one knows."""
+    kind, word, blob = result
+    if kind in (wire.ERROR, wire.ABSTAINED, RETRY) and blob:
+        text = blob.decode()
+        return (kind, word, of_text(kind, text)[2]) if holds_known(text) else result
+    return kind, word, blob and safe_to_refuse(blob)
 
 
 def of_retry(after_s: float, why: str) -> Result:

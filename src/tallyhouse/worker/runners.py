@@ -2,18 +2,20 @@
 
 import asyncio
 import threading
-from concurrent.futures import Future
+from collections.abc import Coroutine
+from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from queue import SimpleQueue
-from typing import Protocol
+from typing import Any, Protocol
 
-from tallyhouse.wire.worker import ERROR
-from tallyhouse.worker.abandoned import abandoned_calls
 from tallyhouse.worker.calls import INTERRUPTED, Finish, Handler, call_async, call_plain
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.results import Result, of_text
+from tallyhouse.worker.offshoots import ThreadCalls, is_the_programs, thread_calls
+from tallyhouse.worker.results import Result, of_exception
 from tallyhouse.worker.task import Task
+
+NEXT_CALL_S = 0.02  # after a call on a thread, in which the code that awaited it may make another
 
 current_task: ContextVar[Task | None] = ContextVar("current_task", default=None)  # in an async handler
 
@@ -23,7 +25,8 @@ class Runner(Protocol):
         """Call `finish` on the hub's thread once the task's code has stopped, even if it was told to stop."""
 
     def stop(self, task: Task) -> None: ...
-    def close(self) -> None: ...
+    async def close(self, wait_s: float) -> None:
+        """Called on the program's loop."""
 
 
 class Coroutines:
@@ -41,34 +44,31 @@ class Coroutines:
     def stop(self, task: Task) -> None:
         self._hub.app.post(self._cancel, task)
 
-    def close(self) -> None:
+    async def close(self, wait_s: float) -> None:
         """Nothing is held but tasks, and the session has stopped those."""
 
     def _spawn(self, task: Task, finish: Finish) -> None:
-        abandoned: list[Future[None]] = []
-        self._running[task] = running = self._hub.app.loop.create_task(self._run(task, abandoned))
-        running.add_done_callback(partial(self._returned, task, finish, abandoned))
+        calls: ThreadCalls = set()
+        self._running[task] = running = self._hub.app.loop.create_task(self._run(task, calls))
+        running.add_done_callback(partial(self._returned, task, finish, calls))
 
-    async def _run(self, task: Task, abandoned: list[Future[None]]) -> Result:
-        abandoned_calls.set(abandoned)
+    async def _run(self, task: Task, calls: ThreadCalls) -> Result:
+        thread_calls.set(calls)
         current_task.set(task)
         return await call_async(self._handler, task)
 
     def _returned(
-        self, task: Task, finish: Finish, abandoned: list[Future[None]], running: asyncio.Task[Result]
+        self, task: Task, finish: Finish, calls: ThreadCalls, running: asyncio.Task[Result]
     ) -> None:
         del self._running[task]
         self._hub.on_app_loop.discard(task)
-        result = INTERRUPTED if running.cancelled() or running.exception() else running.result()
-        if abandoned:
-            self._hub.io.post(finish, task, result, False)
-        self._finish_after(abandoned, task, finish, result)
-
-    def _finish_after(self, calls: list[Future[None]], task: Task, finish: Finish, result: Result) -> None:
-        if calls:
-            calls.pop().add_done_callback(lambda _: self._finish_after(calls, task, finish, result))
+        if running.cancelled():
+            result = INTERRUPTED
+        elif (error := running.exception()) is not None:
+            result = INTERRUPTED if is_the_programs(error) else of_exception(error)
         else:
-            self._hub.io.post(finish, task, result)
+            result = running.result()
+        _finish_after(self._hub, calls, task, finish, result)
 
     def _cancel(self, task: Task) -> None:
         if running := self._running.get(task):
@@ -76,40 +76,70 @@ class Coroutines:
 
 
 class Threads:
-    """A plain handler, with a thread for each task. They are daemons, so none can hold up the exit."""
+    """A plain handler, with a thread for each task. They are daemons, so none can hold up the exit.
+
+    Each thread that takes a task first starts another, unless one is idle. To start a thread is to wait for
+    the GIL several times, which the hub's thread cannot afford beside handlers that compute.
+    """
 
     def __init__(self, hub: Hub, handler: Handler) -> None:
         self._hub = hub
         self._handler = handler
         self._queue: SimpleQueue[tuple[Task, Finish] | None] = SimpleQueue()
-        self._threads = 0
-        self._busy = 0  # tasks queued or on a thread
+        self._idle: list[None] = []  # an item for each idle thread; unlike a number, it needs no lock
+        self._add_thread()
 
     def start(self, task: Task, finish: Finish) -> None:
-        try:
-            if self._busy >= self._threads:
-                threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True).start()
-                self._threads += 1
-        except RuntimeError as error:  # the container allows no more: wait for a thread that there is
-            if not self._threads:
-                self._hub.io.post(finish, task, of_text(ERROR, f"the handler has no thread: {error}"))
-                return
-        self._busy += 1
         self._queue.put((task, finish))
 
     def stop(self, task: Task) -> None:
         """A thread cannot be interrupted. Its result will be dropped."""
 
-    def close(self) -> None:
-        for _ in range(self._threads):
-            self._queue.put(None)
+    async def close(self, wait_s: float) -> None:
+        self._queue.put(None)
+
+    def _add_thread(self) -> None:
+        self._idle.append(None)
+        try:
+            threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True).start()
+        except RuntimeError:
+            self._idle.pop()
+            raise
 
     def _main(self) -> None:
         while item := self._queue.get():
             task, finish = item
-            result = INTERRUPTED if task.cancelled else call_plain(self._handler, self._hub.app.wait, task)
-            self._hub.io.post(self._done, task, finish, result)
+            self._idle.pop()
+            if not self._idle:
+                with suppress(
+                    RuntimeError
+                ):  # the container allows no more, so tasks wait for those there are
+                    self._add_thread()
+            calls: ThreadCalls = set()
+            result = (
+                INTERRUPTED if task.cancelled else call_plain(self._handler, partial(self._wait, calls), task)
+            )
+            self._idle.append(None)
+            _finish_after(self._hub, calls, task, finish, result)
+        self._queue.put(None)
 
-    def _done(self, task: Task, finish: Finish, result: Result) -> None:
-        self._busy -= 1
-        finish(task, result)
+    def _wait(self, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]) -> Result:
+        async def run() -> Result:
+            thread_calls.set(calls)
+            return await handling
+
+        return self._hub.app.wait(run())
+
+
+def _finish_after(hub: Hub, calls: ThreadCalls, task: Task, finish: Finish, result: Result) -> None:
+    """The result goes now, and the slot once the handler's calls on other threads have returned."""
+
+    def look() -> None:
+        if running := list(calls):
+            running[0].add_done_callback(lambda _: hub.io.post(hub.io.loop.call_later, NEXT_CALL_S, look))
+        else:
+            hub.io.post(finish, task, result)
+
+    if calls:
+        hub.io.post(finish, task, result, False)
+    look()

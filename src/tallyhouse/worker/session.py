@@ -1,6 +1,7 @@
 """One worker's life on the hub's thread: the core, given sockets, timers and runners."""
 
 import asyncio
+import logging
 import socket
 import ssl
 from collections.abc import Callable
@@ -18,7 +19,7 @@ from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.process import log, private
+from tallyhouse.worker.process import private
 from tallyhouse.worker.slots import Runners, Slots
 from tallyhouse.worker.task import Task
 
@@ -105,7 +106,9 @@ class Session:
         self._left = True
         self._give_up(self.running())
         if unanswered := len(self._core.tasks):
-            log.warning("worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered)
+            self._hub.warn(
+                "worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered
+            )
         if self._transport is not None and not self._transport.is_closing():
             self._transport.write(self._core.flush(monotonic()))
             self._transport.close()
@@ -204,7 +207,8 @@ class Session:
     def _welcomed(self, welcome: Welcome) -> None:
         self._dialer.welcomed(welcome)
         through = " through its relay" if self._dialer.dial.node == RELAY else ""
-        log.info("worker %r is connected to node %r%s", self._core.hello.name, welcome.node, through)
+        name = self._core.hello.name
+        self._hub.log(logging.INFO, "worker %r is connected to node %r%s", name, welcome.node, through)
 
     def _receive(self, data: bytes) -> None:
         if self._transport is None:
@@ -255,7 +259,7 @@ class Session:
     def _complain(self, topic: str, text: str) -> None:
         if monotonic() - self._complained_at.get(topic, -inf) > COMPLAINT_GAP_S:
             self._complained_at[topic] = monotonic()
-            log.warning("worker %r %s", self._core.hello.name, text)
+            self._hub.warn("worker %r %s", self._core.hello.name, text)
 
 
 async def connect(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:

@@ -4,6 +4,7 @@ They share one position, so each write goes after the last. That holds only whil
 and while no two processes have the same bytes in a buffer.
 """
 
+import gc
 import os
 from _io import _IOBase  # `io.IOBase` is abstract, which makes a search for it slow
 from bz2 import BZ2File
@@ -13,8 +14,9 @@ from functools import partial
 from gzip import GzipFile
 from io import BufferedRandom, BufferedWriter, FileIO, TextIOWrapper
 from lzma import LZMAFile
-from typing import NoReturn
-from weakref import WeakSet
+from tarfile import TarFile
+from typing import Any, NoReturn
+from weakref import WeakKeyDictionary, WeakSet
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.inherited import DESCRIPTORS, diverted, instances, is_regular
@@ -55,18 +57,20 @@ def allow_only_writing() -> None:
             refuse = partial(_refuse, f"an isolated handler can only write on to the file {stream.name!r}")
             vars(stream).update(dict.fromkeys(["read", "readall", "readinto", "truncate"], refuse))
             vars(stream)["seek"] = partial(_seek, stream.seek, refuse)
-        elif isinstance(_beneath_text(stream), _COMPRESSED):
+        elif _is_compressed(stream):
             with suppress(ValueError):  # it is closed
                 if stream.writable():
                     vars(stream)["write"] = partial(_refuse, "processes cannot share a compressed file")
 
 
 class Flusher:
-    """Flushes every file after each task, since a handler's process ends by being killed."""
+    """Flushes every file after each task, since a handler's process may end by being killed."""
 
     def __init__(self) -> None:
         """Make it before the heap is frozen. Later searches then see only the process's own objects."""
         self._writers = WeakSet(writer for writer, file in _writers() if is_regular(file))
+        self._compressed: WeakSet[Any] = WeakSet()  # the process's own, and the text layers over them
+        self._positions: WeakKeyDictionary[Any, int] = WeakKeyDictionary()  # of those, when last flushed
         self._count = 0  # of those that were open after the last task
         self._descriptors: list[str] = []
 
@@ -76,10 +80,49 @@ class Flusher:
         still_open = WeakSet(filter(_file_under, self._writers))
         if descriptors != self._descriptors or len(still_open) < self._count:
             still_open.update(writer for writer, file in _writers() if is_regular(file))
+            self._compressed.update(filter(_is_compressed, instances(_IOBase)))
         self._writers, self._count, self._descriptors = still_open, len(still_open), descriptors
+        for stream in sorted(self._compressed, key=_depth, reverse=True):
+            with suppress(ValueError):  # it is closed
+                self._flush_compressed(stream)
         for writer in still_open:
             with suppress(ValueError):  # another thread has just closed it
                 writer.flush()
+
+    def _flush_compressed(self, stream: Any) -> None:
+        """bzip2 and xz cannot flush, but one file may hold many of their streams."""
+        if not stream.writable():
+            return
+        stream.flush()
+        if isinstance(stream, BZ2File | LZMAFile) and stream.tell() != self._positions.get(stream, 0):
+            self._positions[stream], parts = stream.tell(), vars(stream)
+            parts["_fp"].write(parts["_compressor"].flush())
+            parts["_compressor"] = type(parts["_compressor"])()
+
+
+def close_own(*spare: object) -> None:
+    """At a process's end, as the interpreter would. An archive is whole only once it is closed."""
+    spared = set(map(id, spare))
+    own = [each for each in gc.get_objects() if id(each) not in spared and _closes_when_dropped(type(each))]
+    for each in sorted(own, key=_depth, reverse=True):
+        with suppress(Exception):
+            each.close()
+
+
+def _closes_when_dropped(kind: type) -> bool:
+    return issubclass(kind, TarFile) or (hasattr(kind, "__del__") and hasattr(kind, "close"))
+
+
+def _depth(stream: object) -> int:
+    """A layer writes to those below it."""
+    layers = FileIO, BufferedWriter | BufferedRandom, GzipFile | BZ2File | LZMAFile, TextIOWrapper, object
+    return next(depth for depth, kind in enumerate(layers) if issubclass(type(stream), kind))
+
+
+def _is_compressed(stream: object) -> bool:
+    with suppress(ValueError):  # it is detached
+        return isinstance(_beneath_text(stream), _COMPRESSED)
+    return False
 
 
 def _writers() -> list[tuple[Writer, FileIO]]:

@@ -27,6 +27,8 @@ class Retry(Exception):
     The task runs again on this worker in `after` seconds. If that is past the deadline, the seat fails now.
     """
 
+    after = 1.0  # for a subclass with an `__init__` of its own
+
     def __init__(self, reason: object = "", *, after: float = 1.0) -> None:
         if isinstance(reason, int | float):
             raise Invalid(f"name the wait, as in Retry(after={reason})")

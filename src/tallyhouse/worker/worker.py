@@ -6,22 +6,20 @@ import os
 import socket
 import weakref
 from collections.abc import Callable, Coroutine, Iterable, Sequence
-from contextlib import ExitStack
+from contextlib import AsyncExitStack
 from contextvars import ContextVar
 from functools import partial
 from math import inf
+from time import monotonic
 from typing import Any, TypeVar, overload
-
-import uvloop
 
 from tallyhouse import blocking, limits
 from tallyhouse.config.profile import ProfileSource, load_profile
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.job import check_name
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.worker import Hello
-from tallyhouse.worker import redaction
-from tallyhouse.worker.abandoned import watch_executor_calls
+from tallyhouse.worker import offshoots, own_loop, redaction
 from tallyhouse.worker.calls import Handler, is_async
 from tallyhouse.worker.children import Children, Program
 from tallyhouse.worker.command import Command, check_command
@@ -36,6 +34,8 @@ from tallyhouse.worker.task import Outcome, Task
 
 GRACE_S = 8.0  # under the 10 s after which Docker kills; Kubernetes waits 30 s
 EXIT_S = 1.0  # the end of the grace, kept for giving up seats and closing
+CLOSE_S = 0.4  # the end of that, for which nothing is waited for
+LEAST_WAIT_S = 0.1
 
 H = TypeVar("H", bound=Handler)
 StartHook = TypeVar("StartHook", bound=Callable[[], object])
@@ -88,6 +88,8 @@ class Worker:
         self._hub: Hub | None = None  # while serving
         self._session: Session | None = None  # once the start-up hooks are done
         self._draining = False
+        self._grace_ends = inf
+        self._broken: str | None = None  # why it can do no more work
 
     def handler(self, name: str, version: str | None = None, *, isolate: bool = False) -> Callable[[H], H]:
         """Register an async function, which runs on the event loop, or a plain one, which runs on threads.
@@ -99,7 +101,7 @@ class Worker:
         def register(function: H) -> H:
             if isolate:
                 self._register_program(
-                    name, version, lambda: Isolated(function, self._start_hooks.per_process)
+                    name, version, lambda _: Isolated(function, self._start_hooks.per_process)
                 )
                 self._isolating = True
             elif is_async(function):
@@ -112,9 +114,9 @@ class Worker:
 
     def command(self, name: str, argv: Sequence[str], version: str | None = None) -> None:
         """Register a program that answers each line of JSON on its stdin with one on its stdout."""
-        self._register_program(
-            _checked("a handler's name", name), version, partial(Command, check_command(argv))
-        )
+        _checked("a handler's name", name)
+        checked = check_command(argv)
+        self._register_program(name, version, lambda hub: Command(checked, hub.warn))
 
     @overload
     def on_start(self, hook: StartHook, *, per_process: bool | None = None) -> StartHook: ...
@@ -154,8 +156,8 @@ class Worker:
                 "`await worker.serve()`, or serve in the background with "
                 "threading.Thread(target=worker.run, daemon=True).start()"
             )
-        with on_sigterm(self.drain, self.grace), asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
-            runner.run(self.serve())
+        with on_sigterm(self.drain, self.grace):
+            own_loop.run(self.serve(), self.slots, self._left_s)
 
     def serve(self) -> Coroutine[Any, Any, None]:
         """Serve until drained. Cancelling it sends the results in hand, gives up other seats, and closes."""
@@ -172,30 +174,37 @@ class Worker:
             raise Invalid('the worker has no handler: register one with @worker.handler("name")')
         if self._hub is not None:
             raise Invalid("this worker is already serving")
-        with on_sigterm(self.drain, self.grace), Hub.shared() as hub, ExitStack() as cleanup:
-            self._loop, self._hub = hub.app.loop, hub
-            cleanup.callback(self._forget)
-            watch_executor_calls(self._loop)
-            starting = _in_start_hook.set(True)
-            try:
-                await self._start_hooks.run(self._isolating)
-            finally:
-                _in_start_hook.reset(starting)
-            redaction.remember_environment()
-            runners: Runners = {}
-            for key, build in self._handlers.items():
-                runners[key] = build(hub)
-                cleanup.callback(runners[key].close)
-            report = partial(self._report, hub)
-            self._session = Session(hub, self._profile, self.relay, self._hello(), runners, report)
-            if not self._draining:
-                await _see_through(hub, self._session)
-            if self._hook_tasks:
-                await asyncio.wait(self._hook_tasks, timeout=EXIT_S / 2)
+        with on_sigterm(self.drain, self.grace), Hub.shared() as hub:
+            self._loop, self._hub, self._broken = hub.app.loop, hub, None
+            self._grace_ends = monotonic() + self.grace if self._draining else inf
+            async with AsyncExitStack() as cleanup:
+                cleanup.callback(self._forget)
+                cleanup.push_async_callback(self._wait_for_hooks, hub)
+                await self._work(hub, cleanup)
+        if self._broken:
+            raise Unavailable(f"the worker has stopped, since {self._broken}; start it again")
+
+    async def _work(self, hub: Hub, cleanup: AsyncExitStack) -> None:
+        offshoots.watch(hub.app.loop)
+        starting = _in_start_hook.set(True)
+        try:
+            await self._start_hooks.run(self._isolating)
+        finally:
+            _in_start_hook.reset(starting)
+        redaction.remember_environment()
+        runners: Runners = {}
+        cleanup.push_async_callback(self._close, runners)
+        for key, build in self._handlers.items():
+            runners[key] = build(hub)
+        report = partial(self._report, hub)
+        self._session = Session(hub, self._profile, self.relay, self._hello(), runners, report)
+        if not self._draining and not self._broken:
+            await _see_through(hub, self._session)
 
     def drain(self) -> None:
         """Take no more tasks, finish those in hand, and then let `serve` return. Any thread may call it."""
         self._draining = True
+        self._grace_ends = min(self._grace_ends, monotonic() + self.grace)
         hub, session = self._hub, self._session
         if hub and session:
             hub.io.post(session.drain, self.grace - min(EXIT_S, self.grace / 2))
@@ -219,8 +228,30 @@ class Worker:
         limits.check_size("the list of handlers", len(self._handlers) + 1, limits.TAGS, "long")
         self._handlers[name, version] = build
 
-    def _register_program(self, name: str, version: str | None, build: Callable[[], Program]) -> None:
-        self._register(name, version, lambda hub: Children(hub, build(), lambda: self._draining))
+    def _register_program(self, name: str, version: str | None, build: Callable[[Hub], Program]) -> None:
+        self._register(
+            name, version, lambda hub: Children(hub, build(hub), lambda: self._draining, self._break)
+        )
+
+    def _break(self, why: str) -> None:
+        """On the hub's thread. A worker that cannot work gives up its seats, and leaves the live count."""
+        self._broken = self._broken or why
+        if self._session:
+            self._session.drain(0)
+
+    def _left_s(self) -> float:
+        """Of the grace, which begins now if the worker is ending with no drain."""
+        self._grace_ends = min(self._grace_ends, monotonic() + self.grace)
+        return max(LEAST_WAIT_S, self._grace_ends - CLOSE_S - monotonic())
+
+    async def _close(self, runners: Runners) -> None:
+        await asyncio.gather(*(runner.close(self._left_s()) for runner in runners.values()))
+
+    async def _wait_for_hooks(self, hub: Hub) -> None:
+        if self._hook_tasks:
+            await asyncio.wait(self._hook_tasks, timeout=self._left_s())
+        if unfinished := len(self._hook_tasks):
+            hub.warn("%d calls of on_outcome hooks had not ended at the end of the grace", unfinished)
 
     def _hello(self) -> Hello:
         return Hello(
@@ -252,7 +283,14 @@ class Worker:
                     continue
                 if told is not None and inspect.isawaitable(told):
                     self._hook_tasks.add(pending := asyncio.ensure_future(told))
-                    pending.add_done_callback(self._hook_tasks.discard)
+                    pending.add_done_callback(self._hook_ended)
+
+    def _hook_ended(self, call: asyncio.Future[object]) -> None:
+        self._hook_tasks.discard(call)
+        if call.cancelled():
+            log.warning("a call of an on_outcome hook was cancelled")
+        elif error := call.exception():
+            log.error("an on_outcome hook failed", exc_info=error)
 
 
 async def _see_through(hub: Hub, session: Session) -> None:

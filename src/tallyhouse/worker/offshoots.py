@@ -1,0 +1,83 @@
+"""What an async handler starts on its loop: calls on threads, and tasks of its own.
+
+A call of `asyncio.to_thread` runs on when its handler stops waiting for it. That is still the task's code, so
+its slot is not free. And asyncio stops the whole loop for a `sys.exit` in any task. Only the loop can see
+these, so two of its methods are wrapped. What is not started by a handler goes through unchanged.
+"""
+
+import asyncio
+import signal
+import threading
+import traceback
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextvars import ContextVar
+from functools import partial
+from typing import Any
+
+ThreadCalls = set[Future[None]]  # each is here until its thread returns
+
+thread_calls: ContextVar[ThreadCalls | None] = ContextVar("thread_calls", default=None)  # in a handler
+
+
+def watch(loop: asyncio.AbstractEventLoop) -> None:
+    """From now on."""
+    if getattr(loop.run_in_executor, "func", None) is not _run_in_executor:
+        vars(loop)["run_in_executor"] = partial(_run_in_executor, loop.run_in_executor)
+        vars(loop)["create_task"] = partial(_create_task, loop.create_task)
+
+
+def is_the_programs(error: BaseException) -> bool:
+    """Whether this is the program's exit. Python runs signal handlers inside whatever code is running."""
+    if not isinstance(error, SystemExit | KeyboardInterrupt):
+        return False
+    handlers = [signal.getsignal(number) for number in signal.valid_signals()]
+    if isinstance(error, KeyboardInterrupt) and signal.default_int_handler in handlers:
+        return threading.current_thread() is threading.main_thread()  # that one leaves no frame
+    codes = {getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers}
+    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(error.__traceback__))
+
+
+def is_from_callback(error: BaseException) -> bool:
+    """Whether this left one of asyncio's own loops from a callback that a handler had scheduled."""
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    handles = [frame.f_locals["self"] for frame in frames if frame.f_code is asyncio.Handle._run.__code__]
+    return bool(handles) and handles[0]._context.get(thread_calls) is not None and not is_the_programs(error)
+
+
+def _create_task(plain: Callable[..., Any], coro: Any, **options: Any) -> Any:
+    if thread_calls.get() is None or not asyncio.iscoroutine(coro):
+        return plain(coro, **options)
+    task = plain(_without_exit(coro), **options)
+    task.add_done_callback(lambda _: coro.close())  # it may be cancelled before it starts
+    return task
+
+
+async def _without_exit(coroutine: Coroutine[Any, Any, Any]) -> Any:
+    try:
+        return await coroutine
+    except (SystemExit, KeyboardInterrupt) as error:
+        if is_the_programs(error):
+            raise
+        raise RuntimeError(f"a task that the handler started raised {error!r}") from error
+
+
+def _run_in_executor(plain: Callable[..., Any], executor: Any, func: Callable[..., Any], *args: Any) -> Any:
+    calls = thread_calls.get()
+    if calls is None or not isinstance(executor, ThreadPoolExecutor | None):
+        return plain(executor, func, *args)
+    running: Future[None] = Future()
+
+    def call() -> Any:
+        if not running.set_running_or_notify_cancel():
+            return None
+        try:
+            return func(*args)
+        finally:
+            running.set_result(None)
+
+    waiter = asyncio.ensure_future(plain(executor, call))
+    calls.add(running)
+    running.add_done_callback(calls.discard)
+    waiter.add_done_callback(lambda _: running.cancel())  # unless it has begun
+    return waiter

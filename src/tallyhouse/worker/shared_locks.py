@@ -1,0 +1,168 @@
+"""The locks and queues of `multiprocessing` that a worker shares with its isolated processes.
+
+Such a process may be killed at any moment. A lock that it held would then stay held, and half a message would
+stay in a queue. So it keeps a record in memory that the forker shares. The forker waits for a moment between
+messages before it kills, and gives back the locks of the dead.
+"""
+
+import ctypes
+import mmap
+import multiprocessing.queues
+import multiprocessing.synchronize
+import os
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from math import inf
+from multiprocessing.reduction import ForkingPickler
+from time import monotonic
+from types import SimpleNamespace
+from typing import Any
+
+from tallyhouse.worker.inherited import instances, queue_ends
+from tallyhouse.worker.process import libc
+
+_TRY_S = 0.05  # a wait for a lock is made in steps, between which the process may be killed
+_DOOMED, _STEPS, _WRITES, _FIRST_LOCK = range(4)
+
+
+class Shared:
+    """What the forker inherited."""
+
+    def __init__(self) -> None:
+        kinds = multiprocessing.synchronize
+        self.queues: list[Any] = instances(multiprocessing.queues.Queue)
+        self.ends = queue_ends()
+        self.conditions: list[Any] = instances(kinds.Condition)
+        owners = [*self.queues, *self.conditions, *instances(kinds.Event)]
+        parts = [part for owner in owners for part in vars(owner).values()]
+        counters = {part for part in parts if isinstance(part, kinds.Semaphore)}  # which nobody holds
+        self.locks: list[Any] = [lock for lock in instances(kinds.SemLock) if lock not in counters]
+
+
+class Holdings:
+    """One process's record. A step is something that it must not be killed in the middle of."""
+
+    def __init__(self, shared: Shared | None = None) -> None:
+        self._shared = shared
+        self._locks = shared.locks if shared else []
+        self._record = memoryview(mmap.mmap(-1, 8 * (_FIRST_LOCK + len(self._locks)))).cast("q")
+
+    def may_be_killed(self) -> bool:
+        """In the forker. From the first call on, the process begins no new step."""
+        self._record[_DOOMED] = 1
+        return not self._record[_STEPS]
+
+    def give_back(self) -> bool:
+        """In the forker, once the process is dead. Returns whether its queues are sound."""
+        for at, lock in enumerate(self._locks, _FIRST_LOCK):
+            for _ in range(self._record[at]):
+                if lock._semlock._get_value() < lock._semlock.maxvalue:  # a recursive lock is taken only once
+                    libc.sem_post(ctypes.c_void_p(lock._semlock.handle))  # `release` is for its owner alone
+        return not self._record[_WRITES]
+
+    def keep(self) -> None:
+        """In the process: have its locks and queues keep this record from now on."""
+        assert self._shared
+        self._changing, self._feeding = threading.Condition(), threading.local()
+        os.register_at_fork(after_in_child=self._leave_to_parent)
+        for at, lock in enumerate(self._locks, _FIRST_LOCK):
+            lock._semlock = _Recorded(lock._semlock, self, at)
+            lock._make_methods()
+        for condition in self._shared.conditions:
+            condition._make_methods()
+        for end in self._shared.ends:
+            vars(end)["_send_bytes"] = partial(self._write, end._send_bytes)  # type: ignore[attr-defined]
+        for queue in self._shared.queues:  # in place of its own thread, whose backlog would not be on record
+            queue._thread = feeder = ThreadPoolExecutor(1, "tallyhouse-queue")
+            queue._buffer = SimpleNamespace(append=partial(self._put, queue, feeder), clear=lambda: None)
+
+    def end_task(self) -> None:
+        """A semaphore that a whole task took and did not give back was a signal, and is spent."""
+        for at, lock in enumerate(self._locks, _FIRST_LOCK):
+            if isinstance(lock, multiprocessing.synchronize.Semaphore):
+                self._record[at] = 0
+
+    def wait_for_queues(self) -> None:
+        with self._changing:
+            self._changing.wait_for(lambda: not self._record[_STEPS])
+
+    @contextmanager
+    def step(self) -> Iterator[None]:
+        self._begin_step()
+        try:
+            yield
+        finally:
+            self.count(_STEPS, -1)
+
+    def count(self, at: int, change: int) -> None:
+        with self._changing:
+            self._record[at] += change
+            self._changing.notify_all()
+
+    def _begin_step(self) -> None:
+        self.count(_STEPS, 1)  # first, so that either the forker sees this or this sees the forker's mark
+        if self._record[_DOOMED] and not hasattr(self._feeding, "backlog"):
+            self.count(_STEPS, -1)
+            threading.Event().wait()
+
+    def _write(self, send: Callable[[bytes], None], message: bytes) -> None:
+        with self.step():
+            self.count(_WRITES, 1)
+            try:
+                send(message)
+            finally:
+                self.count(_WRITES, -1)
+
+    def _put(self, queue: Any, feeder: ThreadPoolExecutor, item: object) -> None:
+        try:
+            message = ForkingPickler.dumps(item)
+        except BaseException:
+            queue._sem.release()
+            raise
+        self.count(_STEPS, 1)
+        feeder.submit(self._feed, queue, message)
+        with self.step():  # a doomed process goes no further
+            pass
+
+    def _feed(self, queue: Any, message: memoryview) -> None:
+        self._feeding.backlog = True
+        try:
+            with queue._wlock:
+                queue._writer.send_bytes(message)
+        finally:
+            self.count(_STEPS, -1)
+
+    def _leave_to_parent(self) -> None:
+        """What a handler forks is not the forker's to clear up after."""
+        self._record = memoryview(bytearray(self._record.nbytes)).cast("q")
+        self._changing = threading.Condition()
+
+
+class _Recorded:
+    """In place of the native part of a lock or a semaphore."""
+
+    def __init__(self, raw: Any, holdings: Holdings, at: int) -> None:
+        self._raw, self._holdings, self._at = raw, holdings, at
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._raw, name)
+
+    def acquire(self, block: bool = True, timeout: float | None = None) -> bool:
+        give_up_at = monotonic() + (0 if not block else inf if timeout is None else timeout)
+        while True:
+            with self._holdings.step():
+                if self._raw.acquire(True, min(_TRY_S, max(0, give_up_at - monotonic()))):
+                    self._holdings.count(self._at, 1)
+                    return True
+            if monotonic() >= give_up_at:
+                return False
+
+    def release(self, *_: object) -> None:
+        with self._holdings.step():
+            self._raw.release()
+            self._holdings.count(self._at, -1)
+
+    __enter__, __exit__ = acquire, release

@@ -1,0 +1,254 @@
+"""What isolated processes inherit either works, or is refused with advice. Nothing is lost in silence."""
+
+import bz2
+import gzip
+import lzma
+import sys
+import zipfile
+import zlib
+
+import psutil
+import pytest
+
+from tallyhouse import values
+from tallyhouse.model.outcome import Code
+from tallyhouse.wire import worker as wire
+from tests.worker.hosts import eventually, running, script
+from tests.worker.scripted import outcomes, tasks
+
+ADVICE = "@worker.on_start(per_process=True)"
+UNSAFE = {"the terminal /dev/ptmx": "os.openpty()[0]", "a descriptor of the kind [eventfd]": "os.eventfd(9)"}
+
+
+def isolated(profile, setup, answer, **options):
+    return script(profile, f"{setup}\nworker.handler('h', isolate=True)(lambda task: {answer})", **options)
+
+
+@pytest.mark.parametrize("name", UNSAFE)
+def test_a_hook_may_leave_open_only_what_is_known_to_be_safe(profile, name):
+    with isolated(profile, f"os.openpty()\nworker.on_start(lambda: {UNSAFE[name]})", "1") as process:
+        error = process.communicate(timeout=10)[1]
+    assert (process.returncode, name in error, ADVICE in error) == (1, True, True)
+
+
+def test_a_terminal_that_was_opened_at_import_is_cut(gateway, profile):
+    with isolated(profile, "terminal, _ = os.openpty()", "os.write(terminal, b'1')"):
+        gateway.accept()
+        assert ADVICE in gateway.ask(1)[1].decode()
+
+
+def test_each_process_has_its_own_place_in_a_folder_and_its_own_native_draws(gateway, profile):
+    setup = """
+import pathlib
+@worker.on_start
+def start():
+    global listing, noise
+    listing, noise = os.scandir(pathlib.Path(sys.argv[1]).parent), open("/dev/urandom", "rb", 0)
+"""
+    answer = (
+        "[len(list(listing)), len(noise.read(3)), ctypes.CDLL(None).rand()] if task.input else os._exit(1)"
+    )
+    with isolated(profile, setup, answer):
+        gateway.accept()
+        first, _, second = (gateway.ask(origin, origin % 2)[1] for origin in (1, 2, 3))
+    first, second = values.decode(first), values.decode(second)
+    assert first[:2] == second[:2] == [1, 3]
+    assert first[2] != second[2]
+
+
+@pytest.mark.parametrize("queue", ["multiprocessing.Queue()", "queue.Queue()"])
+def test_logs_pass_through_a_queue_that_the_worker_has_used(gateway, profile, tmp_path, queue):
+    setup = f"""
+import logging.handlers, multiprocessing, queue
+records, log = {queue}, logging.getLogger("audit")
+logging.handlers.QueueListener(records, logging.FileHandler({str(tmp_path / "log")!r})).start()
+log.addHandler(logging.handlers.QueueHandler(records))
+worker.on_start(lambda: log.error("loaded") or time.sleep(0.2))
+"""
+    with isolated(profile, setup, "log.error(task.input)"):
+        gateway.accept()
+        gateway.ask(1, "graded")
+        eventually(lambda: (tmp_path / "log").read_text() == "loaded\ngraded\n")
+
+
+@pytest.mark.parametrize(
+    ("setup", "use"),
+    [
+        (
+            "q = queue.Queue(); threading.Thread(target=q.get, daemon=True).start(); time.sleep(0.2)",
+            "q.put(1)",
+        ),
+        (
+            "pool = futures.ProcessPoolExecutor(1); pool.submit(abs, 1).result()",
+            "pool.submit(abs, 1).result()",
+        ),
+    ],
+)
+def test_what_only_the_workers_threads_serve_fails_with_advice(gateway, profile, setup, use):
+    with isolated(
+        profile, f"import queue, threading\nfrom concurrent import futures\n{setup}", use
+    ) as process:
+        gateway.accept()
+        try:
+            assert ADVICE in gateway.ask(1)[1].decode()
+        finally:
+            process.terminate()
+            process.wait(10)
+
+
+def test_a_pool_of_threads_that_the_worker_has_used_still_works(gateway, profile):
+    setup = (
+        "from concurrent import futures\npool = futures.ThreadPoolExecutor(1); pool.submit(abs, 1).result()"
+    )
+    with isolated(profile, setup, "pool.submit(abs, -2).result()"):
+        gateway.accept()
+        assert gateway.ask(1)[1] == 2
+
+
+READERS = {"gzip": zlib.decompressobj(31).decompress, "bz2": bz2.decompress, "lzma": lzma.decompress}
+
+
+@pytest.mark.parametrize("module", READERS)
+def test_a_processs_own_compressed_log_survives_its_crash(gateway, profile, tmp_path, module):
+    setup = f"""
+import {module}
+@worker.on_start(per_process=True)
+def start():
+    global log
+    log = {module}.open(f"{tmp_path}/{{os.getpid()}}", "wt")
+"""
+    with isolated(profile, setup, "log.write(task.input) and os.getpid() if task.input else os._exit(1)"):
+        gateway.accept()
+        pid, _, _ = (gateway.ask(origin, text)[1] for origin, text in enumerate(["a", "b", ""], 1))
+    assert READERS[module]((tmp_path / str(pid)).read_bytes()) == b"ab"
+
+
+def test_a_drain_closes_a_processs_own_files_and_runs_only_its_own_exit_hooks(gateway, profile, tmp_path):
+    setup = f"""
+import atexit, gzip, zipfile
+atexit.register(print, "the worker ends")
+def save(text):
+    global log, archive
+    log, archive = gzip.open("{tmp_path}/log", "wt"), zipfile.ZipFile("{tmp_path}/zip", "w")
+    atexit.register(log.write, " and last")
+    archive.writestr("a", text)
+    return log.write(text)
+"""
+    with isolated(profile, setup, "save(task.input)") as process:
+        gateway.accept()
+        gateway.ask(1, "first")
+        process.terminate()
+        assert process.communicate(timeout=10)[0].count("the worker ends") == 1
+    assert gzip.decompress((tmp_path / "log").read_bytes()) == b"first and last"
+    with zipfile.ZipFile(tmp_path / "zip") as archive:
+        assert archive.read("a") == b"first"
+
+
+@pytest.mark.parametrize("ending", ["cancel", "crash"])
+@pytest.mark.parametrize("lock", ["Lock()", "RLock()", "Semaphore(1)", "Value('i').get_lock()"])
+def test_a_process_that_dies_gives_back_its_locks(gateway, profile, lock, ending):
+    setup = f"""
+import multiprocessing
+lock = multiprocessing.{lock}
+def hold(ending):
+    with lock:
+        print(flush=True)
+        return ending and (os._exit(1) if ending == "crash" else time.sleep(60)) or 7
+"""
+    with isolated(profile, setup, "hold(task.input)", options="slots=1") as process:
+        gateway.accept()
+        gateway.send(tasks(1, input=ending))
+        process.stdout.readline()
+        gateway.send(outcomes(Code.CANCELLED, 1)) if ending == "cancel" else gateway.row()
+        assert gateway.ask(2)[1] == 7
+
+
+WRITER = """
+import multiprocessing, pathlib, threading
+queue, go = multiprocessing.{kind}(), pathlib.Path(sys.argv[1] + ".go")
+def read():
+    while not go.exists():
+        time.sleep(0.01)
+    while True:
+        print(len(queue.get()), flush=True)
+threading.Thread(target=read, daemon=True).start()
+def write(size):
+    print(os.getpid(), flush=True)
+    queue.put("." * size)
+    time.sleep(60 * (size > 1))
+"""
+
+
+@pytest.mark.parametrize("kind", ["SimpleQueue", "Queue"])
+def test_a_cancel_does_not_tear_a_message_on_a_queue(gateway, profile, kind):
+    with isolated(profile, WRITER.format(kind=kind), "write(task.input)", options="slots=1") as process:
+        gateway.accept()
+        gateway.send(tasks(1, input=1_000_000))
+        writer = psutil.Process(int(process.stdout.readline()))
+        eventually(lambda: gateway.frame() and writer.status() == psutil.STATUS_SLEEPING)
+        gateway.send(outcomes(Code.CANCELLED, 1))
+        gateway.frame(), gateway.frame()
+        profile.with_suffix(".toml.go").touch()
+        assert gateway.ask(2, 1)[0] == values.BLOB
+        assert {"1000000\n", "1\n"} <= {process.stdout.readline() for _ in range(4)}
+
+
+def test_a_crash_that_tears_a_message_stops_the_worker_with_the_reason(gateway, profile):
+    with isolated(profile, WRITER.format(kind="SimpleQueue"), "write(task.input)") as process:
+        gateway.accept()
+        gateway.send(tasks(1, input=1_000_000))
+        writer = psutil.Process(int(process.stdout.readline()))
+        gateway.frame(), gateway.frame(), gateway.frame()
+        writer.kill()
+        assert "halfway through a write" in process.communicate(timeout=10)[1]
+        assert process.returncode == 1
+
+
+def test_hooks_may_use_multiprocessing_with_a_fork_server(gateway, profile, tmp_path):
+    (tmp_path / "judge.py").write_text("""
+import multiprocessing, sys, tallyhouse as th
+from concurrent.futures import ProcessPoolExecutor
+worker, made = th.Worker(sys.argv[1]), {}
+worker.on_start(lambda: made.update(lock=multiprocessing.Lock()))
+@worker.on_start(per_process=True)
+def start():
+    made["pool"] = ProcessPoolExecutor(1)
+    made["pool"].submit(abs, 1).result()
+@worker.handler("h", isolate=True)
+def grade(task):
+    with made["lock"]:
+        return made["pool"].submit(abs, -3).result()
+if __name__ == "__main__":
+    multiprocessing.set_start_method("forkserver")
+    worker.run()
+""")
+    with running(sys.executable, tmp_path / "judge.py", profile) as process:
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 3)
+        process.terminate()
+        assert process.wait(10) == 0
+
+
+@pytest.mark.parametrize("when", ["before the task", "during the task"])
+def test_a_secret_that_is_added_after_the_fork_is_redacted(gateway, profile, when):
+    setup = """
+import json, signal
+def add(*_):
+    worker.add_secret("new-\\"s\\u00e9cret")
+    open(sys.argv[1] + ".added", "w").close()
+signal.signal(signal.SIGUSR1, add)
+parent = os.getpid()
+def leak(asked):
+    if asked != "before the task":
+        os.kill(parent, signal.SIGUSR1)
+        while not os.path.exists(sys.argv[1] + ".added"):
+            time.sleep(0.01)
+    if asked:
+        raise ValueError({"body": json.dumps("new-\\"s\\u00e9cret")})
+"""
+    with isolated(profile, setup, "leak(task.input)"):
+        gateway.accept()
+        if when == "before the task":
+            gateway.ask(1)
+        kind, text = gateway.ask(2, when)
+    assert (kind, text.decode().splitlines()[-1]) == (wire.ERROR, """ValueError: {'body': '"[redacted]"'}""")
