@@ -2,8 +2,8 @@ from dataclasses import replace
 
 import pytest
 
-from tallyhouse.consensus.ballot import FORCE_COMMAND
-from tallyhouse.consensus.messages import Force, Vote, VoteRequest
+from tallyhouse.consensus.ballot import FIRST_EPOCH_AT, FORCE_COMMAND, epoch, least_epoch_at
+from tallyhouse.consensus.messages import Force, Order, Vote, VoteRequest
 from tests.sim.group import SMALL, Group
 
 
@@ -81,6 +81,11 @@ def test_replicas_can_be_wiped_one_after_another():
         group.settle(1)
 
 
+def force(group, name, gone, least_epoch=0):
+    order = Order(list(gone), max(replica.status().term for replica in group.up), least_epoch)
+    group.replicas[name].member.force_recover(order, group.replicas[name].now)
+
+
 def test_a_majority_of_wiped_disks_stops_the_group_until_it_is_forced():
     group = Group().start().settle()
     for replica in (group.a, group.b):
@@ -91,7 +96,7 @@ def test_a_majority_of_wiped_disks_stops_the_group_until_it_is_forced():
     for replica in group.up:
         assert "disks of a, b" in replica.status().waiting and FORCE_COMMAND in replica.status().waiting
     kept = group.c.service.count
-    group.a.member.force_recover(group.a.now)
+    force(group, "a", gone="")
     group.forced = True
     group.until(lambda: group.leader)
     assert group.leader is group.c and group.c.service.count >= kept > 0
@@ -106,7 +111,7 @@ def test_replicas_that_return_after_a_forced_recovery_take_the_new_history(away_
     group.a.kill()
     group.b.lose_power()
     group.network.heal()
-    group.c.member.force_recover(group.c.now)
+    force(group, "c", gone="ab")
     group.forced = True
     group.until(lambda: group.leader)
     assert group.terms[-1] > max(group.terms[:-1])
@@ -133,7 +138,7 @@ def c_has_the_best_log_that_is_left(disk, seed=0):
 def assert_c_wins(group, told):
     terms = len(group.terms)
     for name in told:
-        group.replicas[name].member.force_recover(group.replicas[name].now)
+        force(group, name, gone="abc")  # so that only their own trials keep them from it
     group.until(lambda: len(group.terms) > terms, 10)
     assert group.leader is group.c
 
@@ -162,14 +167,14 @@ def test_any_word_from_a_better_log_stops_a_forced_candidate(disk, lost):
     group.network.drops = lambda sender, _, message: (
         isinstance(message, (lost, Force)) and (sender == "c" or isinstance(message, Force))
     )
-    group.b.member.force_recover(group.b.now)
+    force(group, "b", gone="ac")
     assert not group.clock.run(20, lambda: group.leader)
 
 
 def test_consent_to_a_forced_recovery_lapses():
     group = c_has_the_best_log_that_is_left("empty")
     group.c.member.hand_over()  # so that it objects, and does not stand
-    group.b.member.force_recover(group.b.now)
+    force(group, "b", gone="ac")
     group.run(SMALL.force_s + 1)
     group.c.kill()
     assert not group.clock.run(20, lambda: group.leader)
@@ -179,9 +184,55 @@ def test_force_does_nothing_to_a_healthy_group():
     group = Group().start().settle()
     group.run(0.3)
     terms = list(group.terms)
-    group.b.member.force_recover(group.b.now)
+    force(group, "b", gone="ac")
     group.run(6)
     assert group.terms == terms
+
+
+def test_force_does_nothing_at_a_replica_that_is_only_cut_off():
+    group = Group().start().settle()
+    group.network.partition("c", "ab")
+    group.run(1)
+    force(group, "c", gone="")
+    group.run(SMALL.force_s + 1)
+    group.network.heal()
+    group.settle()
+    assert not epoch(max(group.terms))
+
+
+def test_force_waits_for_a_replica_that_the_operator_could_reach():
+    group = c_has_the_best_log_that_is_left("short")
+    group.network.partition("b", "c")
+    force(group, "b", gone="a")
+    assert not group.clock.run(5, lambda: group.leader)
+    group.network.heal()
+    group.until(lambda: group.leader)
+    assert group.leader is group.c
+
+
+def test_a_late_order_does_nothing():
+    group = Group().start().settle()
+    late = Order(["a", "b"], group.c.status().term)
+    group.leader.kill()
+    group.start().settle()
+    group.network.partition("c", "ab")
+    group.run(1)
+    group.c.member.force_recover(late, group.c.now)
+    group.run(SMALL.force_s)
+    assert not epoch(group.c.status().term)
+
+
+def test_a_second_recovery_outranks_a_first_that_its_disk_never_heard_of():
+    for seed in range(5):
+        group = Group(seed=seed).start().settle()
+        group.forced = True
+        for name, unix_s in ("a", FIRST_EPOCH_AT + 10_000), ("b", FIRST_EPOCH_AT + 10_120):
+            for replica in group.up:
+                replica.kill()
+            group.start(name).run(1)
+            force(group, name, "abc", least_epoch_at(unix_s))
+            group.until(lambda group=group: group.leader)
+        assert group.terms[-1] > group.terms[-2]
 
 
 def test_one_full_disk_raises_an_alarm_and_heals():

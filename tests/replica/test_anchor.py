@@ -12,13 +12,14 @@ import pytest
 from tallyhouse.consensus.messages import Vote
 from tallyhouse.replica import anchor, server
 from tallyhouse.replica.anchor import Anchor
+from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.clock import ClockEstimate
 
 DAY = 86_400
 READ_CLOCK = """
 import pathlib, sys, time
 from tallyhouse.replica.anchor import Anchor
-print(Anchor(pathlib.Path(sys.argv[1]), lambda: 0.0).clock.read(time.monotonic()))
+print(Anchor(pathlib.Path(sys.argv[1]), "ours/1", lambda: 0.0).clock.read(time.monotonic()))
 """
 
 
@@ -40,7 +41,7 @@ class Machine:
         self.boot, self.uptime, self.wall = self.boot + "+", 5.0, self.wall + down_s
 
     def start(self):
-        return Anchor(self.path, lambda: 0.0)
+        return Anchor(self.path, "ours/1", lambda: 0.0)
 
     def save(self, running):
         """Let it run until it has written its file."""
@@ -148,3 +149,15 @@ def test_a_vote_comes_after_the_time_even_if_a_leader_was_just_heard(tmp_path, m
     voter._send("b", vote)
     estimate, second = (call.args[0] for call in link.send.call_args_list)
     assert 5000 <= estimate.clock <= estimate.calendar < math.inf and second is vote
+
+
+def test_a_file_of_format_3_is_taken_and_another_shards_is_refused(machine):
+    fields = f"{machine.boot} 500.0 -500.0 0.0 True"
+    machine.path.write_text(f"3 {fields} {fields}\n")
+    assert machine.start().clock.read(machine.now) == 500
+    machine.reboot(1)
+    machine.start()
+    before = machine.path.read_text()
+    with pytest.raises(ForeignDataError, match="another cluster or shard"):
+        Anchor(machine.path, "ours/2", lambda: 0.0)
+    assert machine.path.read_text() == before

@@ -1,6 +1,5 @@
 """The archive on real files, with peers wired in memory."""
 
-import asyncio
 import contextlib
 import itertools
 import math
@@ -11,101 +10,17 @@ import signal
 import sqlite3
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica import archive as archive_module
-from tallyhouse.replica.archive import Archive
 from tallyhouse.storage import history, history_file
 from tallyhouse.storage.history import Record
 from tallyhouse.storage.history_work import ORDER_KEPT_S
-from tallyhouse.wire.history import DROP, HistoryCall, HistoryReply
+from tallyhouse.wire.history import DROP
+from tests.replica.archives import everything, in_loop, key, pairs, records
 
 SAMPLE = Path(__file__).with_name("history-v1.sqlite")
-
-
-@pytest.fixture(autouse=True)
-def hurry(monkeypatch):
-    for name in ("WRITE_EVERY_S", "RETRY_S", "STEP_PAUSE_S"):
-        monkeypatch.setattr(archive_module, name, 0.002)
-    monkeypatch.setattr(archive_module, "READ_PATIENCE_S", 30)
-
-
-def key(job, number):
-    return bytes([job]) + number.to_bytes(4, "big")
-
-
-def records(count, size=300, first=1, expires=math.inf):
-    seqs = range(first, first + count)
-    return [Record(seq, key(seq % 3, seq), random.Random(seq).randbytes(size), expires) for seq in seqs]
-
-
-def sent(message, kind):
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=kind)
-
-
-class Shard:
-    def __init__(self, folder):
-        self.folder, self.now, self.up = folder, 0.0, {}
-
-    def start(self, name, added=()):
-        async def ask_peers(call):
-            for other, peer in list(self.up.items()):
-                if other != name:
-                    yield sent(await peer.answer(sent(call, HistoryCall)), HistoryReply)
-
-        self.up[name] = Archive(self.folder / name, 1, ask_peers, lambda: self.now)
-        self.up[name].add(added)
-        return self.up[name]
-
-    def stop(self, name):
-        self.up[name].flush()
-        self.up.pop(name).close()
-
-    def file(self, name):
-        return self.folder / name / "shard-1" / "history.sqlite"
-
-    def rows(self, name):
-        return len(self.up[name]._disk.submit(self._keys, name).result())
-
-    def _keys(self, name):
-        return self.up[name]._history._use(lambda file: file.keys(b"", b"\xff\xff", -1))
-
-    async def run_until(self, done):
-        tasks = [asyncio.create_task(archive.run()) for archive in self.up.values()]
-        try:
-            async with asyncio.timeout(30):
-                while not done():
-                    await asyncio.sleep(0.002)
-        finally:
-            for task in tasks:
-                task.cancel()
-                with contextlib.suppress(asyncio.CancelledError):
-                    await task
-
-
-@pytest.fixture
-def shard(tmp_path):
-    shard = Shard(tmp_path)
-    yield shard
-    for archive in shard.up.values():
-        archive.close()
-
-
-def in_loop(test):
-    def run(shard, monkeypatch):
-        asyncio.run(test(shard, monkeypatch))
-
-    return run
-
-
-async def everything(archive):
-    return await archive.scan(b"", b"\xff\xff", 10**6, 2**40)
-
-
-def pairs(added):
-    return sorted((record.key, record.body) for record in added)
 
 
 @in_loop
@@ -136,7 +51,7 @@ async def test_a_gap_is_unknown_until_peers_cover_it_between_them(shard, _):
     added = records(900)
     a = shard.start("a", added[800:])
     assert await a.get([added[850].key]) == [added[850].body]
-    shard.start("b", added[:400])
+    shard.start("b", added[:400]).skip_to(900)
     for read in (a.get([key(9, 9)]), a.get([added[0].key]), everything(a)):
         with pytest.raises(Unavailable):
             await read
@@ -230,6 +145,7 @@ async def test_the_scrub_finds_a_damaged_row_that_nobody_reads(shard, _):
     shard.stop("a")
     spoil(shard.file("a"), added[500].body)
     a = shard.start("a")
+    a.skip_to(600)
     await shard.run_until(lambda: "lacks 1 records" in a.alarm)
     with pytest.raises(Unavailable):
         await a.get([added[500].key])
@@ -333,8 +249,8 @@ async def test_the_stored_sample_opens_and_another_format_is_refused(shard, monk
     assert a.whole
     assert await everything(a) == [(b"\1seal", b"kept")]
     shard.stop("a")
-    monkeypatch.setattr(history_file, "VERSION", 2)
-    with pytest.raises(ValueError, match="format 1"):
+    monkeypatch.setattr(history_file, "VERSION", 1)
+    with pytest.raises(ValueError, match="format 2"):
         shard.start("a")
     assert shard.file("a").exists()
 
@@ -361,10 +277,11 @@ async def test_a_drop_order_goes_in_the_end_and_a_replica_that_missed_it_sweeps_
 async def test_only_gaps_that_no_peer_can_fill_are_abandoned(shard, _):
     added = records(900)
     a = shard.start("a", added[800:])
-    assert not a.abandon_gaps()
+    assert not a.healer.abandon_gaps(["b", "c"])
     await shard.run_until(lambda: "--accept-data-loss" in a.alarm)
-    assert a.abandon_gaps()
+    assert a.healer.abandon_gaps(["b", "c"])
     b = shard.start("b", added[:400])
+    b.skip_to(900)
     await shard.run_until(lambda: a.whole and b.whole)
     shard.stop("b")
     assert (await everything(a), a.alarm) == (pairs(added[:400] + added[800:]), "")

@@ -9,7 +9,7 @@ import time
 import msgspec
 import pytest
 
-from tallyhouse.consensus.messages import Message
+from tallyhouse.consensus.messages import Message, Order
 from tallyhouse.replica.host import Host
 
 NODES = ["a", "b", "c"]
@@ -157,7 +157,7 @@ def test_two_wiped_disks_stop_the_group_until_it_is_forced(tmp_path, caplog):
             for node in "ab":
                 group.start(node)
             await group.until(lambda: all("stopped" in h.status().waiting for h in group.hosts.values()))
-            group.hosts["a"].force_recover()
+            group.hosts["a"].force_recover(Order([], max(h.status().term for h in group.hosts.values())))
             await group.commit(b"two")
             assert group.notes["a"].applied[0] == b"one"
 

@@ -1,4 +1,5 @@
 import asyncio
+import math
 from time import monotonic
 from unittest.mock import Mock
 
@@ -31,5 +32,6 @@ def test_a_reader_learns_of_a_close_whose_caller_gave_up(tmp_path):
 
     config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock")
     app = ShardApp(Mock(config=config, group=1, **{"mesh.view.groups": [["a"], ["a"]]}))
+    app.replica.host.confirmed_at = math.inf
     app.service.lead(1, monotonic())
     asyncio.run(main())

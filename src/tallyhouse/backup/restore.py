@@ -25,6 +25,7 @@ from tallyhouse.rounds.replicated.rewind import put_back
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
+from tallyhouse.storage.record import owner_of
 from tallyhouse.storage.store import Store
 from tallyhouse.wire.backup import HistoryPage, InputPage, JobPage
 from tallyhouse.wire.history import Record
@@ -105,8 +106,7 @@ def _write_history(path: Path, machines: dict[int, Machine], groups: list[list[N
     """Records are numbered afresh, so that those left out are not taken for gaps."""
     with ExitStack() as stack:
         histories = {
-            shard: stack.enter_context(closing(History(groups[shard][0].history(shard))))
-            for shard in machines
+            shard: stack.enter_context(closing(_new_history(groups[shard][0], shard))) for shard in machines
         }
         for page in file.read(path):
             if isinstance(page, HistoryPage):
@@ -122,6 +122,10 @@ def _write_history(path: Path, machines: dict[int, Machine], groups: list[list[N
             shutil.copytree(first, other, copy_function=_copy_synced)
             for folder in other, other.parent:
                 DiskFolder(folder).sync()
+
+
+def _new_history(node: NodeConfig, shard: int) -> History:
+    return History(node.history(shard), owner_of(node.cluster, shard))
 
 
 def _kept(machine: Machine, found: list[Record]) -> Iterator[Record]:

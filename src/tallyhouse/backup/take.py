@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec import Raw
 from msgspec.msgpack import decode
+from msgspec.structs import replace
 
 from tallyhouse.backup.file import Head, Part
 from tallyhouse.model.view import View
@@ -18,7 +19,9 @@ from tallyhouse.wire.backup import (
     HistoryPage,
     InputPage,
     JobPage,
+    Place,
     ReadIndex,
+    ShardRead,
 )
 from tallyhouse.wire.calls import Call
 
@@ -35,6 +38,7 @@ def parts(ask: Ask) -> Iterator[Part]:
     view: View = ask(ReadView(), View)
     shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]  # they are empty
     yield Head(info.id, len(view.groups) - 1, datetime.now(UTC).isoformat(timespec="seconds"))
+    ask = _in_one_epoch(ask)
     copied, index = {}, {}
     for shard in shards:
         copied[shard] = yield from _history(ask, shard, 0, ask(ReadIndex(shard=shard), int))
@@ -59,6 +63,20 @@ def paced(ask: Ask, bytes_per_s: float) -> Ask:
         return decode(raw, type=reply)
 
     return slowly
+
+
+def _in_one_epoch(ask: Ask) -> Ask:
+    """Holds each shard's reads to the epoch of its first ReadIndex, and gives only the index of those."""
+    epochs: dict[int, int] = {}
+
+    def held(call: Call, reply: Any) -> Any:
+        if isinstance(call, ReadIndex):
+            place: Place = ask(call, Place)
+            epochs.setdefault(call.shard, place.epoch)
+            return place.index
+        return ask(replace(call, epoch=epochs[call.shard]) if isinstance(call, ShardRead) else call, reply)
+
+    return held
 
 
 def _history(ask: Ask, shard: int, after: int, index: int) -> Generator[Part, None, int]:

@@ -4,21 +4,30 @@ import math
 from collections import Counter
 
 from tallyhouse.consensus.ballot import Ballot
+from tallyhouse.consensus.messages import Order
 from tallyhouse.consensus.tuning import Tuning
 
 
 class Consent:
-    """Silence is counted in trials, not seconds, so that neither a lost message nor a stall is a death."""
+    """A replica is gone only if the operator could not reach it, and this one cannot either.
+
+    Silence is counted in trials, not seconds, so that neither a lost message nor a stall is a death.
+    """
 
     def __init__(self, tuning: Tuning) -> None:
+        self.order = Order([], 0)
         self._tuning = tuning
         self._until = self._relay_until = -math.inf
         self._unanswered: Counter[str] = Counter()  # trials in a row, for each node
+        self._betters: set[str] = set()  # those that have shown a better log, with a seat or without
 
-    def give(self, now: float, first_hand: bool) -> None:
+    def give(self, order: Order, now: float, first_hand: bool) -> None:
         if not self.holds(now):
             self._unanswered.clear()
-        self._until = now + self._tuning.force_s
+            self._betters.clear()
+        elif not first_hand and order.least_epoch < self.order.least_epoch:  # an earlier command's
+            return
+        self.order, self._until = order, now + self._tuning.force_s
         if first_hand:  # if those who are told passed it on in turn, it would never lapse
             self._relay_until = self._until
 
@@ -32,14 +41,18 @@ class Consent:
         return now < self._relay_until
 
     def asked(self, nodes: list[str]) -> None:
-        self._unanswered.update(nodes)
+        self._unanswered.update({*nodes, *self._betters})
 
     def heard(self, node: str) -> None:
         del self._unanswered[node]
 
+    def outranked(self, node: str) -> None:
+        self._betters.add(node)
+        self.heard(node)
+
     def allows(self, trial: Ballot, now: float) -> bool:
         """Whether every replica has either granted the trial or is gone."""
-        if not self.holds(now):
+        others = (trial.membership.seats.keys() | self._betters) - trial.granted.keys()
+        if not self.holds(now) or not others.issubset(self.order.gone):
             return False
-        others = trial.membership.seats.keys() - trial.granted.keys()
         return all(self._unanswered[node] > self._tuning.force_trials for node in others)

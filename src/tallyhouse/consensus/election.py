@@ -14,6 +14,7 @@ from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
 
 EPOCH_SPREAD = 1000  # so that two sides of a partition, both forced, are unlikely to share terms
+LEAST_SPREAD = 100  # likewise, above the order's least epoch
 
 
 class Election:
@@ -100,7 +101,7 @@ class Election:
         state = self._writer.state
         theirs, mine = (request.last_term, request.last_index), (self._log.last_term, self._log.last)
         if theirs > mine:  # as good as a refusal, and it gets through even if our requests do not
-            self.consent.heard(node)
+            self.consent.outranked(node)
         if request.trial:
             granted = theirs >= mine and request.term >= state.term and not loyal
             if granted and self._precedes(node, request.identity):
@@ -140,7 +141,8 @@ class Election:
         term, membership = self._writer.state.term + 1, self.membership
         roll = self.trial.granted if self.trial else {}
         if forced:
-            term = (epoch(term) + self._random.randint(1, EPOCH_SPREAD)) << EPOCH_SHIFT
+            least = self.consent.order.least_epoch + self._random.randrange(LEAST_SPREAD)
+            term = max(epoch(term) + self._random.randint(1, EPOCH_SPREAD), least) << EPOCH_SHIFT
             membership = Membership(dict.fromkeys(roll, VACANT))
         self._writer.change(term=term, vote=self._writer.state.identity)
         self.trial, self._is_hurried = None, False
@@ -155,7 +157,8 @@ class Election:
         self.stand_at = now + self._tuning.retry_s * self._random.uniform(1, 1.5)
         others = [node for node in self.membership.seats if node != self._placement.me]
         if self.consent.relays(now):
-            self._output.sends += [(node, Force(self._writer.state.term)) for node in others]
+            force = Force(self._writer.state.term, self.consent.order)
+            self._output.sends += [(node, force) for node in others]
         if self._placement.me not in self.membership.seats and not self.consent.holds(now):
             self.obstacle = "waiting for the leader to give this replica a seat"
         elif fit:

@@ -13,12 +13,13 @@ class HistoryConflictError(Exception):
 
 
 class Follower:
-    def __init__(self, leader: str, term: int, log: Log) -> None:
+    def __init__(self, leader: str, term: int, log: Log, unfinished: Incoming | None) -> None:
         self.leader = leader
         self.heard_at = -math.inf
         self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
         self.incoming: Incoming | None = None
+        self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
         self._term = term
         self._log = log
         self._verified = 0  # the log is known to be the leader's up to here
@@ -70,11 +71,10 @@ class Follower:
         if not self.diverged and position.index <= self._log.commit:
             return None
         if not self.incoming or self.incoming.key < (message.term, message.transfer):
-            self.incoming = Incoming(message)
+            self.incoming = self.unfinished = Incoming(message, self.unfinished)
         if self.incoming.key != (message.term, message.transfer):
             return None
-        self.incoming.add(message)
-        return ChunkReceived(self._term, message.transfer, self.incoming.received)
+        return self.incoming.add(message)
 
     def installed(self, position: Position) -> None:
         self.diverged = False
@@ -85,6 +85,7 @@ class Follower:
         self._verified = max(self._verified, index)
         if self.incoming and self.incoming.position.index <= self._verified:
             self.incoming = None
+        self.unfinished = self.incoming
 
     def reply(self, identity: int, fit: bool, cramped: bool) -> Appended | None:
         match = 0 if self.diverged else min(self._verified, self._log.synced)

@@ -30,6 +30,7 @@ from tallyhouse.consensus.messages import (
     Entry,
     Force,
     Message,
+    Order,
     Position,
     TakeOver,
     Vote,
@@ -38,6 +39,7 @@ from tallyhouse.consensus.messages import (
 from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.purge import Purge
 from tallyhouse.consensus.service import MemberStatus, Role, Service
+from tallyhouse.consensus.transfer import Incoming
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
 from tallyhouse.patience import Patience
@@ -77,6 +79,7 @@ class Member:
         self._election = Election(self._placement, self._log, self._writer, self._output, tuning, random, now)
         self._leader: Leader | None = None
         self._follower: Follower | None = None
+        self._unfinished: Incoming | None = None
         self._installing: Save | None = None
         self._damage = stored.damage
         self._patience = Patience()
@@ -110,7 +113,7 @@ class Member:
         elif isinstance(message, Vote):
             self._election.count(node, message)
         elif isinstance(message, Force):
-            self._force(now, first_hand=False)
+            self._force(message.order, now, first_hand=False)
         elif isinstance(message, Appended | ChunkReceived):
             self._from_follower(node, message, now)
         elif message.term == self._term:
@@ -159,9 +162,14 @@ class Member:
         if self._leader:
             self._leader.name_heir(heir, now)
 
-    def force_recover(self, now: float) -> None:
+    def beat(self, now: float) -> None:
+        """If it leads, beat at the next step, so that `confirmed_at` soon passes `now`."""
+        if self._leader:
+            self._leader.replication.beat(now)
+
+    def force_recover(self, order: Order, now: float) -> None:
         """Go on from the best log within reach. It does nothing to a group that has a leader."""
-        self._force(now, first_hand=True)
+        self._force(order, now, first_hand=True)
 
     def step(self, now: float) -> Output:
         self._patience.look(now)
@@ -209,6 +217,11 @@ class Member:
         )
 
     @property
+    def confirmed_at(self) -> float:
+        """While it leads: a time at which no later leader can have existed."""
+        return self._leader.contact_at if self._leader else -math.inf
+
+    @property
     def slack_s(self) -> float:
         """More than 0 while the group rests."""
         if self._leader:
@@ -252,9 +265,9 @@ class Member:
             return f"catching up from {leader} before it votes"
         return f"catching up from {leader}" if self._follower and now - self._level_at > BEHIND_S else ""
 
-    def _force(self, now: float, first_hand: bool) -> None:
-        if not self._has_leader(now):
-            self._election.consent.give(now, first_hand)
+    def _force(self, order: Order, now: float, first_hand: bool) -> None:
+        if not self._has_leader(now) and self._term <= order.term:
+            self._election.consent.give(order, now, first_hand)
 
     def _abandon_term(self, now: float) -> None:
         fell_silent = self._follower and self._tuning.loyalty_s < now - self._follower.heard_at < math.inf
@@ -269,7 +282,9 @@ class Member:
         self._election.trial = self._election.ballot = None
 
     def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
-        follower = self._follower = self._follower or Follower(node, message.term, self._log)
+        follower = self._follower = self._follower or Follower(
+            node, message.term, self._log, self._unfinished
+        )
         follower.heard_at = now
         self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
         if isinstance(message, Append):
@@ -281,6 +296,7 @@ class Member:
         elif self._may_lead(now):
             self._follower = None
             self._election.stand(now)
+        self._unfinished = follower.unfinished
 
     def _from_follower(self, node: str, message: Appended | ChunkReceived, now: float) -> None:
         if not self._leader or message.term != self._term:
@@ -305,6 +321,7 @@ class Member:
         if self._term != term:
             self._follower, self._machine.settled_at = None, now + self._tuning.settle_s
         if won:
+            self._unfinished = None
             self._election.postpone(self._placement.me, now)
             self._leader = Leader(
                 self._term, won, self._placement, self._log, self._machine, self._output, self._tuning, now

@@ -49,16 +49,22 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):
+    """With no data, it only asks how much has arrived."""
+
     transfer: int
+    attempt: int  # rises each time that the sender goes back
     position: Position
     size: int
+    checksum: int  # of the whole snapshot
     offset: int
     data: bytes
 
 
 class ChunkReceived(_Message, frozen=True, tag="raft.chunk_received"):
     transfer: int
+    attempt: int
     offset: int
+    missed: bool  # the chunk that it answers began past `offset`
 
 
 class VoteRequest(_Message, frozen=True, tag="raft.vote_request"):
@@ -83,8 +89,18 @@ class TakeOver(_Message, frozen=True, tag="raft.take_over"):
     """From a leader to its successor: stand for election now."""
 
 
+class Order(msgspec.Struct, frozen=True, array_like=True):
+    """An operator's consent to lose data, and what the operator saw before giving it."""
+
+    gone: list[str]  # the only replicas that the group may go on without
+    term: int  # the highest of any replica. One that has passed it ignores the order.
+    least_epoch: int = 0
+
+
 class Force(_Message, frozen=True, tag="raft.force"):
-    """Passes on an operator's consent to lose data, so that the best log within reach is used."""
+    """Passes on an order, so that the best log within reach is used."""
+
+    order: Order
 
 
 Message = Append | Appended | Chunk | ChunkReceived | VoteRequest | Vote | TakeOver | Force

@@ -50,6 +50,9 @@ class Replication:
     def set_slack(self, slack_s: float, now: float) -> None:
         """Followers are told at once, so that they hold the leader to its word."""
         self.slack_s = slack_s
+        self.beat(now)
+
+    def beat(self, now: float) -> None:
         for peer in self.peers.values():
             peer.beat_at = now
 
@@ -75,6 +78,7 @@ class Replication:
 
     def chunk_received(self, peer: Peer, reply: ChunkReceived, now: float) -> None:
         if peer.outgoing:
+            peer.heard_at = now  # on a slow link, beats wait behind the chunks
             peer.outgoing.acknowledge(reply, now)
 
     def finished(self, job: Read | Load, result: Result, now: float) -> None:
@@ -94,7 +98,7 @@ class Replication:
 
     def send(self, contact_age: float, now: float) -> None:
         for node, peer in self.peers.items():
-            if not self.is_live(peer, now):
+            if now - peer.heard_at > self._tuning.give_up_s:
                 peer.outgoing = None
             if peer.outgoing:
                 self._output.sends += [(node, chunk) for chunk in peer.outgoing.chunks(now)]
@@ -151,6 +155,6 @@ class Replication:
 
     def _start_transfers(self, snapshot: Snapshot, now: float) -> None:
         for peer in self.peers.values():
-            if self._needs_snapshot(peer) and not peer.outgoing:
+            if self._needs_snapshot(peer) and not peer.outgoing and self.is_live(peer, now):
                 self._transfers += 1
                 peer.outgoing = Outgoing(self._term, self._transfers, snapshot, self._tuning, now)

@@ -33,7 +33,8 @@ class Tuning:
     patience_s: float = 1.0  # left to a proven majority before recovery is tried in its place
     force_trials: int = 25  # a forced recovery takes a replica to be gone once it has ignored this many
     force_s: float = 10.0  # how long an operator's consent lasts
-    resend_s: float = 0.3  # for a snapshot's chunks
+    resend_s: float = 0.3  # without news of a snapshot's chunks, before the follower is asked how far it is
+    give_up_s: float = 30.0  # of its silence, before the leader lets go of the snapshot
     batch_bytes: int = MIB
     window_bytes: int = 4 * MIB  # sent to one follower and not yet synced there
     chunk_bytes: int = MIB // 4

@@ -28,9 +28,10 @@ from typing import NamedTuple
 from tallyhouse.cluster.tasks import Beats
 from tallyhouse.config.files import write_file
 from tallyhouse.model.clock import ReplicaClock
+from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.clock import ClockEstimate
 
-VERSION = "3"
+VERSION = "4"
 LOOK_S = 1.0  # and about the most of an open round's time that goes uncounted when every machine reboots
 FIRST_LOOK_S = 0.02  # until the file has a current reading
 SAVE_S = 10.0  # the most of an idle shard's time that goes uncounted when every machine reboots
@@ -42,7 +43,7 @@ log = logging.getLogger(__name__)
 
 
 class Saved(NamedTuple):
-    """The file has a format version and then these fields, twice so that damage shows."""
+    """The file has a format version, and then its owner and these fields twice so that damage shows."""
 
     boot: str = ""
     clock: float = 0.0
@@ -67,10 +68,11 @@ def namespace_shift() -> float:
 
 
 class Anchor:
-    def __init__(self, path: Path, stood_still: Callable[[], float]) -> None:
-        self._path, self._stood_still = path, stood_still
+    def __init__(self, path: Path, owner: str, stood_still: Callable[[], float]) -> None:
+        """`owner` names the cluster and the shard, in one word."""
+        self._path, self._owner, self._stood_still = path, owner, stood_still
         self._boot, self._shift = boot_id(), namespace_shift()
-        self._saved = saved = _load(path, self._shift)
+        self._saved = saved = _load(path, owner, self._shift)
         now = time.monotonic()
         is_same_boot = saved.boot == self._boot
         self._was_current = is_same_boot and saved.is_current
@@ -84,7 +86,7 @@ class Anchor:
             if saved.lead < math.inf:
                 log.info("after a reboot or a move, the shard's clock goes on from its last known reading")
             self._saved = self._reading()
-            _store(path, self._saved)
+            _store(path, owner, self._saved)
 
     def estimate(self, now: float) -> ClockEstimate:
         clock = self.clock.read(now)
@@ -115,7 +117,7 @@ class Anchor:
             if self._is_worth_saving(reading := self._reading()):
                 _warn_of_a_moved_wall_clock(self._saved.lead - reading.lead)
                 self._saved = reading
-                await asyncio.to_thread(_store, self._path, reading)
+                await asyncio.to_thread(_store, self._path, self._owner, reading)
 
     @property
     def _is_current(self) -> bool:
@@ -149,13 +151,13 @@ def _warn_of_a_moved_wall_clock(moved_s: float) -> None:
         )
 
 
-def _store(path: Path, saved: Saved) -> None:
-    fields = " ".join(map(str, saved))
+def _store(path: Path, owner: str, saved: Saved) -> None:
+    fields = " ".join(map(str, (owner, *saved)))
     with contextlib.suppress(OSError):  # an older reading is safe, and the next is soon due
         write_file(path, f"{VERSION} {fields} {fields}\n")
 
 
-def _load(path: Path, shift: float) -> Saved:
+def _load(path: Path, owner: str, shift: float) -> Saved:
     with contextlib.suppress(OSError, ValueError):
         version, *words = path.read_text().split()
         fields, again = words[: len(words) // 2], words[len(words) // 2 :]
@@ -164,6 +166,14 @@ def _load(path: Path, shift: float) -> Saved:
                 return Saved(lead=float(lead))
             case "2", [boot, clock, offset, lead] if fields == again:  # its namespace is not known
                 return Saved("" if shift else boot, float(clock), float(offset), float(lead), True)
-            case "3", [boot, clock, offset, lead, is_current] if fields == again:
+            case "4", [other, _, _, _, _, _] if fields == again and other != owner:
+                raise ForeignDataError(
+                    f"{path} belongs to another cluster or shard ({other}, not {owner}); "
+                    "put back this node's own data"
+                )
+            case ("3", [boot, clock, offset, lead, is_current]) | (
+                "4",
+                [_, boot, clock, offset, lead, is_current],
+            ) if fields == again:
                 return Saved(boot, float(clock), float(offset), float(lead), is_current == "True")
     return Saved()

@@ -66,6 +66,9 @@ class App:
     def flush(self) -> None:
         """Called after each step of consensus."""
 
+    def go_on_without(self, gone: list[str]) -> None:
+        """An operator has given up these nodes' replicas."""
+
     def describe(self, status: ReplicaStatus) -> None:
         """Fill in its own fields."""
 

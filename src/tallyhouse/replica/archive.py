@@ -8,17 +8,21 @@ import asyncio
 import contextlib
 import shutil
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import Unavailable
+from tallyhouse.replica.healing import Healer
+from tallyhouse.replica.peers import Peers
 from tallyhouse.storage import spans
-from tallyhouse.storage.history import History
+from tallyhouse.storage.history import MAX_PENDING_BYTES, History
 from tallyhouse.storage.history_file import PAGE_ROWS
 from tallyhouse.storage.history_work import MAX_REPLY_BYTES
+from tallyhouse.storage.record import owner_of
+from tallyhouse.wire.cuts import Cuts
 from tallyhouse.wire.history import (
     DROP,
     JOB_BYTES,
@@ -29,7 +33,6 @@ from tallyhouse.wire.history import (
     Lookup,
     Record,
     Row,
-    Spans,
 )
 
 WRITE_EVERY_S = 1.0
@@ -38,7 +41,6 @@ STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves 
 RETRY_S = 0.2
 STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
 READ_PATIENCE_S = 0.5
-MAX_GAPS_ASKED = 256
 
 T = TypeVar("T")
 
@@ -47,21 +49,16 @@ class Archive:
     """The history of shard `group`, stored under `folder`. `clock` is the shard's."""
 
     def __init__(
-        self,
-        folder: Path,
-        group: int,
-        ask_peers: Callable[[HistoryCall], AsyncIterator[HistoryReply]],
-        clock: Callable[[], float],
+        self, folder: Path, cluster: str, group: int, peers: Peers, clock: Callable[[], float]
     ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._folder, self._ask_peers, self.clock = folder, ask_peers, clock
-        self._history = History(folder / f"shard-{group}")
+        self._folder, self._peers, self.clock = folder, peers, clock
+        self._history = History(folder / f"shard-{group}", owner_of(cluster, group))
+        self.healer = Healer(self._history, peers, self._on_disk)
         self._disk = ThreadPoolExecutor(1, "history")
         self._crowded = asyncio.Event()
         self._write_error = ""
         self._wrote_at = time.monotonic()
-        self._no_peer_helps = False
-        self._abandoned: Spans = ()
         self.prefix_bytes = JOB_BYTES  # of the keys that a job's drop order takes
         self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether one has; from any thread
         self._measure_disk()
@@ -78,7 +75,9 @@ class Archive:
         if self._write_error:
             return f"history cannot be written: {self._write_error}"
         missing = sum(stop - start for start, stop in self._history.gaps())
-        if missing and self._no_peer_helps:
+        if missing and self._history.lacks_room:
+            return "history was damaged, and the disk has no room to copy the rest of it; make room"
+        if missing and self.healer.is_stuck:
             return (
                 f"history lacks {missing} records that no reachable replica has; bring one back, or give "
                 "them up with `tallyhouse recover --accept-data-loss`"
@@ -87,10 +86,20 @@ class Archive:
             return f"history was damaged ({self._history.damage}) and is being repaired"
         return ""
 
+    @property
+    def is_backed_up(self) -> bool:
+        """Whether records wait for a stuck disk in such numbers that new ones may soon be shed."""
+        return self._is_stuck and self._history.pending_bytes >= MAX_PENDING_BYTES / 2
+
+    def follow(self, cuts: Cuts, seq: int) -> None:
+        """Take the state machine's cuts, before its records up to `seq`. After a recovery it may block."""
+        if not self._history.follow(cuts, seq):
+            self._disk.submit(self._history.cut_back, cuts, seq).result()
+            self._crowded.set()
+
     def add(self, records: list[Record]) -> None:
         """Take records from the state machine. They can be read at once, and adding one again is harmless."""
-        is_stuck = bool(self._write_error) or time.monotonic() - self._wrote_at > STALL_S
-        self._history.add(records, may_shed=is_stuck)
+        self._history.add(records, may_shed=self._is_stuck)
         if self._history.pending_bytes >= WRITE_EARLY_BYTES and not self._write_error:
             self._crowded.set()
 
@@ -98,18 +107,13 @@ class Archive:
         """Note that records up to `seq` exist. Those that are not here will be copied."""
         self._history.skip_to(seq)
 
-    def abandon_gaps(self) -> bool:
-        """Take the present gaps for empty if no peer has them when next asked. Returns whether any may be."""
-        self._abandoned = self._history.gaps() if self._no_peer_helps else ()
-        return bool(self._abandoned)
-
     def flush(self) -> None:
         """Block until everything added so far is synced, or raise OSError. Not for the loop's thread."""
         self._disk.submit(self._history.flush).result()
 
-    def erase(self) -> None:
-        """Forget every record, so that all are copied afresh. It blocks, and is for forced recoveries."""
-        self._disk.submit(self._history.erase).result()
+    def disown(self) -> None:
+        """It blocks, and is for forced recoveries."""
+        self._disk.submit(self._history.disown).result()
 
     def close(self) -> None:
         """Let go of the file, once `run` is cancelled. What was not flushed is left to the log's replay."""
@@ -118,12 +122,15 @@ class Archive:
 
     async def run(self) -> None:
         """Write, expire, scrub and heal until cancelled."""
+        self._wrote_at = time.monotonic()  # reading the log may have taken a while
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_writing())
             tasks.create_task(self._keep_healing())
 
     async def answer(self, call: HistoryCall, patience_s: float | None = None) -> HistoryReply:
         """This replica's own evidence. A failed or stalled disk has none."""
+        if isinstance(call, Copy) and not self._is_stuck:  # no reader waits for it
+            patience_s = patience_s or STALL_S
         try:
             async with asyncio.timeout(patience_s or READ_PATIENCE_S):
                 return await self._on_disk(self._history.answer, call)
@@ -133,7 +140,7 @@ class Archive:
     async def get(self, keys: list[bytes], must_exist: bool = False) -> list[bytes | None]:
         """Each key's body, or None if it is surely absent or expired. Raises Unavailable if that is unknown.
 
-        With `must_exist`, only peers can show that a key is absent.
+        With `must_exist`, only peers can show that a key is absent, if the group has any.
         """
         bodies: list[bytes | None] = []
         while len(bodies) < len(keys):
@@ -166,7 +173,7 @@ class Archive:
             rows = _newest(replies)
             seqs = [rows[key].seq if key in rows else 0 for key in _answered(keys, replies)]
             doubted = must_exist and 0 in seqs and not _cover(replies[1:], head, 0)
-            return not doubted and _cover(replies, head, min(seqs))
+            return (not doubted or self._peers.is_alone) and _cover(replies, head, min(seqs))
 
         replies = await self._gather(Lookup(keys, max_bytes), enough)
         rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
@@ -185,10 +192,12 @@ class Archive:
         replies = [await self.answer(call)]
         if enough(replies):
             return replies
-        async for reply in self._ask_peers(call):
-            replies.append(reply)
-            if enough(replies):
-                return replies
+        async with contextlib.aclosing(self._peers.ask_in_turn(call)) as answers:
+            async for reply in answers:
+                if self._history.can_use(reply):
+                    replies.append(reply)
+                    if enough(replies):
+                        return replies
         raise Unavailable("part of this shard's history is on no replica that can be reached now")
 
     async def _repair(self, own: HistoryReply, live: list[Row]) -> None:
@@ -222,29 +231,15 @@ class Archive:
         moved = True  # a file may have been set aside before the start
         while True:
             try:
-                ailing = moved or not self.whole or self._history.damage or self._no_peer_helps
-                moved = bool(ailing) and not self._write_error and await self._heal()
+                ailing = moved or not self.whole or self._history.damage or self.healer.is_stuck
+                moved = bool(ailing) and not self._write_error and await self.healer.step()
             except OSError as error:
                 self._write_error, moved = str(error), False
             await (asyncio.sleep(STEP_PAUSE_S) if moved else next_beat(RETRY_S))
 
-    async def _heal(self) -> bool:
-        """Fill some of the gaps, from a damaged file and from a peer. Returns whether there was progress."""
-        salvaged = await self._on_disk(self._history.salvage)
-        gaps = self._history.gaps()
-        if not gaps:
-            self._history.damage, self._no_peer_helps, self._abandoned = "", False, ()
-            return salvaged
-        async for reply in self._ask_peers(Copy(gaps[:MAX_GAPS_ASKED])):
-            if reply.held:
-                self._no_peer_helps = False
-                await self._on_disk(self._history.absorb, reply)
-                return True
-        if not salvaged and (lost := spans.common(gaps[:MAX_GAPS_ASKED], self._abandoned)):
-            await self._on_disk(self._history.absorb, HistoryReply(held=lost))
-            return True
-        self._no_peer_helps = not salvaged
-        return salvaged
+    @property
+    def _is_stuck(self) -> bool:
+        return bool(self._write_error) or time.monotonic() - self._wrote_at > STALL_S
 
     def _measure_disk(self) -> None:
         self.free_bytes = shutil.disk_usage(self._folder).free

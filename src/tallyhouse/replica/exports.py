@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.msgpack import encode
 
 from tallyhouse import limits
-from tallyhouse.errors import Unavailable
+from tallyhouse.errors import Conflict, Unavailable
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.records import input_key, is_input, job_of
@@ -33,6 +33,8 @@ class Exports:
     ) -> InputPage | JobPage | HistoryPage:
         if self._applied() < call.index:
             await asyncio.sleep(BEHIND_S)
+        if self._shard.machine.epoch != call.epoch:
+            raise Conflict(f"shard {call.shard} was recovered by force during the backup; take it again")
         if self._applied() < call.index:
             raise Unavailable("this replica is behind")
         if isinstance(call, ExportHistory):

@@ -14,7 +14,7 @@ from random import Random
 
 from tallyhouse.consensus.disk import Job, Read, Result, Write
 from tallyhouse.consensus.member import Member
-from tallyhouse.consensus.messages import Message
+from tallyhouse.consensus.messages import Message, Order
 from tallyhouse.consensus.service import MemberStatus, Service
 from tallyhouse.storage.folder import DiskFolder, MemoryFolder
 from tallyhouse.storage.store import Store
@@ -119,13 +119,22 @@ class Host:
         self._member.pass_lead(heir, now)
         self.poke()
 
-    def force_recover(self) -> None:
+    def beat(self, now: float) -> None:
+        """If it leads, beat at the next step, so that `confirmed_at` soon passes `now`."""
+        self._member.beat(now)
+
+    def force_recover(self, order: Order) -> None:
         """Go on from the best log within reach, though confirmed entries may be lost."""
-        self._member.force_recover(time.monotonic())
+        self._member.force_recover(order, time.monotonic())
         self.poke()
 
     def status(self) -> MemberStatus:
         return self._member.status(time.monotonic())
+
+    @property
+    def confirmed_at(self) -> float:
+        """While it leads: a time at which no later leader can have existed."""
+        return self._member.confirmed_at
 
     @property
     def slack_s(self) -> float:

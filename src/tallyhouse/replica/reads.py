@@ -1,8 +1,12 @@
-"""Answers readers from a shard's history. Any replica gives what it has; only a leader says what is not."""
+"""Answers readers from a shard's history. Any replica gives what it has; only a leader says what is not.
+
+No answer rests on this replica's state alone, which may lack a deletion or be of an abandoned history.
+"""
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+import math
+from time import monotonic
 
 import numpy as np
 from msgspec import Raw
@@ -12,6 +16,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Expired, Invalid, NotFound, NotLeader
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.confirming import Confirmer
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.state import Job
@@ -24,13 +29,11 @@ PAGE_BYTES = 2 * limits.MIB
 
 
 class Reads:
-    def __init__(
-        self, shard: Shard, archive: Archive, recent: RecentSeals, barrier: Callable[[], Awaitable[None]]
-    ) -> None:
-        """`barrier` returns once this replica has shown that it leads, or raises NotLeader."""
-        self._shard, self._archive, self._recent, self._barrier = shard, archive, recent, barrier
+    def __init__(self, shard: Shard, archive: Archive, recent: RecentSeals, confirmer: Confirmer) -> None:
+        self._shard, self._archive, self._recent, self._confirmer = shard, archive, recent, confirmer
         self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
-        self._shorts: dict[int, tuple[int, int]] = {}  # by job: how many were short, and the latest of them
+        # By epoch and job: how many were short, and the latest of them.
+        self._shorts: dict[tuple[int, int], tuple[int, int]] = {}
 
     def sealed(self, seals: list[SealRecord]) -> None:
         for seal in seals:
@@ -50,25 +53,29 @@ class Reads:
             if not future.done():
                 future.set_result(seals or [])
 
-    async def job(self, job_id: int) -> Job:
-        if job_id not in self._shard.machine.jobs:
-            await self._barrier()
+    async def job(self, job_id: int, number: float = math.inf, since: float | None = None) -> Job:
+        """The job, shown to exist at `since` or later. A follower gives it only if that round has sealed."""
+        if self._shard.leader:
+            await self._confirmer.leads(since or monotonic())
+        elif (job := self._shard.machine.jobs.get(job_id)) and job.sealed >= number:
+            await self._confirmer.follows(job_id)
+            if self._shard.machine.jobs.get(job_id) is not job:
+                raise NotLeader("this replica has just taken another state")
+        else:
+            raise NotLeader("only the leader knows what this replica lacks")
         return self._shard.machine.jobs.find(job_id)
 
     async def seals(self, call: ReadSeals) -> Seals | Raw:
         if call.after < 0 or call.limit < 1 or not call.wait >= 0:
             raise Invalid("after and wait may not be negative, and limit must be at least 1")
-        job = await self.job(call.job)
+        arrived, seals = monotonic(), []
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(min(call.wait, limits.WAIT_S)):
-                while call.wait and job.sealed <= call.after and not _ended(job, call.after):
-                    seals = await self._next(job.id)
-                    job = self._shard.machine.jobs.find(call.job)
-                    if seals and seals[0].round == job.sealed == call.after + 1:
-                        return Seals(seals, _ended(job, job.sealed))
-        if job.sealed <= call.after and not _ended(job, call.after):
-            await self._barrier()
-            job = self._shard.machine.jobs.find(call.job)
+                while call.wait and self._is_to_come(call):
+                    seals = await self._next(call.job)
+        job = await self.job(call.job, call.after + 1, None if self._is_to_come(call) else arrived)
+        if seals and seals[0].round == job.sealed == call.after + 1:
+            return Seals(seals, _ended(job, job.sealed))
         if job.sealed <= call.after:
             return Seals([], _ended(job, call.after))
         bodies = await self._stored(
@@ -82,7 +89,7 @@ class Reads:
         shorts, last = job.short, job.sealed
         if not shorts:
             raise NotFound(f"job {job.name!r} has had no short round")
-        known_shorts, number = self._shorts.get(job_id, (0, 0))
+        known_shorts, number = self._shorts.get((self._shard.machine.epoch, job_id), (0, 0))
         if known_shorts == shorts:
             return number
         for end in range(last, 0, -PAGE_SEALS):
@@ -123,7 +130,7 @@ class Reads:
             job_id, number = divmod(key, 1 << 32)
             job = self._shard.machine.jobs.get(job_id)
             if job is None:
-                await self._barrier()
+                await self._confirmer.leads(monotonic())
             elif job.retired < number:
                 raise NotLeader("this replica is behind")
             stored = await self._archive.get(
@@ -133,10 +140,16 @@ class Reads:
             outcomes[picked] = records.recall(number, stored[0], stored[1], rows[picked])
         return outcomes.tobytes()
 
+    def _is_to_come(self, call: ReadSeals) -> bool:
+        job = self._shard.machine.jobs.get(call.job)
+        if job is None or job.state == "deleted":
+            return False
+        return job.sealed <= call.after and not _ended(job, call.after)
+
     def _note_short(self, job_id: int, shorts: int, number: int) -> None:
         if len(self._shorts) > 2 * limits.JOBS:  # most have been deleted
             self._shorts.clear()
-        self._shorts[job_id] = shorts, number
+        self._shorts[self._shard.machine.epoch, job_id] = shorts, number
 
     async def _kept_statuses(self, job_id: int, first: int, last: int) -> dict[int, str]:
         statuses: dict[int, str] = {}
@@ -148,9 +161,7 @@ class Reads:
         return statuses
 
     async def _job_that_sealed(self, call: ReadDetail | ReadPage) -> Job:
-        job = await self.job(call.job)
-        if call.round > job.sealed:
-            await self._barrier()
+        job = await self.job(call.job, call.round)
         if not 1 <= call.round <= job.sealed:
             raise NotFound(f"job {job.name!r} has not sealed round {call.round}")
         return job

@@ -10,7 +10,7 @@ from tallyhouse.cluster.mesh import DEAD_S, PROBE_S, Mesh
 from tallyhouse.cluster.tasks import Beats, linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.config.tokens import check_unrevoked
-from tallyhouse.consensus.messages import Message, Vote
+from tallyhouse.consensus.messages import Message, Order, Vote
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
@@ -137,7 +137,9 @@ class Server(Handler):
 
     async def _manage(self, call: ReplicaCall) -> ReplicaStatus | None:
         if isinstance(call, ForceRecover):
-            self.host.force_recover()
+            self.host.force_recover(Order(call.gone, call.term, call.least_epoch))
+            if self.host.status().term <= call.term:
+                self.app.go_on_without(call.gone)
             return None
         if isinstance(call, PassLead):
             self.host.pass_lead(call.heir, monotonic())

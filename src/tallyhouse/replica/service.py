@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from msgspec.msgpack import encode
 
+from tallyhouse.consensus.ballot import epoch
 from tallyhouse.model.clock import ReplicaClock
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.archive import Archive
@@ -19,7 +20,8 @@ log = logging.getLogger(__name__)
 class StoredShard(Shard):
     """The log may be cut only once the history that it led to is on disk.
 
-    The first leader after every machine was down logs that outage, and only then starts its term.
+    The first leader after every machine was down logs that outage, and only then starts its term. So does the
+    first of an epoch with its cut, which rids the history of what a forced recovery gave up.
     """
 
     clock: ReplicaClock
@@ -27,7 +29,7 @@ class StoredShard(Shard):
     archive: Archive
     recent: RecentSeals
     needs_purge = False
-    _term_after_outage: int | None = None
+    _coming_term: int | None = None
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()
@@ -43,15 +45,17 @@ class StoredShard(Shard):
         self.store()
         super().restore(data, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
+        self.recent.clear()
+        self.archive.follow(self.machine.cuts, self.machine.seq)
         self.archive.skip_to(self.machine.seq)
         self.needs_purge = True
 
     def disown(self) -> None:
         super().disown()
-        self.recent.clear()
-        self.archive.erase()
+        self.archive.disown()
 
     def store(self) -> None:
+        self.archive.follow(self.machine.cuts, self.machine.seq)
         if self.machine.records:
             self.needs_purge |= any(record.drops_a_job for record in self.machine.records)
             self.archive.add(self.machine.records)
@@ -59,32 +63,33 @@ class StoredShard(Shard):
             self.machine.records = []
 
     def lead(self, term: int, now: float) -> None:
-        if self.anchor.outage(now):
-            self._term_after_outage = term
+        if self.anchor.outage(now) or epoch(term) != self.machine.epoch:
+            self._coming_term = term
         else:
             super().lead(term, now)
 
     def follow(self, now: float) -> None:
-        self._term_after_outage = None
+        self._coming_term = None
         super().follow(now)
 
     def propose(self, now: float) -> bytes | None:
-        if self._term_after_outage is None:
+        if self._coming_term is None:
             return super().propose(now)
-        outage = self.anchor.outage(now)
-        log.warning(
-            "by their wall clocks, all of the shard's machines were down for %.0f s; periodic jobs skip "
-            "the starts of that time, but it counts toward no deadline or retention",
-            outage,
-        )
-        return encode(Entry(FORMAT, max(self.clock.read(now), self.machine.clock), outage=outage))
+        if outage := self.anchor.outage(now):
+            log.warning(
+                "by their wall clocks, all of the shard's machines were down for %.0f s; periodic jobs skip "
+                "the starts of that time, but it counts toward no deadline or retention",
+                outage,
+            )
+        clock = max(self.clock.read(now), self.machine.clock)
+        return encode(Entry(FORMAT, clock, outage=outage, term=self._coming_term))
 
     def apply(self, entry: bytes, now: float) -> None:
         super().apply(entry, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
-        if (term := self._term_after_outage) is not None:
-            self._term_after_outage = None
+        if (term := self._coming_term) is not None:
+            self._coming_term = None
             super().lead(term, now)
 
     def wake_at(self) -> float:
-        return super().wake_at() if self._term_after_outage is None else -math.inf
+        return super().wake_at() if self._coming_term is None else -math.inf

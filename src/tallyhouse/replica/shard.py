@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from functools import partial
 from time import monotonic, thread_time
 from typing import Any
@@ -16,10 +16,11 @@ from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.confirming import Confirmer
 from tallyhouse.replica.demand import Demand
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.intake import Intake
-from tallyhouse.replica.peers import ask_in_turn
+from tallyhouse.replica.peers import Peers
 from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
@@ -31,10 +32,12 @@ from tallyhouse.rounds.replicated.entry import Command
 from tallyhouse.rounds.replicated.jobs import changed_spec
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportInputs, ExportJobs, ReadIndex
+from tallyhouse.storage.record import owner_of
+from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportInputs, ExportJobs, Place, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
+    ConfirmJob,
     CreateJob,
     DescribeJob,
     DescribeRound,
@@ -56,7 +59,7 @@ from tallyhouse.wire.calls import (
     SubmitMany,
 )
 from tallyhouse.wire.clock import ClockEstimate
-from tallyhouse.wire.history import HistoryCall, HistoryReply
+from tallyhouse.wire.history import HistoryCall
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 
@@ -73,8 +76,9 @@ class ShardApp(App):
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
-        config = replica.config
-        self._anchor = Anchor(config.anchor(replica.group), lambda: self.service.machine.stood_still)
+        config, peers = replica.config, Peers(replica)
+        owner = owner_of(config.cluster, replica.group)
+        self._anchor = Anchor(config.anchor(replica.group), owner, lambda: self.service.machine.stood_still)
         self._surroundings = Surroundings(
             lambda name: self._routes.is_gone(name), thread_time, config.name, self._silent_s
         )
@@ -83,13 +87,15 @@ class ShardApp(App):
         )
         self.archive = shard.archive = Archive(
             config.data / "history",
+            config.cluster,
             replica.group,
-            self._ask_peers,
+            peers,
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
         shard.anchor, shard.recent = self._anchor, RecentSeals()
-        self._reads = Reads(shard, self.archive, shard.recent, self._barrier)
+        self._confirmer = Confirmer(replica, shard, peers)
+        self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
         self._intake = Intake(shard, self.archive, self._leader, self._commit)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
@@ -144,6 +150,10 @@ class ShardApp(App):
         shard.store()
         self._reads.sealed(shard.seals)
         shard.seals = []
+        self._confirmer.flush()
+
+    def go_on_without(self, gone: list[str]) -> None:
+        self.archive.healer.go_on_without(gone)
 
     async def answer(self, link: Link, call: Any) -> Any:
         if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
@@ -167,6 +177,9 @@ class ShardApp(App):
                 return await self._reads.recall(call)
             case CreateJob() | ChangeJob():
                 return await self._change(call)
+            case ConfirmJob():
+                await self._reads.job(call.job)
+                return self.service.machine.epoch
             case DescribeJob():
                 await self._barrier()
                 return self._info(self.service.machine.jobs.find(call.job))
@@ -191,11 +204,12 @@ class ShardApp(App):
                 return [NamedJob(self._info(job), job.first_spec) for job in jobs if job.state != "deleted"]
             case ReadIndex():
                 await self._barrier()
-                return self.replica.host.status().applied
+                return Place(self.service.machine.epoch, self.replica.host.status().applied)
             case ExportInputs() | ExportJobs() | ExportHistory():
                 return await self._exports.answer(call)
             case AbandonGaps():
-                return self.archive.abandon_gaps()
+                is_late = self.replica.host.status().term > call.term
+                return not is_late and self.archive.healer.abandon_gaps(call.gone)
         return await self.archive.answer(call)
 
     def describe(self, status: ReplicaStatus) -> None:
@@ -283,6 +297,8 @@ class ShardApp(App):
 
     def _disk_refusal(self) -> str:
         free = self.archive.free_bytes
+        if self.archive.is_backed_up:
+            return f"node {self.replica.config.name} cannot write its history; check its disk"
         if free >= RESERVE_BYTES:
             return ""
         return f"node {self.replica.config.name} has only {free >> 20} MiB of disk free; make room"
@@ -315,9 +331,3 @@ class ShardApp(App):
 
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]
-
-    def _ask_peers(self, call: HistoryCall) -> AsyncIterator[HistoryReply]:
-        """The leader is asked last, as it has the most to do."""
-        leader = self.replica.host.status().leader
-        links = sorted(self._peers(), key=lambda link: link.greeting.to != leader)
-        return ask_in_turn(links, call)

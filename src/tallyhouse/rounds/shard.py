@@ -103,6 +103,8 @@ class Shard:
     def propose(self, now: float) -> bytes | None:
         clock = max(self.clock.read(now), self.machine.clock)
         entry = self.leader.propose(clock) if self.leader else None
+        if entry and self.leader and self.leader.term != self.machine.cuts[-1].term:
+            entry.term = self.leader.term
         return encode(entry) if entry else None
 
     def wake_at(self) -> float:

@@ -1,19 +1,23 @@
 """One replica's sealed history: records waiting to be written, the file, and its recovery from damage.
 
 Everything that this replica cannot vouch for is a gap in `held`, whatever the cause: a snapshot, an
-old or missing file, a damaged row. So there is one way to heal, which is to copy the gaps.
+old or missing file, a damaged row, a forced recovery. So there is one way to heal, which is to copy the gaps.
 """
 
 import logging
 import shutil
 import threading
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from tallyhouse.storage import history_work, spans
 from tallyhouse.storage.history_file import PAGE_ROWS, Damaged, HistoryFile
-from tallyhouse.wire.history import HistoryCall, HistoryReply, Record, Row, Spans
+from tallyhouse.wire.cuts import NO_CUTS, Cuts, agreed, is_behind
+from tallyhouse.wire.history import Copy, HistoryCall, HistoryReply, Record, Row, Spans
 
 __all__ = ["History", "Record"]
 
@@ -26,13 +30,18 @@ T = TypeVar("T")
 
 
 class History:
-    """`add`, `skip_to` and `gaps` are quick, from any thread. The rest wait for the disk, on one thread."""
+    """The methods before `answer` are quick, from any thread. The rest wait for the disk, on one thread."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, owner: str = "") -> None:
         self.head = 0
+        self.doubted: Spans = ()
+        self.lacks_room = False  # to salvage the file that was set aside
         self.pending_bytes = 0
         self.damage = ""
-        self._folder = folder
+        self._folder, self._owner = folder, owner
+        self._cuts = NO_CUTS  # the state machine's, or the file's while the machine replays its way to those
+        self._followed = 0  # the machine's last number, as of its cuts
+        self._logged = 0  # and as of its records. The log will give any above it.
         self._aside = folder.with_name(folder.name + ".damaged")
         self._lock = threading.Lock()
         self._pending: list[Record] = []
@@ -41,15 +50,28 @@ class History:
         self._shed: Spans = ()  # added while memory was full, so that only the log has them
         self._file: HistoryFile | None = None
         self._applied = 0  # how many of `_pending` are in the file's open transaction
-        self._applied_head = 0  # `head` as of then: a later one would show a gap that is not there
+        self._blank = HistoryReply()  # as of then: a later head would show a gap that is not there
         self._salvage_from = 0
+        self._is_salvaged = False  # nothing more that is wanted can be read from the file set aside
         self._skips = self._swept_skips = 0  # each skip may pass a drop order, and so calls for a sweep
         self._sweep_from: bytes | None = b""
+
+    def follow(self, cuts: Cuts, seq: int) -> bool:
+        """Take the state machine's cuts, before its records up to `seq`. If it fails, call `cut_back`."""
+        with self._lock:
+            shared = agreed(self._cuts, cuts)
+            if not is_behind(cuts, self._cuts) or seq > shared:
+                if self.head > shared:
+                    return False
+                self._cuts = cuts
+            self._followed = seq
+            return True
 
     def add(self, records: list[Record], may_shed: bool = False) -> None:
         """Only a failing disk may shed records for lack of memory: a burst would do so on every replica."""
         with self._lock:
             self.head = max([self.head, *(record.seq for record in records)])
+            self._logged = records[-1].seq if records else self._logged
             queued = self._shed_past_limit(records) if may_shed else records
             self.pending_bytes += _size_bytes(queued)
             self._pending += queued
@@ -66,31 +88,63 @@ class History:
         return records
 
     def skip_to(self, seq: int) -> None:
+        """The log now starts from a snapshot, whose maker had stored every record up to `seq`."""
         with self._lock:
-            self.head = max(self.head, seq)
+            self.head, self._logged, self._shed = max(self.head, seq), seq, ()
             self._skips += 1
 
     def gaps(self) -> Spans:
         with self._lock:
             return spans.gaps(spans.union(self._stored, self._queued), self.head)
 
+    def shed(self) -> Spans:
+        with self._lock:
+            return spans.without(self._shed, spans.union(self._stored, self._queued))
+
+    def no_evidence(self) -> HistoryReply:
+        with self._lock:
+            return HistoryReply(self.head, cuts=self._cuts)
+
+    def can_use(self, reply: HistoryReply) -> bool:
+        """Not if it has records of an abandoned history, nor if it is too far ahead for this one to tell."""
+        cuts = self._cuts
+        return not is_behind(cuts, reply.cuts) and reply.head <= agreed(cuts, reply.cuts)
+
     def answer(self, call: HistoryCall) -> HistoryReply:
-        return self._use(lambda file: history_work.answer(file, call, self._applied_head, file.state.held))
+        def step(file: HistoryFile) -> HistoryReply:
+            beyond_help = self.beyond_help() if isinstance(call, Copy) else ()
+            return history_work.answer(file, call, self._blank, beyond_help)
+
+        return self._use(step)
+
+    def beyond_help(self) -> Spans:
+        """The gaps that neither this replica's log nor a file that it set aside can fill."""
+        if self._aside.exists() and not self._is_salvaged:
+            return ()
+        with self._lock:
+            return spans.gaps(spans.union(self._stored, self._queued, self._shed), self._logged)
 
     def write(self, now: float) -> bool:
         """Sync what was added, and delete or wipe some of what must go. Returns whether more is due."""
 
-        def step(file: HistoryFile) -> bool:
-            changed = history_work.expire(file, now)
-            if changed or self._applied:
+        def store(file: HistoryFile) -> None:
+            if self._applied or file.is_unclaimed:
                 self._commit(file)
-            if changed >= history_work.EXPIRY_ROWS:
-                return True
-            if file.state.unwiped:
-                file.wipe_some()
-            return file.state.unwiped
 
-        return self._use(step)
+        def shrink(file: HistoryFile) -> bool:
+            step = history_work.Step(file)
+            history_work.expire(step, now)
+            if step.rows:
+                self._commit(file)
+            if file.state.unwiped:  # after every step, since nothing else empties the WAL during a wipe
+                file.wipe_some()
+            return step.is_full or file.state.unwiped
+
+        try:
+            self._use(store)
+        finally:  # deleting may be what makes room for the rest
+            more_due = self._use(shrink, with_pending=False)
+        return more_due
 
     def flush(self) -> None:
         """Sync everything that was added, or raise OSError."""
@@ -102,15 +156,7 @@ class History:
 
     def absorb(self, copied: HistoryReply) -> None:
         """Store a reply to Copy. A row that it lacks may have been replaced, at any number up to its head."""
-
-        def step(file: HistoryFile) -> None:
-            file.merge_all(copied.rows)
-            file.state.held = spans.union(file.state.held, copied.held)
-            file.start_wipe()  # a drop order may have come and gone in the gap
-            self._commit(file)
-
-        self.skip_to(copied.head)
-        self._use(step)
+        self._absorb(copied, doubted=())
 
     def distrust(self, seq: int) -> None:
         """Make a gap of a number whose row should be here and is not."""
@@ -144,25 +190,46 @@ class History:
 
         The file is deleted only when it has nothing that is wanted, since a disk's errors can pass.
         """
+        self.lacks_room = False
         if not self._aside.exists():
             return False
+        if self.gaps() and _bytes_in(self._aside) - _bytes_in(self._folder) > _free_bytes(self._aside):
+            self.lacks_room = True
+            return False
         try:
-            copied = self._read_aside()
+            with closing(HistoryFile(self._aside, self._owner)) as old:
+                if self._is_on_its_way_to(old.state.cuts):
+                    return False  # the log has yet to show whether its rows still count
+                copied = self._read_aside(old)
         except Damaged:
+            self._is_salvaged = True
             if self.gaps():
                 return False
             copied = None
         if copied is None:
-            shutil.rmtree(self._aside)
-        elif copied.held:
-            self.absorb(copied)
+            self.discard_damaged()
+        elif copied.held or copied.doubts:
+            self._absorb(copied, copied.doubts)
         return True
 
-    def erase(self) -> None:
+    def discard_damaged(self) -> None:
+        shutil.rmtree(self._aside)
+        self.lacks_room = False
+
+    def cut_back(self, cuts: Cuts, seq: int) -> None:
+        """Forget the records that these cuts show to be abandoned. The file loses them as it next opens."""
         self.close()
         with self._lock:
-            self.head = self.pending_bytes = 0
-            self._pending, self._queued, self._stored, self._shed = [], (), (), ()
+            self._forget_above(int(min(self.head, agreed(self._cuts, cuts))))
+            self._cuts, self._followed = cuts, seq
+
+    def disown(self) -> None:
+        """A history with no cuts cannot show where it parts from the log, so all of it is copied afresh."""
+        if self._cuts != NO_CUTS:
+            return
+        self.close()
+        with self._lock:
+            self._forget_above(0)
         for folder in self._folder, self._aside:
             shutil.rmtree(folder, ignore_errors=True)
 
@@ -172,25 +239,60 @@ class History:
             self._file.close()
         self._file, self._applied = None, 0
 
-    def _read_aside(self) -> HistoryReply | None:
-        old = HistoryFile(self._aside)
-        try:
-            self.skip_to(old.state.head)
-            if not (lacking := spans.common(self.gaps(), old.state.held)):
-                return None
-            if not (wanted := spans.without(lacking, ((0, self._salvage_from),))):
-                raise Damaged("the rest cannot be read")
-            for limit in (PAGE_ROWS, 16, 1):
-                try:
-                    return HistoryReply(old.state.head, *history_work.copy(old, wanted, limit))
-                except Damaged:
-                    continue
-            self._salvage_from = wanted[0][0] + 1
-            return HistoryReply()
-        finally:
-            old.close()
+    def _is_on_its_way_to(self, cuts: Cuts) -> bool:
+        """Whether the state machine may yet reach the cuts of a file that it wrote before a restart."""
+        return is_behind(self._cuts, cuts) and self._followed <= agreed(self._cuts, cuts)
 
-    def _use(self, step: Callable[[HistoryFile], T]) -> T:
+    def _forget_above(self, last: int) -> None:
+        self._pending = [record for record in self._pending if record.seq <= last]
+        self.pending_bytes, self._queued = _size_bytes(self._pending), _spans_of(self._pending)
+        self._shed = spans.common(self._shed, ((0, last + 1),))
+        self.head, self._logged = last, min(self._logged, last)
+        self._stored = self.doubted = ()
+
+    def _absorb(self, copied: HistoryReply, doubted: Spans) -> None:
+        def step(file: HistoryFile) -> None:
+            file.merge_all(copied.rows)
+            file.state.held = spans.union(file.state.held, copied.held)
+            file.state.doubted = spans.union(file.state.doubted, doubted)
+            file.start_wipe()  # a drop order may have come and gone in the gap
+            self._commit(file)
+
+        self._use(lambda file: None)  # the file's own cuts come first
+        with self._lock:
+            if not self.can_use(copied):
+                return
+            self.head = max(self.head, copied.head)
+            self._skips += 1
+        self._use(step)
+
+    def _read_aside(self, old: HistoryFile) -> HistoryReply | None:
+        """The next rows that are wanted. If the file passes a cut, those before it are only doubted."""
+        state, blank = old.state, self.no_evidence()
+        last = int(min(state.head, agreed(blank.cuts, state.cuts)))
+        with self._lock:
+            self.head = max(self.head, last)
+        held = state.held if last == state.head else ()
+        gaps = spans.common(self.gaps(), ((0, last + 1),))
+        sure = spans.common(gaps, held)
+        unsure = spans.without(spans.common(gaps, spans.union(state.held, state.doubted)), self.doubted)
+        if not (sure or unsure):
+            return None
+        done = ((0, self._salvage_from),)
+        is_sure = bool(spans.without(sure, done))
+        if not (wanted := spans.without(sure if is_sure else unsure, done)):
+            raise Damaged("the rest cannot be read")
+        for limit in (PAGE_ROWS, 16, 1):
+            try:
+                part, rows = history_work.copy(old, wanted, limit)
+            except Damaged:
+                continue
+            blank = replace(blank, head=last, rows=rows)
+            return replace(blank, held=part) if is_sure else replace(blank, doubts=part)
+        self._salvage_from = wanted[0][0] + 1
+        return HistoryReply()
+
+    def _use(self, step: Callable[[HistoryFile], T], with_pending: bool = True) -> T:
         """Run a step on a file that holds everything added so far, cutting out any damage on the way."""
         bad_seq = None
         for _ in range(MAX_MENDS):
@@ -198,7 +300,8 @@ class History:
                 file = self._open()
                 if bad_seq is not None:
                     self._forget(file, bad_seq)
-                self._apply(file)
+                if with_pending:
+                    self._apply(file)
                 return step(file)
             except Damaged as damage:
                 self.close()
@@ -213,46 +316,64 @@ class History:
         raise OSError(f"history is damaged in many places: {self.damage}")
 
     def _open(self) -> HistoryFile:
-        if self._file is None:
-            self._file = HistoryFile(self._folder)
-            with self._lock:
-                self._stored = self._file.state.held
-                self.head = max(self.head, self._file.state.head)
-        return self._file
+        if self._file is not None:
+            return self._file
+        file = self._file = HistoryFile(self._folder, self._owner)
+        with self._lock:
+            if self._is_on_its_way_to(file.state.cuts):
+                self._cuts = file.state.cuts
+            last = int(min(file.state.head, agreed(self._cuts, file.state.cuts)))
+            self.head = max(self.head, last)
+        if last < file.state.head:
+            log.warning(
+                "history in %s drops its records after %d, which a recovery gave up", self._folder, last
+            )
+            history_work.cut_off(file, last)
+            file.start_wipe()
+            self._commit(file)
+        with self._lock:
+            self._stored, self.doubted = file.state.held, file.state.doubted
+        return file
 
     def _apply(self, file: HistoryFile) -> None:
         with self._lock:
             records, queued = self._pending[self._applied :], self._queued
-            self._applied_head = self.head
+            self._blank = HistoryReply(self.head, cuts=self._cuts)
         file.merge_all([Row(each.seq, each.key, each.body, each.expires, each.expires) for each in records])
         self._applied += len(records)
         file.state.held = spans.union(file.state.held, queued)
 
     def _commit(self, file: HistoryFile) -> None:
-        file.state.head = self.head
+        state = file.state
+        with self._lock:
+            state.head, state.cuts = self.head, self._cuts
+        state.doubted = spans.without(state.doubted, state.held)
         file.commit()
         with self._lock:
             self.pending_bytes -= _size_bytes(self._pending[: self._applied])
             del self._pending[: self._applied]
             self._queued = _spans_of(self._pending)
-            self._stored, self._applied = file.state.held, 0
+            self._stored, self.doubted, self._applied = state.held, state.doubted, 0
 
     def _forget(self, file: HistoryFile, seq: int) -> None:
         file.delete(seq)
         file.state.held = spans.without(file.state.held, ((seq, seq + 1),))
+        file.state.doubted = spans.without(file.state.doubted, ((seq, seq + 1),))
         self._commit(file)
 
     def _set_aside(self) -> None:
-        """Start a new file. The old one is kept for salvage if the disk has room for both."""
+        """Start a new file. The old one is kept for salvage."""
         with self._lock:
-            self._stored, self._salvage_from = (), 0
+            self._stored, self.doubted, self._salvage_from, self._is_salvaged = (), (), 0, False
         if _bytes_in(self._aside) > _bytes_in(self._folder):  # a disk that goes on failing must not cost both
             shutil.rmtree(self._folder)
             return
         shutil.rmtree(self._aside, ignore_errors=True)
         self._folder.rename(self._aside)
-        if _bytes_in(self._aside) > shutil.disk_usage(self._aside).free:
-            shutil.rmtree(self._aside)
+
+
+def _free_bytes(folder: Path) -> int:
+    return shutil.disk_usage(folder).free
 
 
 def _bytes_in(folder: Path) -> int:

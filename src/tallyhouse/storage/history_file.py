@@ -18,9 +18,11 @@ from msgspec.structs import replace
 from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
+from tallyhouse.storage.record import ForeignDataError
+from tallyhouse.wire.cuts import NO_CUTS, Cuts
 from tallyhouse.wire.history import DROP, Row, Spans
 
-VERSION = 1
+VERSION = 2
 PAGE_ROWS = 256
 BATCH_ROWS = 240  # in one statement, since each hands the interpreter to another thread and back
 
@@ -89,18 +91,28 @@ class State(msgspec.Struct):
     order_lengths: set[int] = set()
     unscrubbed: Spans = ()  # what is left of the scrub's present pass
     unwiped: bool = True  # copies of dropped rows may be left, as in any file that lacks this field
+    owner: str = ""  # its cluster and shard. A file that names none takes them from the first to open it.
+    cuts: Cuts = NO_CUTS
+    doubted: Spans = ()  # once held, but an abandoned record may have replaced or dropped a row there
 
 
 class HistoryFile:
     """A connection that is always in a transaction. Close it after it raises Damaged or OSError."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, owner: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         path = folder / "history.sqlite"
         with contextlib.ExitStack() as opened:
             self._wiper = opened.enter_context(contextlib.closing(Wiper(path)))
             self._db = opened.enter_context(contextlib.closing(_connect(path)))
             self.state = self._start(folder)
+            self.is_unclaimed = self.state.owner != owner  # until the next commit
+            if self.is_unclaimed and self.state.owner:
+                raise ForeignDataError(
+                    f"{path} belongs to another cluster or shard ({self.state.owner}, not {owner}); "
+                    "put back this node's own, or move the folder away to have it copied from a peer"
+                )
+            self.state.version, self.state.owner = VERSION, owner
             self._opened = opened.pop_all()
 
     def _start(self, folder: Path) -> State:
@@ -117,7 +129,7 @@ class HistoryFile:
                 DiskFolder(parent).sync()
             return State(VERSION, unwiped=False)
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
-        if state.version != VERSION:
+        if not 1 <= state.version <= VERSION:
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
         if schema != _SCHEMA:
             raise Damaged("the schema has changed")
@@ -131,6 +143,7 @@ class HistoryFile:
         self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", _checked(self.state))
         self._run("COMMIT")
         self._run("BEGIN")
+        self.is_unclaimed = False
 
     def start_wipe(self) -> None:
         self.state.unwiped = True
@@ -241,6 +254,9 @@ class HistoryFile:
             self._run(
                 "INSERT OR REPLACE INTO records VALUES " + ", ".join(["(?, ?, ?, ?)"] * len(some)), *fields
             )
+
+    def size_bytes(self, seq: int) -> int:
+        return int(self._run("SELECT total(length(checked)) FROM records WHERE seq = ?", seq)[0][0])
 
     def delete(self, seq: int) -> None:
         self._run("DELETE FROM records WHERE seq = ?", seq)

@@ -9,22 +9,48 @@ from tallyhouse.storage.history_file import PAGE_ROWS, Damaged, HistoryFile
 from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Row, Spans
 
 MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
-EXPIRY_ROWS = 1024
+STEP_BYTES = 8 << 20  # deleted in one commit, which moves as much again through the WAL. Passed by one row.
+STEP_ROWS = 1024
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
 ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds the rows to delete
 LAST_SEQ = 2**63 - 1
 
 
-def answer(file: HistoryFile, call: HistoryCall, head: int, held: Spans) -> HistoryReply:
+class Step:
+    """Counts what one commit deletes, so that it needs little time, memory and free disk."""
+
+    def __init__(self, file: HistoryFile) -> None:
+        self.file = file
+        self.rows = self._bytes = 0
+
+    @property
+    def is_full(self) -> bool:
+        return self.rows >= STEP_ROWS or self._bytes >= STEP_BYTES
+
+    def delete(self, seq: int) -> None:
+        self.rows += 1
+        self._bytes += self.file.size_bytes(seq)
+        self.file.delete(seq)
+
+
+def answer(file: HistoryFile, call: HistoryCall, blank: HistoryReply, beyond_help: Spans) -> HistoryReply:
+    """`blank` has the replica's head and cuts."""
+    held, doubted = file.state.held, file.state.doubted
     match call:
         case Lookup():
-            return HistoryReply(head, held, *_lookup(file, call))
+            rows, keys = _lookup(file, call)
+            return replace(blank, held=held, rows=rows, keys=keys)
         case ListKeys():
             listed = file.keys(call.start, call.end, max(0, min(call.limit, PAGE_ROWS)))
-            return HistoryReply(head, held, keys=[key for key, _ in listed])
+            return replace(blank, held=held, keys=[key for key, _ in listed])
+        case Copy() if wanted := spans.common(call.gaps, held):
+            copied, rows = copy(file, wanted, PAGE_ROWS)
+            return replace(blank, held=copied, rows=rows)
         case Copy():
-            return HistoryReply(head, *copy(file, spans.common(call.gaps, held), PAGE_ROWS))
+            missing = spans.common(call.gaps, beyond_help)
+            doubts, rows = copy(file, spans.common(missing, doubted), PAGE_ROWS)
+            return replace(blank, rows=rows, lacks=spans.without(missing, doubted), doubts=doubts)
 
 
 def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
@@ -61,27 +87,39 @@ def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]
     return wanted, rows
 
 
-def expire(file: HistoryFile, now: float) -> int:
-    """Delete some of what has expired or been dropped. Returns how many rows changed."""
-    changed = 0
-    while changed < EXPIRY_ROWS and (row := file.first_due(now)):
+def expire(step: Step, now: float) -> None:
+    """Delete what has expired or been dropped, until the step is full."""
+    while not step.is_full and (row := step.file.first_due(now)):
         if row.key.startswith(DROP):
-            changed += _carry_out(file, row, now)
+            _carry_out(step, row, now)
         else:
-            file.delete(row.seq)
-        changed += 1
-    return changed
+            step.delete(row.seq)
 
 
-def drop(file: HistoryFile, prefix: bytes, before: int) -> int:
-    """Delete about EXPIRY_ROWS at most of the rows with this prefix and a lower number. Returns how many."""
-    start, deleted = prefix, 0
-    while deleted < EXPIRY_ROWS and (page := file.keys(start, _after(prefix), PAGE_ROWS)):
+def drop(step: Step, prefix: bytes, before: int) -> None:
+    """Delete the rows with this prefix and a lower number, until the step is full."""
+    start = prefix
+    while page := step.file.keys(start, _after(prefix), PAGE_ROWS):
         for seq in (seq for _, seq in page if seq < before):
-            file.delete(seq)
-            deleted += 1
+            step.delete(seq)
+            if step.is_full:
+                return
         start = page[-1][0] + b"\0"
-    return deleted
+
+
+def cut_off(file: HistoryFile, last: int) -> None:
+    """Delete the rows above `last`, and doubt the rest. If it is interrupted, the head still shows them."""
+    state = file.state
+    state.doubted = spans.common(spans.union(state.held, state.doubted), ((0, last + 1),))
+    state.held = state.unscrubbed = ()
+    step = Step(file)
+    while seqs := file.seqs(last + 1, LAST_SEQ, PAGE_ROWS):
+        for seq in seqs:
+            step.delete(seq)
+            if step.is_full:
+                file.commit()
+                step = Step(file)
+    state.head = last
 
 
 def _after(prefix: bytes) -> bytes:
@@ -100,27 +138,27 @@ def sweep(
         row = file.load(first[0][1])
         prefix = row.key[:prefix_bytes]
         if is_orphan(row) and not orders(file, [row.key]):  # an order that is here may not be due
-            drop(file, prefix, LAST_SEQ)
+            drop(Step(file), prefix, LAST_SEQ)
             file.start_wipe()
             break
         start = _after(prefix)
     return start
 
 
-def _carry_out(file: HistoryFile, order: Row, now: float) -> int:
+def _carry_out(step: Step, order: Row, now: float) -> None:
     """Delete some of an order's rows, and in the end the order."""
-    deleted = drop(file, order.key[len(DROP) :], order.seq)
-    if order.drops_a_job and (deleted or order.due == order.expires):  # rows that expired left copies too
+    file, before = step.file, step.rows
+    drop(step, order.key[len(DROP) :], order.seq)
+    # Rows that expired left copies too.
+    if order.drops_a_job and (step.rows > before or order.due == order.expires):
         file.start_wipe()
-    if deleted >= EXPIRY_ROWS:
-        return deleted
+    if step.is_full:
+        return
     more_may_come = spans.gaps(file.state.held, order.seq)
     due = now + ORDER_RETRY_S if more_may_come else order.expires + ORDER_KEPT_S
+    step.delete(order.seq)
     if due > now:
         file.put(replace(order, due=due))
-    else:
-        file.delete(order.seq)
-    return deleted
 
 
 def scrub(file: HistoryFile) -> list[Row]:

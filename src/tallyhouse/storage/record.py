@@ -56,11 +56,16 @@ def claimed_size(data: bytes, offset: int = 0) -> int:
     return HEADER_BYTES + int(_FIELDS.unpack_from(data, offset)[-1])
 
 
+def owner_of(cluster: str, group: int) -> str:
+    """What a stored file names, so that no other group takes it for its own."""
+    return f"{cluster}/{group}"
+
+
 class Format:
     """Records of one group of one cluster."""
 
     def __init__(self, cluster: str, group: int) -> None:
-        self._owner = xxh3_64_intdigest(f"{cluster}/{group}".encode())
+        self._owner = xxh3_64_intdigest(owner_of(cluster, group).encode())
 
     def header(self, number: int, body: Buffer) -> tuple[bytes, Stamp]:
         fields = _FIELDS.pack(MAGIC, VERSION, self._owner, number, len(body))

@@ -9,10 +9,16 @@ from tallyhouse.wire.history import Record
 class ShardRead(Call, kw_only=True):
     shard: int
     index: int = 0  # a replica answers only once it has applied its log this far
+    epoch: int = 0  # and only in this epoch, since an abandoned log has high indexes too
 
 
 class ReadIndex(ShardRead, kw_only=True):
-    """int, from the leader: a place in the log that follows everything confirmed before the call."""
+    """Place, from the leader: a place in the log that follows everything confirmed before the call."""
+
+
+class Place(Struct, array_like=True):
+    epoch: int
+    index: int
 
 
 class ExportJobs(ShardRead, kw_only=True):

@@ -135,6 +135,10 @@ class DescribeJob(JobCall, kw_only=True):
     """JobInfo, no older than the call."""
 
 
+class ConfirmJob(JobCall, kw_only=True):
+    """int: the shard's epoch, from a leader that has the job. A follower asks before it answers a reader."""
+
+
 class DescribeRound(JobCall, kw_only=True):
     """model.progress.Progress of an open or queued round, by default the oldest. Otherwise NotFound."""
 
@@ -258,6 +262,7 @@ ShardCall = (
     | FindKey
     | FindVersions
     | ChangeJob
+    | ConfirmJob
     | DescribeJob
     | DescribeRound
     | FindShort

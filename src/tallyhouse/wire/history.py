@@ -2,6 +2,8 @@
 
 import msgspec
 
+from tallyhouse.wire.cuts import NO_CUTS, Cuts
+
 DROP = b"\xff"
 JOB_BYTES = 4  # a key starts with its job's id
 
@@ -65,9 +67,14 @@ class HistoryReply(msgspec.Struct, frozen=True, tag="history.reply"):
     """One replica's evidence. It speaks only for `held`, so one that can read nothing sends the defaults.
 
     `head` is the highest `seq` that it knows of. `keys` are those answered or listed.
+    A reply to Copy that holds none of the gaps says which it `lacks` and cannot get back by itself. It also
+    gives the rows of the first part that it `doubts`, where an abandoned history may have deleted some.
     """
 
     head: int = 0
     held: Spans = ()
     rows: list[Row] = []
     keys: list[bytes] = []
+    lacks: Spans = ()
+    doubts: Spans = ()
+    cuts: Cuts = NO_CUTS

@@ -54,3 +54,4 @@ class Entry(Struct, array_like=True):
     commands: list[Command] = []
     outage: float = 0.0  # seconds for which the clock stood still, which only periodic schedules count
     shelved: list[int] = []  # open rounds whose inputs move to history: see inputs.py
+    term: int = 0  # in a leader's first entry, which makes a cut before all else: see wire/cuts.py

@@ -18,6 +18,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
@@ -30,6 +31,7 @@ from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, UNDECIDED, Job, Queued, Round, SeatLog
 from tallyhouse.wire.calls import CreateJob
+from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import job_of, round_key
 
@@ -51,10 +53,17 @@ class Machine:
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
         self.seq = 0
         self.records: list[Record] = []  # for the history; the owner takes them
+        self.cuts = NO_CUTS
+
+    @property
+    def epoch(self) -> int:
+        return epoch(self.cuts[-1].term)
 
     def apply(self, entry: Entry) -> list[Answer]:
         """Returns the answer to each command."""
         self.clock, self.jobs.format = entry.clock, entry.format
+        if entry.term:
+            self.cuts = with_cut(self.cuts, entry.term, self.seq)
         self._store_names(self.names.tell(entry.names, self.clock))
         _sheet.record(self.sheets, entry.runs)
         has_pages = entry.format > 1

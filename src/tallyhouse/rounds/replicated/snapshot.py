@@ -22,6 +22,7 @@ from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
+from tallyhouse.wire.cuts import NO_CUTS, Cuts
 
 PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
 PIECE_BYTES = 2 * limits.MIB
@@ -37,6 +38,7 @@ class _Live(Struct, array_like=True):
     names: Names
     retiring: list[tuple[float, int]]
     stood_still: float = 0.0
+    cuts: Cuts = NO_CUTS
 
 
 class _Body(Struct, array_like=True):
@@ -85,7 +87,7 @@ def restore(data: bytes) -> Machine:
         _put_back(live, body)
     machine = Machine()
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
-    machine.names, machine.retiring = live.names, live.retiring
+    machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
     machine.jobs.update((job.id, job) for job in live.jobs)
     for at, (round_, image) in enumerate(zip(live.rounds, body.images, strict=True)):
         if not at % PIECE_ROUNDS:
@@ -104,7 +106,14 @@ def _without_inputs(machine: Machine) -> _Live:
     jobs = [replace(job, input=job.input and b"", queue=[]) for job in machine.jobs.values()]
     rounds = [each if each.sealed else replace(each, asked=_NO_INPUT) for each in machine.rounds.values()]
     return _Live(
-        machine.clock, machine.seq, jobs, rounds, machine.names, machine.retiring, machine.stood_still
+        machine.clock,
+        machine.seq,
+        jobs,
+        rounds,
+        machine.names,
+        machine.retiring,
+        machine.stood_still,
+        machine.cuts,
     )
 
 

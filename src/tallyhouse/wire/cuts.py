@@ -1,0 +1,56 @@
+"""Which leader's entries made which records, so that two histories can tell where they part.
+
+A forced recovery abandons the end of the log, and the numbers of its records are used again. The new log may
+even end its old epoch with an entry that the abandoned one never had. So a shard notes a *cut* at the first
+entry of every term. As with Raft's logs, histories that share a cut are the same up to it.
+"""
+
+import math
+
+import msgspec
+
+from tallyhouse.consensus.ballot import epoch
+
+RECENT_CUTS = 32  # kept besides those on each side of a change of epoch
+
+
+class Cut(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The records above `seq` are of this term, up to the next cut."""
+
+    term: int
+    seq: int
+    before: int  # the term of the previous cut, which may have been forgotten
+
+
+Cuts = tuple[Cut, ...]
+NO_CUTS: Cuts = (Cut(0, 0, 0),)
+
+
+def with_cut(cuts: Cuts, term: int, seq: int) -> Cuts:
+    cuts = (*cuts, Cut(term, seq, cuts[-1].term))
+    return tuple(
+        cut
+        for at, cut in enumerate(cuts)
+        if not 0 < at < len(cuts) - RECENT_CUTS or _starts_an_epoch(cut) or _starts_an_epoch(cuts[at + 1])
+    )
+
+
+def is_behind(cuts: Cuts, others: Cuts) -> bool:
+    return cuts[-1].term < others[-1].term
+
+
+def agreed(cuts: Cuts, others: Cuts) -> float:
+    """The number up to which two histories surely have the same records. It may be infinite."""
+    if cuts == others:
+        return math.inf
+    shared = max(set(cuts) & set(others), key=lambda cut: cut.term)
+    rests = [each[each.index(shared) :] for each in (cuts, others) if each[-1] != shared]
+    if all(rest[1].before == shared.term for rest in rests):
+        return min((rest[1].seq for rest in rests), default=math.inf)
+    # Cuts are forgotten. One epoch commits only one log, so they can part only in a term that ends an epoch.
+    ends = (rest[at - 1] for rest in rests for at in range(1, len(rest)) if _starts_an_epoch(rest[at]))
+    return min((cut.seq for cut in ends), default=math.inf)
+
+
+def _starts_an_epoch(cut: Cut) -> bool:
+    return epoch(cut.term) != epoch(cut.before)
