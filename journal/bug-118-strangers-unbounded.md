@@ -10,6 +10,7 @@
 before its handshake, and one too many pushes out the oldest.
 
 **Wrong guess.** Cancelling the oldest handshake's task would risk bug 163. Its socket is shut down instead, so it fails as any other would.
+Moving to aiohttp alone still left 204 MB: it parsed on after bad HTTP, and kept each read in an error. A connection now reads nothing after the first.
 
 **Tests.** `tests/wire/test_handshakes.py`.
 

@@ -6,10 +6,10 @@
 
 **Cause.** `init_node` used the CA in the cluster's folder, which the steps for changing the CA never mention.
 
-**Fix.** The new node trusts what the admin profile trusts. The folder's CA signs only if it is among those. Otherwise the command asks for a key and a certificate from the cluster's own CA.
+**Fix.** The new node trusts what the admin profile trusts. The folder's CA signs only if it is among those. Otherwise the command refuses, until it is given the new CA or a certificate that the new CA has issued.
 
-**Weighed and dropped.** Refusing, as `renew` does, would leave such a cluster no way to add a node.
+**Wrong guess.** The first fix wrote the folder with no certificate and said so. That still exited 0 with a node that could not start.
 
 **Test.** The last of `tests/config/test_tls.py`.
 
-**Cost.** None.
+**Cost.** With a CA of their own, operators now give the certificate before `node add`, and not after.

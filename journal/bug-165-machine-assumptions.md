@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A node that started before its name server listened on loopback for good. | A peer whose name failed was skipped, so the cluster seemed to be on one machine. | If no other node's name resolves, it exits, and is started again. |
+| A node that started before its name server listened on loopback for good. | A peer whose name failed was skipped, so the cluster seemed to be on one machine. | If no other node's name resolves, it waits until one does. Exiting was tried first, but not every node has a service manager. |
 | `up` on a served cluster deleted the running nodes' marks, and a later restart left no leader. | It registered their removal without holding the nodes' locks. | It takes each lock first, and refuses. |
 | On musl every process crashed. | `mallopt` is glibc's. | It is called only if it exists. |
 | A Kubernetes roll-out could stop a second node (by reading). | With `Parallel`, a rolling update does not wait for the other pods. | `OnDelete`, and a loop in the manual that waits for all. |

@@ -9,6 +9,7 @@ from tallyhouse.config import certs, tls
 from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
 from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.errors import Conflict
 
 
 def make(folder):
@@ -74,9 +75,11 @@ def test_a_node_that_is_added_after_a_change_of_ca_has_nothing_of_the_old_one(tm
     init_cluster(tmp_path, {"a": "127.0.0.1:7000"}, tls=True)
     old, new = load_node(tmp_path / "a"), certs.make_ca("another")
     write_profile(tmp_path / "admin.toml", replace(load_profile(tmp_path / "admin.toml"), ca=new.cert))
-    if has_its_key:
-        (tmp_path / "ca.pem").write_text(new.cert)
-        (tmp_path / "ca.key").write_text(new.key)
-    folder = init_node(tmp_path, old.view(), "b", "127.0.0.1:7100")
-    assert (folder / "ca.pem").read_text().strip() == new.cert.strip()
-    assert (folder / "node.pem").exists() == (folder / "node.key").exists() == has_its_key
+    with pytest.raises(Conflict, match="CA is not the one"):
+        init_node(tmp_path, old.view(), "b", "127.0.0.1:7100")
+    given = ("ca", new) if has_its_key else ("b", certs.make_node_cert(new, "b", "127.0.0.1"))
+    for kind, text in zip(("pem", "key"), given[1], strict=True):
+        (tmp_path / f"{given[0]}.{kind}").write_text(text)
+    added = load_node(init_node(tmp_path, old.view(), "b", "127.0.0.1:7100"))
+    shake(added.server_tls(), load_profile(tmp_path / "admin.toml").tls(), "127.0.0.1")
+    assert added.certificates()[1].strip() == new.cert.strip()

@@ -34,8 +34,7 @@ def synced(monkeypatch):
 
 
 @pytest.fixture
-def config(tmp_path, monkeypatch):
-    monkeypatch.setattr(supervisor, "check_free", lambda host, port: None)
+def config(tmp_path):
     init_cluster(tmp_path / "cluster", {"a": "127.0.0.1:7000"})
     config = load_node(tmp_path / "cluster" / "a")
     config.marks = tmp_path / "marks"

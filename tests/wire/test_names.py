@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import signal
 import socket
 import time
 
@@ -11,7 +12,7 @@ import pytest
 from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import load_node
 from tallyhouse.errors import Invalid, Unavailable
-from tallyhouse.node import binding
+from tallyhouse.node import binding, supervisor
 from tallyhouse.wire import link, names
 from tallyhouse.wire.link import Greeting, Handler, dial, listen
 from tallyhouse.wire.sockets import listen_tcp
@@ -150,8 +151,10 @@ def test_a_node_whose_name_is_unknown_says_so(resolver, tmp_path):
         binding.choose_host(load_node(tmp_path / "a"))
 
 
-def test_a_node_does_not_settle_on_loopback_while_no_other_name_resolves(resolver, tmp_path):
+def test_a_node_does_not_settle_on_loopback_while_no_other_name_resolves(resolver, tmp_path, monkeypatch):
     init_cluster(tmp_path, {name: f"{name}.test:7000" for name in "abc"})
     resolver.hosts, resolver.failure = {"a.test": ["127.0.1.1"]}, socket.EAI_AGAIN
-    with pytest.raises(Invalid, match="cannot tell where to listen"):
-        binding.choose_host(load_node(tmp_path / "a"))
+    monkeypatch.setattr(supervisor, "check_free", lambda host, port: None)
+    monkeypatch.setattr(signal, "sigtimedwait", lambda *_: resolver.hosts.update({"b.test": ["192.0.2.2"]}))
+    config = load_node(tmp_path / "a")
+    assert supervisor._choose_address(config) and config.listen(0) == ("0.0.0.0", 7000)

@@ -229,8 +229,6 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
         shutil.rmtree(folder)  # so that the command can be run again
         raise
     _edit_profiles(dir, lambda nodes: nodes | {name: address})
-    if admin.tls() and not (folder / "node.pem").exists():
-        click.echo(f"Put a node.key and a node.pem from the cluster's own CA in {folder}.")
     click.echo(f"Added {name}. Move its folder to its machine, and run it there:")
     click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}")
 

@@ -71,7 +71,7 @@ def init_cluster(
         write_file(root / CA_KEY, ca.key)
         for name in nodes:
             own = replace(settings, name=name)
-            config = NodeConfig(_write_node(root, own, secret, ca, ca.cert), own, secret)
+            config = _write_node(root, own, secret, _signed(root, own, ca), ca.cert)
             for group, members in enumerate(groups):
                 if name in members:
                     config.allow_founding(group, members)
@@ -92,10 +92,7 @@ def init_node(
     gateways: int | None = None,
     gateway_only: bool = False,
 ) -> Path:
-    """The folder of a node that joins the cluster made in `dir`. It founds nothing.
-
-    It has no key or certificate if the cluster's CA is not the one in `dir`.
-    """
+    """The folder of a node that joins the cluster made in `dir`. It founds nothing."""
     root = Path(dir)
     admin = load_profile(root / "admin.toml")
     nodes = {other: admin.nodes.get(other, info.address) for other, info in view.nodes.items()}
@@ -113,16 +110,29 @@ def init_node(
         groups=view.groups,
         nodes=nodes,
     )
-    secret, ca = read_secret(root), _trusted_ca(root, admin)
+    secret, (pair, trusted) = read_secret(root), _credentials(root, admin, settings)
     with _creating(root, [name]):
-        return _write_node(root, settings, secret, ca, admin.ca or (ca.cert if ca else ""))
+        return _write_node(root, settings, secret, pair, trusted).folder
 
 
-def _trusted_ca(root: Path, admin: Profile) -> Pair | None:
-    """The CA in the folder, unless the cluster has changed to another."""
-    cert = read_text(root / CA_CERT) if (root / CA_CERT).exists() else ""
-    is_trusted = cert and (admin.tls() is None or "".join(cert.split()) in "".join((admin.ca or "").split()))
-    return Pair(cert, read_text(root / CA_KEY)) if is_trusted else None
+def _credentials(root: Path, admin: Profile, settings: NodeSettings) -> tuple[Pair, str]:
+    """A new node's certificate and key, and the CAs that it is to trust."""
+    cert, key = (root / f"{settings.name}.{kind}" for kind in ("pem", "key"))
+    own_ca = read_text(root / CA_CERT) if (root / CA_CERT).exists() else ""
+    trusted = admin.ca or own_ca
+    if cert.name != CA_CERT and cert.exists():
+        return Pair(read_text(cert), read_text(key)), trusted
+    if own_ca and "".join(own_ca.split()) in "".join(trusted.split()):
+        return _signed(root, settings, Pair(own_ca, read_text(root / CA_KEY))), trusted
+    raise Conflict(
+        f"the cluster's CA is not the one in {root / CA_CERT}; put that CA there with its {CA_KEY}, "
+        f"or put a certificate that it has issued for the node in {cert}, and its key in {key}"
+    )
+
+
+def _signed(root: Path, settings: NodeSettings, ca: Pair) -> Pair:
+    host = endpoint(settings.nodes[settings.name], 0)[0]
+    return make_node_cert(ca, settings.name, host, *shared_names(root))
 
 
 def shared_names(root: Path) -> list[str]:
@@ -168,18 +178,15 @@ def _creating(root: Path, names: list[str]) -> Iterator[None]:
         raise Invalid(f"cannot write under {root}: {error.strerror}") from None
 
 
-def _write_node(root: Path, settings: NodeSettings, secret: bytes, ca: Pair | None, trusted: str) -> Path:
-    host = endpoint(settings.nodes[settings.name], 0)[0]
-    pair = make_node_cert(ca, settings.name, host, *shared_names(root)) if ca else None
+def _write_node(root: Path, settings: NodeSettings, secret: bytes, pair: Pair, trusted: str) -> NodeConfig:
     folder = root / settings.name
     folder.mkdir(mode=0o700)
     ignore_folder(folder)
     write_file(folder / SECRET_FILE, f"{secret.hex()}\n")
-    if trusted:
-        write_file(folder / settings.tls_ca, trusted)
-    if pair:
-        write_file(folder / settings.tls_cert, pair.cert)
-        write_file(folder / settings.tls_key, pair.key)
-    (folder / "data").mkdir(mode=0o700)
+    write_file(folder / settings.tls_ca, trusted)
+    write_file(folder / settings.tls_cert, pair.cert)
+    write_file(folder / settings.tls_key, pair.key)
+    config = NodeConfig(folder, settings, secret)
+    config.data.mkdir(mode=0o700)
     write_toml(folder / SETTINGS_FILE, settings)
-    return folder
+    return config

@@ -6,7 +6,7 @@ import socket
 
 from tallyhouse.config.addresses import is_loopback
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import endpoint
 from tallyhouse.wire.names import family_of, look_up
 
@@ -16,7 +16,10 @@ log = logging.getLogger(__name__)
 
 
 def choose_host(config: NodeConfig) -> str:
-    """One of this machine's addresses, or the name itself if it stands for several and all will do."""
+    """One of this machine's addresses, or the name itself if it stands for several and all will do.
+
+    Raises Unavailable while that depends on names that do not resolve.
+    """
     host, _ = config.listen(0)
     try:
         addresses = look_up(host)
@@ -54,8 +57,7 @@ def _peer_on_another_machine(config: NodeConfig) -> str | None:
         if public:
             return min(public, key=family_of)
     if failures and len(failures) == len(config.settings.nodes) - 1:
-        cure = "try again, or set `listen` in node.toml"
-        raise Invalid(f"{failures[0].strerror}, so this node cannot tell where to listen; {cure}")
+        raise Unavailable(f"{failures[0].strerror}, so this node cannot yet tell where to listen")
     return None
 
 

@@ -13,7 +13,7 @@ from contextlib import suppress
 from time import monotonic
 
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.gateway import server as gateway
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node import front, porter, watcher
@@ -31,6 +31,7 @@ SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED}
 # Workers move while leaders can still answer them.
 STOP_ORDER = "gateway", "replica", "porter", "front", "watcher"
 IDLE_S = 60.0
+LOOK_UP_AGAIN_S = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +43,8 @@ def serve(config: NodeConfig) -> None:
     log_as(config.name, "supervisor")
     with locked(config):
         _prepare(config)
+        if not _choose_address(config):
+            return
         children, wanted = Children(config), _wanted(config)
         log.info("serving on %s:%d", *config.listen(FRONT_PORT), extra={"tls": bool(config.server_tls())})
         while True:
@@ -104,9 +107,21 @@ def _prepare(config: NodeConfig) -> None:
         if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
             raise Invalid(f"this user cannot write to {folder}")
     _sync_given_files(config)
-    config.listen_on(choose_host(config))
+
+
+def _choose_address(config: NodeConfig) -> bool:
+    """Returns False if it is told to stop while it waits for a name server."""
+    while True:
+        try:
+            config.listen_on(choose_host(config))
+            break
+        except Unavailable as error:
+            log.warning("%s; it will try again, unless you set `listen` in node.toml", error)
+            if signal.sigtimedwait(STOP_SIGNALS, LOOK_UP_AGAIN_S):
+                return False
     for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, REPLICA_PORT:
         check_free(*config.listen(offset))
+    return True
 
 
 def _sync_given_files(config: NodeConfig) -> None:

@@ -4,7 +4,7 @@ import asyncio
 from typing import Any
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from tallyhouse.errors import Invalid
 from tallyhouse.web.replies import refusal
@@ -58,6 +58,11 @@ class Connection(web.RequestHandler):
         self._others.open.discard(self)
         super().connection_lost(exc)
 
+    def data_received(self, data: bytes) -> None:
+        """aiohttp would go on parsing after bad HTTP, and keep each further read in an error."""
+        if not self._messages or isinstance(self._messages[-1][0], RawRequestMessage):
+            super().data_received(data)
+
     def keep(self) -> None:
         """An authorised request has begun, and watches the time itself."""
         self._others.strangers.pop(self, None)
@@ -84,6 +89,7 @@ class Connection(web.RequestHandler):
         """aiohttp would log and echo the offending bytes, which may hold a token."""
         if not isinstance(exc, BAD_HTTP):
             return super().handle_error(request, status, exc, message)
+        exc.__traceback__ = None  # or a cycle keeps the bytes until the next collection
         limit = f"at most {HEADERS} headers and lines of {LINE_BYTES:,} bytes"
         response = refusal(Invalid(f"this is not an HTTP/1.1 request with {limit} ({type(exc).__name__})"))
         response.force_close()
