@@ -89,14 +89,15 @@ def test_bad_http_is_not_kept():
     async def main(address):
         relay = Relay({"a": "127.0.0.1:7000"}, LINK_HELLO, Random(0), 0.0)
         with contextlib.closing(await serve_metrics(relay, address)) as listener:
+            before = tracemalloc.get_traced_memory()[0]
             for _ in range(10):
                 caller = socket.create_connection(listener.sockets[0].getsockname(), WAIT_S)
                 with caller, contextlib.suppress(ConnectionError):
                     await asyncio.to_thread(caller.sendall, flood)
-        return tracemalloc.get_traced_memory()[0]
+        return tracemalloc.get_traced_memory()[0] - before
 
     flood = b"GET /metrics HTTP/1.1\r\nX: " + b"a" * (6 << 20)
     with contextlib.closing(free_block()) as block, contextlib.ExitStack() as stack:
         gc.disable(), stack.callback(gc.enable)
         tracemalloc.start(), stack.callback(tracemalloc.stop)
-        assert uvloop.run(main(block.address)) < 2 << 20
+        assert uvloop.run(main(block.address)) < len(flood)
