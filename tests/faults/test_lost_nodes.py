@@ -24,6 +24,12 @@ JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 1, "deadline": 0.1}
 
 
 @pytest.fixture
+def cluster(cluster):
+    wait_for_status(cluster, serving("abc"))
+    return cluster
+
+
+@pytest.fixture
 def stack():
     with contextlib.ExitStack() as stack:
         yield stack
@@ -87,7 +93,8 @@ def test_nodes_of_another_release_are_named_as_such_and_stop_a_recovery(cluster,
             until(lambda where=where: is_free(where))
             refuse(stack, where, why)
     until(
-        lambda: admin(cluster, "status", "--node", "c").count("waiting for a, b: incompatible versions") == 3
+        lambda: admin(cluster, "status", "--node", "c").count("waiting for a, b: incompatible versions") == 3,
+        explain=lambda: admin(cluster, "status", "--node", "c"),
     )
     assert "--accept-data-loss" not in admin(cluster, "status", "--node", "c")
     assert "node a is running" in recover(cluster, "--node", "c", status=1)
@@ -191,6 +198,8 @@ def test_a_new_shard_whose_founder_never_comes_is_founded_by_the_others(tmp_path
     until(lambda: cluster.config("a").view().founding)
     cluster.kill("d")
     until(lambda: is_serving(cluster, "abc"))
+    admin(cluster, "backup", tmp_path / "meanwhile.thb")
+    admin(cluster, "backup", tmp_path / "meanwhile.thb", "--check")
     run("node", "remove", cluster.dir, "d", "--timeout", 60)
     wait_for_status(cluster, lambda status: serving("abc")(status) and all(status["leaders"]))
     assert len(cluster.config("a").view().groups) == 5

@@ -58,7 +58,7 @@ def test_a_name_is_created_once_and_is_a_new_job_after_a_delete(cluster):
     asyncio.run(run())
 
 
-def test_a_create_or_delete_that_stopped_half_way_is_finished_by_the_next_attach(cluster):
+def test_a_create_or_delete_that_stopped_half_way_is_settled_by_the_next_attach(cluster):
     async def run():
         link, mesh = await attach(cluster), Mesh(cluster.config("a"), "front")
         following = asyncio.create_task(mesh.run())
@@ -67,10 +67,43 @@ def test_a_create_or_delete_that_stopped_half_way_is_finished_by_the_next_attach
         job = await open_job(link, "j", None)
         assert (job.id, job.state) == (listed.id, "paused")
         await Router(mesh).leader(CATALOG, Mark(name="j", job=job.id, event="deleting"))
+        assert (await open_job(link, "j", None)).id == job.id  # a delete that failed must not lie in wait
+        await Router(mesh).leader(job.shard, ChangeJob(job=job.id, client=b"c", serial=1, state="deleted"))
         with pytest.raises(th.NotFound):
             await open_job(link, "j", None)
         assert [job.name for job in await call(link, api.AllJobs(), list[JobInfo])] == ["warm"]
         following.cancel()
+
+    asyncio.run(run())
+
+
+def test_a_create_or_delete_that_stopped_half_way_is_settled_with_nobody_attaching(cluster):
+    async def run():
+        link, mesh = await attach(cluster), Mesh(cluster.config("a"), "front")
+        following, router = asyncio.create_task(mesh.run()), Router(mesh)
+        kept, deleted = await open_job(link, "kept"), await open_job(link, "deleted")
+        await call_leader(router, CATALOG, api.OpenJob(name="made", spec=SPEC))
+        await call_leader(
+            router, deleted.shard, ChangeJob(job=deleted.id, client=b"c", serial=1, state="deleted")
+        )
+        for job in kept, deleted:
+            await call_leader(router, CATALOG, Mark(name=job.name, job=job.id, event="deleting"))
+
+        async def state(name):
+            with contextlib.suppress(th.NotFound):
+                return (await call_leader(router, CATALOG, api.OpenJob(name=name), Listing)).state
+
+        async with asyncio.timeout(20):
+            while [await state(name) for name in ("kept", "deleted", "made")] != ["made", None, "made"]:
+                await asyncio.sleep(0.1)
+        assert [job.name for job in await call(link, api.AllJobs(), list[JobInfo])] == ["kept", "made"]
+        following.cancel()
+
+    async def call_leader(router, *arguments):
+        async with asyncio.timeout(20):
+            while True:
+                with contextlib.suppress(th.Unavailable):
+                    return await router.leader(*arguments)
 
     asyncio.run(run())
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-import pytest
+from msgspec.structs import replace
 
 import tallyhouse as th
 from tallyhouse.backup import take
@@ -12,10 +12,10 @@ from tallyhouse.cluster.tasks import running
 from tallyhouse.config.profile import load_profile
 from tallyhouse.front.api import Front
 from tallyhouse.model.job import JobInfo, JobSpec
-from tallyhouse.model.view import CATALOG, NodeInfo, View
+from tallyhouse.model.view import CATALOG
 from tallyhouse.values import encode
 from tallyhouse.wire import api
-from tallyhouse.wire.backup import HistoryPage, ReadIndex
+from tallyhouse.wire.backup import JobPage
 from tallyhouse.wire.calls import ChangeJob, DescribeJob, Submit
 from tests.front.test_front import SPEC, attach, call, open_job
 
@@ -80,30 +80,14 @@ def test_a_node_with_an_old_view_gives_the_catalogs(cluster):
     asyncio.run(run())
 
 
-def test_a_backup_reads_the_shards_of_the_confirmed_view_that_can_have_jobs():
-    nodes = {"a": NodeInfo("a:1")}
+def test_a_backup_has_the_shards_that_the_first_node_to_answer_has_not_heard_of(cluster):
+    def ask_stale_node_first(message, reply):
+        answer = client.call(message, reply)
+        return replace(answer, groups=answer.groups[:2]) if isinstance(answer, api.ClusterInfo) else answer
 
-    def answer(message, reply):
-        if isinstance(message, api.DescribeCluster):
-            return api.ClusterInfo(id="c", node="a", nodes=nodes, groups=[["a"]] * 2)
-        if isinstance(message, api.ReadView):
-            return View(5, nodes, [["a"]] * 4, founding=[2])
-        assert isinstance(message, ReadIndex)
-        read.append(message.shard)
-        if len(read) == 2:
-            raise LookupError
-        return 0
-
-    def with_empty_history(message, reply):
-        if reply is HistoryPage:
-            return HistoryPage(shard=message.shard, records=[], last=0, done=True)
-        return answer(message, reply)
-
-    read, parts = [], take.parts(with_empty_history)
-    assert next(parts).shards == 3
-    with pytest.raises(LookupError):
-        list(parts)
-    assert read == [1, 3]
+    with th.connect() as client:
+        parts = list(take.parts(ask_stale_node_first))
+    assert {part.shard for part in parts if isinstance(part, JobPage)} == {1, 2}
 
 
 def test_a_node_that_is_cut_off_from_the_catalog_attaches_through_the_shard(cluster):

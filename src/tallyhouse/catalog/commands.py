@@ -25,7 +25,10 @@ FORMAT = 4  # earlier, a job's definition lacks some fields, which have defaults
 
 
 class Listing(Struct, frozen=True, kw_only=True):
-    """A job's name, and the reply to OpenJob. Whoever finds one half made or half deleted finishes that."""
+    """A job's name, and the reply to OpenJob. The steward settles one that is left half way.
+
+    `deleting` only says that a delete was tried. Whether the job is still there is for its shard to say.
+    """
 
     name: str
     id: int
@@ -39,12 +42,19 @@ class Listing(Struct, frozen=True, kw_only=True):
 class Mark(Call, kw_only=True):
     """Listing | None: what that id now has. A mark that comes out of turn changes nothing.
 
-    `made` and `refused` end a creation. `deleting` starts a deletion, and `gone` frees the name.
+    `made` and `refused` end a creation. `deleting` starts a deletion, `kept` ends one that
+    did not reach the shard, and `gone` frees the name.
     """
 
     name: str
     job: int
-    event: Literal["made", "refused", "deleting", "gone"]
+    event: Literal["made", "refused", "deleting", "kept", "gone"]
+
+
+class ListUnsettled(Call, kw_only=True):
+    """list[Listing], not logged: some of these shards' that are not `made`, and were not at the last call."""
+
+    shards: list[int]
 
 
 class Weigh(Call, kw_only=True):

@@ -209,6 +209,8 @@ class Catalog:
                 return None
             case ("made", "creating") | ("deleting", _):
                 job = self.stored.jobs[job.name] = replace(job, state=mark.event, first=None)
+            case ("kept", "deleting"):
+                job = self.stored.jobs[job.name] = replace(job, state="made")
         return job
 
     def _claim(self, claim: ClaimFounding) -> list[str]:

@@ -1,4 +1,4 @@
-"""Creates and deletes jobs. Each takes steps in the catalog and in a shard, and anyone can finish them."""
+"""Creates and deletes jobs. Each takes steps in the catalog and in a shard, and the shard's step decides."""
 
 import asyncio
 import contextlib
@@ -8,9 +8,9 @@ from time import monotonic
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.catalog.commands import Listing, Mark, Weigh
+from tallyhouse.catalog.commands import Listing, ListUnsettled, Mark, Weigh
 from tallyhouse.catalog.state import weight_of
-from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
+from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
 from tallyhouse.model.view import CATALOG
@@ -74,6 +74,19 @@ class Jobs:
             await self._router.leader(job.shard, change)
         await self._mark(Mark(name=job.name, job=job.id, event="gone"))
 
+    async def settle(self) -> None:
+        """End the creates and deletes that their callers left half way. It deletes nothing that is there."""
+        mesh = self._router.mesh
+        led = ListUnsettled(shards=list(filter(mesh.leader, range(1, len(mesh.view.groups)))))
+        await asyncio.gather(*map(self._settle, await self._router.leader(CATALOG, led, list[Listing])))
+
+    async def _settle(self, job: Listing) -> None:
+        with contextlib.suppress(TallyhouseError):
+            if not await self._reach(job, job.first or OpenJob(name=job.name), monotonic()):
+                await self.drop(job)
+            elif job.state == "deleting":
+                await self._mark(Mark(name=job.name, job=job.id, event="kept"))
+
     async def _find_in_shards(self, name: str) -> NamedJob | None:
         """A job is there while its shard has it, so a node that is cut off from the catalog can attach."""
 
@@ -90,9 +103,7 @@ class Jobs:
         return max((job for jobs in lists for job in jobs), key=lambda job: job.info.id, default=None)
 
     async def _reach(self, job: Listing, call: OpenJob, since: float) -> JobInfo | None:
-        """The job as its shard has it, or None if it is deleted or about to be."""
-        if job.state == "deleting":
-            return None
+        """The job as its shard has it, or None if it is deleted."""
         try:
             if job.first is not None:
                 same = (call.spec, call.input) == (job.spec, job.first.input)
@@ -117,7 +128,7 @@ class Jobs:
             await self._mark(Mark(name=job.name, job=job.id, event="refused"))
             raise
         made = await self._mark(Mark(name=job.name, job=job.id, event="made"))
-        return info if made and made.state == "made" else None
+        return info if made else None
 
     async def _mark(self, mark: Mark) -> Listing | None:
         job: Listing | None = await self._router.leader(CATALOG, mark, Listing | None)

@@ -47,7 +47,7 @@ def _withhold_advice(view: View, replicas: Survey, obstacles: dict[str, str]) ->
             [node for node in view.holders(group) if node in obstacles] if group < len(view.groups) else []
         )
         if barred and FORCE_COMMAND in status.member.waiting:
-            waiting = f"waiting for {', '.join(barred)}: {obstacles[barred[0]]}"
+            waiting = f"waiting for {', '.join(sorted(barred))}: {obstacles[barred[0]]}"
             status.member = replace(status.member, waiting=waiting)
 
 

@@ -16,8 +16,9 @@ from tallyhouse.catalog.balancer import LIGHT, Balancer, Survey, is_ready, leade
 from tallyhouse.catalog.commands import Measured, Reshape
 from tallyhouse.catalog.leaders import Move
 from tallyhouse.cluster.tasks import next_beat
-from tallyhouse.errors import Unavailable
+from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.front.introducing import Introducer
+from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
 from tallyhouse.front.relisting import Relister
 from tallyhouse.front.router import Router
@@ -65,8 +66,9 @@ class _Steward:
         self._foundings: dict[int, _Founding] = {}
 
     async def look(self, view: View) -> None:
-        with contextlib.suppress(Unavailable):
+        with contextlib.suppress(TallyhouseError):
             await self._relister.look()
+        await Jobs(self._router).settle()
         replicas = await survey(self._router)
         self._balancer.observe(view, replicas, monotonic())
         after = view if layout.resting(view) else await self._next_layout(view, replicas)

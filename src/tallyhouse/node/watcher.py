@@ -17,6 +17,7 @@ from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View
 from tallyhouse.node.speed import keep_timing
 from tallyhouse.node.sweep import keep_sweeping
+from tallyhouse.storage.store import mark_name
 from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import NewView
 
@@ -104,6 +105,8 @@ async def found_new_shards(config: NodeConfig, mesh: Mesh, saved: View, view: Vi
         if is_new and config.name in view.groups[group]:
             claim = ClaimFounding(group=group, node=config.name, nonce=nonce, born=born)
             if members := await _ask(mesh, claim):
+                # An earlier shard of this number left its mark, by which the empty log would be a lost one.
+                (config.marks / mark_name(config.cluster, config.name, group)).unlink(missing_ok=True)
                 config.allow_founding(group, members)
 
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from tallyhouse.catalog.commands import Adopt, Command, OfferView
+from tallyhouse.catalog.commands import Adopt, Command, Listing, ListUnsettled, OfferView
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.config.profile import PROFILES
@@ -25,11 +25,14 @@ TICK_S = 0.1
 CROWD_S = 1.0
 RUNNING_S = 0.5  # a node that froze has been silent for longer by the time that its censuses are stale
 JOB_GAP = 1 << 20, 1 << 24  # at random, so that two recoveries from one old disk give different ids
+UNSETTLED = 32  # listings in one reply; each may hold an input
+
+_Call = Command | CountLive | OfferView | ListUnsettled
 
 
 class CatalogApp(App):
     service: CatalogService
-    calls = Command | CountLive | OfferView
+    calls = _Call
     notices = LiveWorkers | ChoreTime
 
     def __init__(self, replica: Replica) -> None:
@@ -41,6 +44,7 @@ class CatalogApp(App):
         self._told: View = self.service.catalog.stored.view
         self._adopting: tuple[int, int] | None = None  # the term and version last proposed
         self._offered = self._told
+        self._unsettled: set[tuple[int, str]] = set()  # ids and states, when last asked
 
     @property
     def leading(self) -> int | None:
@@ -72,12 +76,14 @@ class CatalogApp(App):
             gateway = link.greeting.node, link.greeting.index
             self._count.hear(link, gateway, message, monotonic(), self._opened[link])
 
-    async def answer(self, link: Link, call: Command | CountLive | OfferView) -> Any:
+    async def answer(self, link: Link, call: _Call) -> Any:
         if isinstance(call, CountLive):
             now = self._tick()
             count = self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
             count.alone = self.replica.host.status().members == [self.replica.config.name]
             return count
+        if isinstance(call, ListUnsettled):
+            return self._list_unsettled(set(call.shards))
         if isinstance(call, OfferView):
             self._offered = call.view
             return None
@@ -100,6 +106,11 @@ class CatalogApp(App):
             for link in list(self.replica.links):
                 link.send(NewView(view))
             self.replica.set_view(view)
+
+    def _list_unsettled(self, shards: set[int]) -> list[Listing]:
+        jobs = [job for job in self.service.catalog.stored.jobs.values() if job.state != "made"]
+        before, self._unsettled = self._unsettled, {(job.id, job.state) for job in jobs}
+        return [job for job in jobs if job.shard in shards and (job.id, job.state) in before][:UNSETTLED]
 
     def _adopt(self) -> None:
         """Nodes' settings may differ, so the first view comes through the log, from the first leader."""

@@ -14,6 +14,10 @@ from tallyhouse.storage.scrub import Scrubber
 SET_ASIDE = "damaged-"  # such files are kept for inspection until the next snapshot
 
 
+def mark_name(cluster: str, node: str, group: int) -> str:
+    return f"{cluster}-{node}-{group}.mark"
+
+
 class Store:
     def __init__(
         self,
@@ -26,7 +30,7 @@ class Store:
     ) -> None:
         self._folder = folder
         self._format = Format(cluster, group)
-        self._mark = Mark(marks, f"{cluster}-{me}-{group}.mark", self._format)
+        self._mark = Mark(marks, mark_name(cluster, me, group), self._format)
         self._log = LogFiles(folder, self._format, self._mark, segment_bytes)
         self._scrubber = Scrubber(folder, self._format, self._log)
 
