@@ -9,8 +9,9 @@
 **Fix.**
 
 - The high bits of a view's version are the catalog's epoch. A new epoch's first leader adopts its best view under that number, and skips 2^20 to 2^24 job ids.
-- The steward lists a shard's jobs again whenever its epoch or the catalog's has changed, with their first definitions (`front/relisting.py`). Of two jobs with one name the higher id wins, and the other is deleted.
-- That rule alone would lose data: a driver that restarts just after the recovery makes a newer job under a surviving job's name. So the catalog gives out no name until every shard is listed, or has had no leader for 15 s.
+- The steward lists a shard's jobs again whenever its epoch or the catalog's has changed, with their first definitions (`front/relisting.py`). Of two jobs with one name the higher id keeps it, and the other is renamed (bug 212).
+- A driver that restarts just after the recovery would make a newer job under a surviving job's name. So the catalog gives out no name until every shard is listed, or has had no leader for 15 s.
+- A recovered view has no founding shards, since one may have taken jobs, and must not be laid out afresh or left out of a backup.
 - A lost view frees shards' numbers. `View.born` tells two shards of one number apart. Links name it, and a watcher removes the earlier one's files before it saves the new view.
 
 **Test.** `tests/catalog/test_recovered.py`, `tests/node/test_saved_view.py`, and in `tests/faults/test_lost_nodes.py` the node that returns and the job that outlives the catalog.

@@ -32,7 +32,7 @@ def recover(group, shards=(1, 2, 3)):
 
 
 def test_a_new_epochs_leader_adopts_its_best_view_above_every_abandoned_one_and_skips_ids():
-    mesh = SimpleNamespace(view=replace(VIEW, version=5, revoked=["t"]))
+    mesh = SimpleNamespace(view=replace(VIEW, version=5, revoked=["t"], founding=[3]))
     app = CatalogApp(Mock(mesh=mesh, links=set()))
     app.service.lead(3 << EPOCH_SHIFT, 0)
     for _ in range(3):
@@ -40,7 +40,7 @@ def test_a_new_epochs_leader_adopts_its_best_view_above_every_abandoned_one_and_
         if entry := app.service.propose(0):
             app.service.apply(entry, 0)
     stored = app.service.catalog.stored
-    assert (epoch(stored.view.version), stored.view.revoked) == (3, ["t"])
+    assert (epoch(stored.view.version), stored.view.revoked, stored.view.founding) == (3, ["t"], [])
     assert 1 << 20 <= stored.last_job <= 1 << 24
     mesh.view = replace(VIEW, version=900)
     app.flush()

@@ -1,21 +1,26 @@
 """Forced recoveries and changes of nodes, when nodes are dead, cut off or out of date."""
 
+import asyncio
 import contextlib
 import json
 import shutil
 import socket
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 import tallyhouse as th
-from tallyhouse.config.profile import load_profile
-from tallyhouse.model.view import FRONT_PORT, REPLICA_PORT
+from tallyhouse.catalog.commands import Mark
+from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.cluster.tasks import running
+from tallyhouse.config.profile import load_profile, write_profile
+from tallyhouse.model.view import CATALOG, FRONT_PORT, REPLICA_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.link import CLOSE, encode
-from tests.cli.test_admin import add, run, serving, wait_for_status
+from tests.cli.test_admin import add, fleet, run, serving, wait_for_status
 from tests.faults.rig import until
 
 pytestmark = pytest.mark.slow
@@ -149,6 +154,48 @@ def test_a_job_that_outlives_the_catalog_keeps_its_name_and_its_first_definition
         assert client.job("j", **JOB).id == job.id
         job.delete()
         assert client.job("j", **JOB).id > job.id
+
+
+def test_a_job_whose_name_was_taken_while_its_shard_was_away_is_kept_under_another(cluster):
+    async def hide(job):
+        """As a recovery does that loses its name."""
+        mesh = Mesh(cluster.config("a"), "front")
+        async with running(mesh.run()):
+            await mesh.call(CATALOG, Mark(name=job.name, job=job.id, event="gone"), patience=10)
+
+    with th.connect() as client:
+        old = client.job("j", **JOB)
+        seal = old.submit(1).result(20)
+        asyncio.run(hide(old))
+        new = client.job("j", **JOB)
+        for name in "abc":
+            cluster.kill(name)
+        for name in "abc":
+            shutil.rmtree(cluster.config(name).log(0))
+            cluster.restart(name)
+        until(lambda: admin(cluster, "status").count("--accept-data-loss") == 3)
+        recover(cluster)
+        until(lambda: {job.name: job.id for job in client.jobs()} == {"j": new.id, f"j~{old.id}": old.id})
+        assert until(lambda: attach(client, f"j~{old.id}")).seal(1).digest == seal.digest
+        old.delete()
+        assert [job.id for job in client.jobs()] == [new.id]
+
+
+def attach(client, name):
+    with contextlib.suppress(th.NotFound):
+        return client.job(name)
+
+
+def test_a_node_that_has_left_takes_no_workers(cluster, stack, tmp_path):
+    add(cluster, stack, "g", "--gateway-only")
+    profile = load_profile(cluster.profile("worker"))
+    write_profile(tmp_path / "worker.toml", profile)
+    wait_for_status(cluster, serving("abcg"))
+    run("node", "remove", cluster.dir, "g", "--timeout", 60)
+    until(lambda: "g" not in cluster.config("g").view().nodes)
+    with fleet(SimpleNamespace(profile=lambda role: tmp_path / "worker.toml"), 40):
+        status = wait_for_status(cluster, lambda status: status["live"]["count"] == 40)
+    assert not status["live"]["nodes"].get("g")
 
 
 def test_the_last_node_grows_back_to_three(cluster, stack):

@@ -11,6 +11,7 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.view import CATALOG
+from tallyhouse.rounds.leading.capacity import SHARD_SEATS_PER_S
 from tallyhouse.values import encode
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadSeals, Submit
@@ -104,6 +105,20 @@ def test_a_create_or_delete_that_stopped_half_way_is_settled_with_nobody_attachi
             while True:
                 with contextlib.suppress(th.Unavailable):
                     return await router.leader(*arguments)
+
+    asyncio.run(run())
+
+
+def test_a_job_that_fills_most_of_a_shard_can_be_created_by_many_at_once(cluster):
+    async def run():
+        links = [await attach(cluster, node=node) for node in "abc"]
+        large = JobSpec(
+            handler="h", aggregate=th.Sum(), fanout=SHARD_SEATS_PER_S // 15, deadline=0.1, every=0.1
+        )
+        create = api.OpenJob(name="j", spec=large, paused=True)
+        assert (
+            len({job.id for job in await asyncio.gather(*(call(k, create, JobInfo) for k in links * 5))}) == 1
+        )
 
     asyncio.run(run())
 

@@ -1,13 +1,16 @@
+import asyncio
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tallyhouse.config.init import init_cluster
+from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
 from tallyhouse.errors import Unavailable
 from tallyhouse.model.view import NodeInfo
-from tallyhouse.node.sweep import _departed
+from tallyhouse.node.sweep import _departed, keep_sweeping
 from tallyhouse.node.watcher import give_up_lost_shards
+from tallyhouse.storage.record import Format
 
 
 @pytest.fixture
@@ -54,3 +57,21 @@ def test_a_lost_shards_files_go_before_a_view_is_saved_that_could_reuse_its_numb
     assert _departed(config) == [2]
     config.log(2).rmdir()
     give_up_lost_shards(config, new)
+
+
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_another_clusters_files_are_never_swept(config, is_foreign):
+    config.save_view(replace(config.view(), version=1, groups=[["b"], ["b"]]))
+    header, _ = Format("other" if is_foreign else config.cluster, 1).header(1, b"body")
+    config.log(1).mkdir()
+    (config.log(1) / "log-1").write_bytes(header + b"body")
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(keep_sweeping(config), 0.1))
+    assert config.log(1).exists() == is_foreign
+
+
+def test_a_folder_that_is_written_again_starts_no_added_shard_before_it_has_the_view(config, tmp_path):
+    first = config.view()
+    nodes = first.nodes | {"d": NodeInfo("d.test:7000")}
+    view = replace(first, version=4, nodes=nodes, groups=[*first.groups, list("dab")], born={2: 4})
+    assert "d" not in load_node(init_node(tmp_path, view, "d", "d.test:7000")).view().holders(2)

@@ -78,9 +78,9 @@ class Relist(Call, kw_only=True):
 
 
 class Reconcile(Call, kw_only=True):
-    """list[Listing]: the jobs to delete. Lists a shard's jobs again, after a forced recovery of any group.
+    """list[Listing]: the jobs to rename. Lists a shard's jobs again, after a forced recovery of any group.
 
-    Of two jobs with one name the newer is kept, since the other was deleted before it was made.
+    Of two jobs with one name the newer keeps it. The other may have been deleted, or only out of reach.
     """
 
     shard: int

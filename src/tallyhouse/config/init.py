@@ -107,7 +107,10 @@ def init_node(
         gateways=_gateways(gateways),
         tls=admin.force_tls,
         gateway_only=[*bare, name] if gateway_only else bare,
-        groups=view.groups,
+        groups=[  # a replica of an added shard must wait for the view, which has its `born`
+            [other for other in members if other != name or group not in view.born]
+            for group, members in enumerate(view.groups)
+        ],
         nodes=nodes,
     )
     secret, (pair, trusted) = read_secret(root), _credentials(root, admin, settings)

@@ -51,6 +51,8 @@ class Jobs:
     async def change(self, shard: int, call: ChangeJob) -> JobInfo:
         if call.state == "deleted":
             raise Invalid("delete a job with DeleteJob, which also frees its name")
+        if call.name is not None:
+            raise Invalid("a job cannot be renamed")
         info: JobInfo = await self._router.leader(shard, call, JobInfo)
         if call.spec or call.state == "closed":
             with contextlib.suppress(Unavailable):  # it only tunes placement
@@ -58,8 +60,10 @@ class Jobs:
         return info
 
     async def delete(self, name: str, id: int) -> None:
-        if job := await self._mark(Mark(name=name, job=id, event="deleting")):
-            await self.drop(job)
+        for listed_as in name, spare_name(name, id):
+            if job := await self._mark(Mark(name=listed_as, job=id, event="deleting")):
+                await self.drop(job)
+                return
 
     async def all(self) -> list[JobInfo]:
         view = await self._router.view()
@@ -133,6 +137,11 @@ class Jobs:
     async def _mark(self, mark: Mark) -> Listing | None:
         job: Listing | None = await self._router.leader(CATALOG, mark, Listing | None)
         return job
+
+
+def spare_name(name: str, id: int) -> str:
+    """For a job whose name a newer one has taken, after a forced recovery."""
+    return f"{name[: limits.NAME_CHARS - len(str(id)) - 1]}~{id}"
 
 
 def _attach(call: OpenJob, first: JobSpec, info: JobInfo) -> JobInfo:

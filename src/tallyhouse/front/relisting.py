@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+import logging
+import os
 from time import monotonic
 
 from tallyhouse.catalog.commands import Listing, Reconcile
-from tallyhouse.errors import Unavailable
-from tallyhouse.front.jobs import Jobs, load_of
+from tallyhouse.errors import NotFound, Unavailable
+from tallyhouse.front.jobs import Jobs, load_of, spare_name
 from tallyhouse.front.router import Router
 from tallyhouse.model.view import CATALOG
-from tallyhouse.wire.calls import ListNames, NamedJob
+from tallyhouse.wire.calls import ChangeJob, ListNames, NamedJob
 
 PATIENCE_S = 15.0  # for which new names wait for a shard that has no leader, since it may have them already
+
+log = logging.getLogger(__name__)
 
 
 class Relister:
@@ -20,7 +24,7 @@ class Relister:
     def __init__(self, router: Router) -> None:
         self._router, self._jobs = router, Jobs(router)
         self._listed: dict[int, tuple[int, int | None]] = {}  # by shard: the catalog's epoch, and its own
-        self._superseded: dict[int, Listing] = {}  # by id: still to be deleted
+        self._superseded: dict[int, Listing] = {}  # by id: still to be renamed
         self._epoch, self._since = 0, monotonic()
 
     async def look(self) -> None:
@@ -32,8 +36,18 @@ class Relister:
         await asyncio.gather(*map(self._look_at, range(1, len(mesh.view.groups))))
         for job in list(self._superseded.values()):
             if mesh.leader(job.shard):
-                await self._jobs.drop(job)
+                await self._rename(job)
                 del self._superseded[job.id]
+
+    async def _rename(self, job: Listing) -> None:
+        """Its shard is then listed again, which gives the catalog the new name."""
+        name = spare_name(job.name, job.id)
+        with contextlib.suppress(NotFound):
+            await self._router.leader(
+                job.shard, ChangeJob(job=job.id, client=os.urandom(16), serial=1, name=name)
+            )
+            log.warning("job %r is now %r, because a newer job has its name", job.name, name)
+        self._listed[job.shard] = self._epoch, None
 
     async def _look_at(self, shard: int) -> None:
         epoch = self._router.mesh.epoch(shard)
@@ -51,7 +65,9 @@ class Relister:
         superseded = await self._router.leader(CATALOG, Reconcile(shard=shard, jobs=jobs), list[Listing])
         self._superseded |= {job.id: job for job in superseded}
         remaining = {job.id for job in await self._list(shard)}  # one may have been deleted meanwhile
-        self._superseded |= {job.id: job for job in jobs if job.id not in remaining}
+        for job in jobs:
+            if job.id not in remaining:
+                await self._jobs.drop(job)
 
     async def _list(self, shard: int) -> list[Listing]:
         jobs: list[NamedJob] = await self._router.leader(shard, ListNames(), list[NamedJob])

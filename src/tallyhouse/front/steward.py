@@ -95,16 +95,13 @@ class _Steward:
 
     def _stalled(self, view: View, replicas: Survey) -> set[int]:
         now, leaders, before = monotonic(), leaders_of(view, replicas), self._foundings
-        used = {
-            group for (group, _), status in replicas.items() if status.jobs
-        }  # the view may be a recovered one
         self._foundings = {}
         for group in view.founding:
             born = view.born.get(group, 0)
             founding = before.get(group) or _Founding(born, now, FOUNDING_S)
             if founding.born != born:
                 founding = _Founding(born, now, min(2 * founding.patience_s, LONGEST_FOUNDING_S))
-            elif leaders[group] or group in used:
+            elif leaders[group]:
                 founding = founding._replace(since=now)
             self._foundings[group] = founding
         return {group for group, each in self._foundings.items() if now - each.since > each.patience_s}

@@ -88,7 +88,7 @@ class Server:
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
         name, rebalancer = self._config.name, self.core.rebalancer
         node = self.mesh.view.nodes.get(name)
-        if self.stopping or (node and node.leaving):
+        if self.stopping or node is None or node.leaving:
             rebalancer.close_up(f"node {name} is shutting down", at_once=False)
         else:
             looks = ADRIFT_LOOKS + self.mesh.patience.extra_s // CENSUS_S

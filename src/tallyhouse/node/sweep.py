@@ -10,6 +10,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tallyhouse.config.node import NodeConfig
+from tallyhouse.storage.record import HEADER_BYTES, ForeignDataError, Format, claimed_size
 
 SWEEP_S = 2.0
 
@@ -21,8 +22,10 @@ async def keep_sweeping(config: NodeConfig) -> None:
     trash = config.data / "discarded"
     while True:
         with suppress(OSError):  # its replica is still stopping, or the disk is failing and says so elsewhere
-            for group in _departed(config):
-                _discard(config, group, trash)
+            departed = _departed(config)
+            if departed and not _has_foreign_log(config):
+                for group in departed:
+                    _discard(config, group, trash)
         if trash.exists():
             await asyncio.to_thread(shutil.rmtree, trash, ignore_errors=True)
         await asyncio.sleep(SWEEP_S)
@@ -36,6 +39,22 @@ def _departed(config: NodeConfig) -> list[int]:
     view = config.view()
     groups = [group for group in range(len(view.groups)) if config.name not in view.holders(group)]
     return [group for group in groups if view.version and any(map(Path.exists, config.files(group)))]
+
+
+def _has_foreign_log(config: NodeConfig) -> bool:
+    """The folder may be another cluster's, with a view from before views named their cluster."""
+    for folder in config.data.glob("group-*[0-9]"):
+        form = Format(config.cluster, int(folder.name.rpartition("-")[2]))
+        for segment in sorted(folder.glob("log-*"))[:1]:
+            with segment.open("rb") as file:
+                data = file.read(HEADER_BYTES)
+                if len(data) == HEADER_BYTES:
+                    data += file.read(min(claimed_size(data), segment.stat().st_size))
+            try:
+                form.parse(data)
+            except ForeignDataError:
+                return True
+    return False
 
 
 def _discard(config: NodeConfig, group: int, trash: Path) -> None:

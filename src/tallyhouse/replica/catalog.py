@@ -126,10 +126,14 @@ class CatalogApp(App):
             self._propose(term, view, 0)
 
     def _recovered(self, term: int, views: list[View]) -> View:
-        """The best view, under a version that passes every one of the abandoned history."""
+        """The best view, under a version that passes every one of the abandoned history.
+
+        A shard that it has as founding may have taken jobs since, so it must never be laid out afresh.
+        """
         best = max(views, key=lambda view: view.version)
         revoked = list(dict.fromkeys(id for view in (best, *views) for id in view.revoked))
-        return replace(best, version=max(epoch(term) << EPOCH_SHIFT, best.version) + 1, revoked=revoked)
+        version = max(epoch(term) << EPOCH_SHIFT, best.version) + 1
+        return replace(best, version=version, revoked=revoked, founding=[])
 
     def _propose(self, term: int, view: View, gap: int) -> None:
         self._adopting = term, view.version

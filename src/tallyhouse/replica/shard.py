@@ -227,7 +227,7 @@ class ShardApp(App):
     async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
         job = self.service.machine.jobs.get(call.job)
         if isinstance(call, CreateJob) and job is None:
-            self._leader().check_room(call.spec, None)
+            self._leader().check_room(call.spec, None, call.job)
         elif isinstance(call, ChangeJob) and job is not None and call.spec:
             self._leader().check_room(changed_spec(job.spec, call), job.spec)
         [answer] = await self._commit([call])

@@ -123,6 +123,7 @@ class ChangeJob(JobCall, kw_only=True):
 
     client: bytes  # random for each client
     serial: int  # rises with each of its changes, so that a delayed retry cannot undo a later one
+    name: str | None = None  # only the steward gives one, to part two jobs that a recovery left with one name
     input: bytes | None = None
     spec: dict[str, Any] = {}  # JobSpec fields to change, as builtins; not aggregate or handler
     state: Literal["running", "paused", "closed", "deleted"] | None = None

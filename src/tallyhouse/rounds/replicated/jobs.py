@@ -133,6 +133,7 @@ class Jobs(dict[int, Job]):
         start_in = call.start_in if call.start_at is None else call.start_at - clock
         start = None if start_in is None else clock + _delay(start_in)
         had_input = job.has_input
+        job.name = call.name or job.name
         self._set_standing(job, standing)
         if start is not None:
             job.next_start = start
