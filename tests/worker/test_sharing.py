@@ -252,3 +252,15 @@ def leak(asked):
             gateway.ask(1)
         kind, text = gateway.ask(2, when)
     assert (kind, text.decode().splitlines()[-1]) == (wire.ERROR, """ValueError: {'body': '"[redacted]"'}""")
+
+
+def test_a_process_that_dies_waiting_for_an_event_does_not_hang_whoever_sets_it(gateway, profile):
+    setup = "import multiprocessing\nevent = multiprocessing.Event()"
+    answer = "(print(flush=True) or event.wait()) if task.input else event.set() or 7"
+    with isolated(profile, setup, answer, options="slots=1") as process:
+        gateway.accept()
+        gateway.send(tasks(1, input=True))
+        process.stdout.readline()
+        gateway.frame(), gateway.frame()
+        gateway.send(outcomes(Code.CANCELLED, 1))
+        assert gateway.ask(2)[1] == 7

@@ -319,3 +319,36 @@ def test_a_handlers_subprocess_gets_real_pipes_under_run(gateway, profile):
     with script(profile, body):
         gateway.accept()
         assert gateway.ask(1) == (values.INT, 7)
+
+
+def test_an_async_handler_behind_a_plain_decorator_is_cancelled(gateway):
+    entered = threading.Event()
+
+    async def hang(task):
+        entered.set()
+        await asyncio.Event().wait()
+
+    with serving(worker_of(gateway, lambda task: hang(task))):
+        gateway.accept()
+        gateway.send(tasks(1))
+        assert entered.wait(10)
+        gateway.send(outcomes(Code.CANCELLED, 1))
+        eventually(lambda: gateway.frame()[1] == 1)
+
+
+@pytest.mark.slow
+def test_a_first_process_clears_orphans_and_takes_no_exit_code_from_the_program(gateway, profile):
+    body = """
+        import subprocess
+        ctypes.CDLL(None).prctl(36, ctypes.c_ulong(1))  # orphans come to it, as to a container's PID 1
+        own = subprocess.Popen(["sh", "-c", "exit 3"])
+
+        @worker.handler("h")
+        def grade(task):
+            return int(subprocess.getoutput("sleep 0.1 & echo $!")) if task.input else own.wait()
+    """
+    with script(profile, body):
+        gateway.accept()
+        orphan = gateway.ask(1, True)[1]
+        eventually(lambda: not psutil.pid_exists(orphan), timeout=15)
+        assert gateway.ask(2) == (values.INT, 3)

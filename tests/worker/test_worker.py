@@ -174,7 +174,7 @@ def test_a_command_that_misbehaves_costs_one_task(gateway):
 def test_a_result_is_resent_after_a_reset_and_after_silence(gateway):
     with serving(worker_of(gateway, lambda task: 5)):
         assert gateway.accept().identity == b""
-        gateway.send(tasks(1))
+        gateway.send(tasks(1, remaining_ms=20_000))  # a finished task is HELD only before its deadline
         assert gateway.row() == (1, values.INT, 5)
         assert gateway.accept().identity == b"me"
         assert gateway.row()[:2] == (1, wire.HELD)

@@ -76,7 +76,7 @@ class Command:
 class Lines:
     """The conversation with one process."""
 
-    is_costly = True
+    reads_ahead = is_costly = True
 
     def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
         self._task_ids = task_ids

@@ -12,6 +12,7 @@ import select
 import signal
 import socket
 import struct
+import threading
 import traceback
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -85,10 +86,12 @@ class Forker:
 
     async def close(self) -> None:
         self._hang_up()
+        waiter = threading.Thread(target=_wait_for, args=[self._pid], name="tallyhouse-forker", daemon=True)
+        with suppress(RuntimeError):
+            waiter.start()
         give_up_at = monotonic() + _EXIT_S
-        with suppress(ChildProcessError):
-            while not os.waitpid(self._pid, os.WNOHANG)[0] and monotonic() < give_up_at:
-                await asyncio.sleep(_LOOK_S)
+        while waiter.is_alive() and monotonic() < give_up_at:
+            await asyncio.sleep(_LOOK_S)
 
     def _hang_up(self) -> None:
         if self._socket.fileno() >= 0:
@@ -103,7 +106,7 @@ class Forker:
 
     def _write(self) -> None:
         message, ends = self._unsent[0]
-        with suppress(BlockingIOError, ConnectionError):  # `_read` sees to the second
+        with suppress(OSError):  # there is no room yet, or `_read` is about to see the end
             socket.send_fds(self._socket, [message], [end.fileno() for end in ends])
             for end in self._unsent.popleft()[1]:
                 end.close()
@@ -241,9 +244,15 @@ class _Parent:
                     self._link.send(_MESSAGE.pack(_EXITED, number, os.waitstatus_to_exitcode(ended[1])))
 
 
+def _wait_for(pid: int) -> None:
+    with suppress(ChildProcessError):
+        os.waitpid(pid, 0)
+
+
 def _kill(child: _Process) -> None:
     if not child.has_exited:
-        os.kill(child.pid, signal.SIGKILL)  # it may not lead its group yet
+        with suppress(PermissionError):
+            os.kill(child.pid, signal.SIGKILL)  # it may not lead its group yet
         _kill_group(child.pid)
     elif not os.path.exists(f"/proc/{child.pid}"):  # or else its group is gone, and its number another's
         _kill_group(child.pid)

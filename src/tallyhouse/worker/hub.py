@@ -6,6 +6,7 @@ Nor may this thread run the program's code, such as its log handlers, or do anyt
 
 import asyncio
 import logging
+import sys
 import threading
 import time
 from collections import deque
@@ -16,6 +17,8 @@ from typing import Any, ClassVar, Protocol, TypeVar
 
 import uvloop
 
+from tallyhouse.worker import orphans
+from tallyhouse.worker.carrier import Carrier
 from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.process import log
 from tallyhouse.worker.stalls import blocked_by_program, describe
@@ -23,9 +26,13 @@ from tallyhouse.worker.task import Task
 
 TICK_S = 0.5
 STALL_S = 1.0
+HURRIED_SWITCH_S = 0.0005
 UNWRITTEN_LOGS = 1000  # past which more are dropped
 
 T = TypeVar("T")
+
+_dialling: dict[object, float] = {}  # of all hubs, each with the switch interval to go back to
+_dialling_lock = threading.Lock()
 
 
 class Mailbox:
@@ -83,7 +90,8 @@ class Hub:
         self.io = Mailbox(uvloop.new_event_loop(), self._notice_stall)
         self.members: set[Member] = set()  # touched on the hub's thread only
         self.on_app_loop: set[Task] = set()  # the tasks of async handlers, started or about to be
-        self.converter = Errands("tallyhouse-convert")
+        self.carrier = Carrier(self.warn)
+        self.errands = Errands("tallyhouse-errands")
         self._logs = Errands("tallyhouse-log")
         self._app_thread = threading.get_ident()
         self._users = 0
@@ -111,8 +119,18 @@ class Hub:
                 del cls._by_loop[loop]
                 hub.io.post(hub._closing.set)
                 hub._thread.join(STALL_S)
-                hub.converter.close(TICK_S)
+                hub.errands.close(TICK_S)
                 hub._logs.close(TICK_S)
+
+    def hurry(self, who: object, is_dialling: bool) -> None:
+        """A dial waits for the GIL dozens of times, so meanwhile threads that compute take shorter turns."""
+        with _dialling_lock:
+            usual_s = next(iter(_dialling.values()), sys.getswitchinterval())
+            if is_dialling:
+                _dialling[who] = usual_s
+            elif _dialling.pop(who, None) is None:
+                return
+            sys.setswitchinterval(min(usual_s, HURRIED_SWITCH_S) if _dialling else usual_s)
 
     def log(self, level: int, message: str, *args: object) -> None:
         if len(self._logs) < UNWRITTEN_LOGS:
@@ -125,12 +143,18 @@ class Hub:
         with asyncio.Runner(loop_factory=lambda: self.io.loop) as runner:
             self.io.loop.set_exception_handler(partial(self._logs.submit, _log_error))
             self.io.loop.call_later(TICK_S, self._tick)
+            if orphans.are_inherited():
+                self._clear_orphans(set())
             runner.run(self._closing.wait())
+            runner.run(self.carrier.close())
 
     def _tick(self) -> None:
         """Expire old tasks, but not around a stall: the handler that caused it may be about to answer."""
         self.io.loop.call_later(TICK_S, self._tick)
         self._notice_stall()
+        self.carrier.cover(
+            max((task.deadline for each in self.members for task in each.running()), default=0)
+        )
         stalled, self._stalled = self._stalled, False
         if self._pinged_at is None:
             self._pinged_at, self._block_logged = self._awake_at, False
@@ -141,6 +165,13 @@ class Hub:
         elif not stalled:
             self._notice_block()
 
+    def _clear_orphans(self, dead: set[int]) -> None:
+        """Not while the program's loop is blocked, since that may be about to wait for its own children."""
+        if self._pinged_at is not None and time.monotonic() - self._pinged_at > TICK_S:
+            dead.clear()
+        again = partial(self.io.post, self.io.loop.call_later, orphans.LOOK_S, self._clear_orphans, dead)
+        self.errands.submit(orphans.clear, dead).add_done_callback(lambda _: again())
+
     def _answer_ping(self) -> None:
         self._pinged_at = None
 
@@ -150,8 +181,8 @@ class Hub:
         if self._awake_at - before > TICK_S + STALL_S:
             self._stalled = True
             self._blame(
-                f"the process was blocked for {self._awake_at - before:.1f} s and sent no heartbeats",
-                "give a handler that holds the GIL isolate=True",
+                f"the process was blocked for {self._awake_at - before:.1f} s",
+                "give a handler that computes for long, or holds the GIL, isolate=True",
             )
 
     def _notice_block(self) -> None:

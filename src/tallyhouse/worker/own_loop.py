@@ -1,7 +1,7 @@
 """The event loop of `Worker.run`.
 
-It is asyncio's own, so that handlers behave as they do under `asyncio.run`. uvloop gives a subprocess sockets
-in place of pipes, and refuses options that a sandbox needs.
+It is of the kind that `asyncio.run` makes, so that handlers behave as they do there. uvloop would give a
+subprocess sockets in place of pipes, and refuse options that a sandbox needs.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ SPARE_THREADS = 32  # beyond one for each slot, so that calls that hang cannot t
 
 def run(serving: Coroutine[Any, Any, None], slots: int, left_s: Callable[[], float]) -> None:
     """Like `asyncio.run`, but what is left running at the end is waited for only for `left_s()`."""
-    runner = asyncio.Runner(loop_factory=asyncio.SelectorEventLoop)
+    runner = asyncio.Runner()
     loop = runner.get_loop()
     loop.set_default_executor(ThreadPoolExecutor(slots + SPARE_THREADS, "asyncio"))
     served = loop.create_task(serving)
@@ -35,6 +35,7 @@ def run(serving: Coroutine[Any, Any, None], slots: int, left_s: Callable[[], flo
                 task.cancel()
             loop.run_until_complete(_clear_up(served, left_s))
         finally:
+            asyncio.set_event_loop(None)
             loop.close()
 
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from queue import SimpleQueue
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 from tallyhouse.worker.calls import INTERRUPTED, Finish, Handler, call_async, call_plain
 from tallyhouse.worker.hub import Hub
@@ -87,13 +87,15 @@ class Threads:
         self._handler = handler
         self._queue: SimpleQueue[tuple[Task, Finish] | None] = SimpleQueue()
         self._idle: list[None] = []  # an item for each idle thread; unlike a number, it needs no lock
+        self._awaited: dict[Task, asyncio.Task[Any]] = {}  # touched on the program's loop only
         self._add_thread()
 
     def start(self, task: Task, finish: Finish) -> None:
         self._queue.put((task, finish))
 
     def stop(self, task: Task) -> None:
-        """A thread cannot be interrupted. Its result will be dropped."""
+        """A thread runs on, and its result is dropped. A coroutine that it has returned is cancelled."""
+        self._hub.app.post(self._cancel, task)
 
     async def close(self, wait_s: float) -> None:
         self._queue.put(None)
@@ -117,18 +119,37 @@ class Threads:
                     self._add_thread()
             calls: ThreadCalls = set()
             result = (
-                INTERRUPTED if task.cancelled else call_plain(self._handler, partial(self._wait, calls), task)
+                INTERRUPTED
+                if task.cancelled
+                else call_plain(self._handler, partial(self._wait, task, calls), task)
             )
             self._idle.append(None)
             _finish_after(self._hub, calls, task, finish, result)
         self._queue.put(None)
 
-    def _wait(self, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]) -> Result:
+    def _wait(self, task: Task, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]) -> Result:
+        """For an async handler behind a plain decorator."""
+
         async def run() -> Result:
             thread_calls.set(calls)
-            return await handling
+            current_task.set(task)
+            self._awaited[task] = cast(asyncio.Task[Any], asyncio.current_task())
+            if task.cancelled:
+                self._cancel(task)
+            try:
+                return await handling
+            finally:
+                del self._awaited[task]
 
-        return self._hub.app.wait(run())
+        self._hub.on_app_loop.add(task)
+        try:
+            return self._hub.app.wait(run())
+        finally:
+            self._hub.on_app_loop.discard(task)
+
+    def _cancel(self, task: Task) -> None:
+        if running := self._awaited.get(task):
+            running.cancel()
 
 
 def _finish_after(hub: Hub, calls: ThreadCalls, task: Task, finish: Finish, result: Result) -> None:

@@ -12,7 +12,6 @@ import multiprocessing.synchronize
 import os
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from math import inf
@@ -21,6 +20,7 @@ from time import monotonic
 from types import SimpleNamespace
 from typing import Any
 
+from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.inherited import instances, queue_ends
 from tallyhouse.worker.process import libc
 
@@ -48,7 +48,9 @@ class Holdings:
     def __init__(self, shared: Shared | None = None) -> None:
         self._shared = shared
         self._locks = shared.locks if shared else []
-        self._record = memoryview(mmap.mmap(-1, 8 * (_FIRST_LOCK + len(self._locks)))).cast("q")
+        # One who sleeps on a condition owes word of waking, for which its `notify` waits.
+        self._owed = [*self._locks, *(each._woken_count for each in (shared.conditions if shared else []))]
+        self._record = memoryview(mmap.mmap(-1, 8 * (_FIRST_LOCK + len(self._owed)))).cast("q")
 
     def may_be_killed(self) -> bool:
         """In the forker. From the first call on, the process begins no new step."""
@@ -57,10 +59,11 @@ class Holdings:
 
     def give_back(self) -> bool:
         """In the forker, once the process is dead. Returns whether its queues are sound."""
-        for at, lock in enumerate(self._locks, _FIRST_LOCK):
-            for _ in range(self._record[at]):
-                if lock._semlock._get_value() < lock._semlock.maxvalue:  # a recursive lock is taken only once
-                    libc.sem_post(ctypes.c_void_p(lock._semlock.handle))  # `release` is for its owner alone
+        for at, lock in enumerate(self._owed, _FIRST_LOCK):
+            raw = lock._semlock
+            for _ in range(min(self._record[at], raw.maxvalue)):  # a recursive lock is taken only once
+                if raw._get_value() < raw.maxvalue:
+                    libc.sem_post(ctypes.c_void_p(raw.handle))  # `release` is for its owner alone
         return not self._record[_WRITES]
 
     def keep(self) -> None:
@@ -71,12 +74,14 @@ class Holdings:
         for at, lock in enumerate(self._locks, _FIRST_LOCK):
             lock._semlock = _Recorded(lock._semlock, self, at)
             lock._make_methods()
-        for condition in self._shared.conditions:
+        for at, condition in enumerate(self._shared.conditions, _FIRST_LOCK + len(self._locks)):
             condition._make_methods()
+            for counter, change in (condition._sleeping_count, 1), (condition._woken_count, -1):
+                counter.release = partial(self.release, counter.release, at, change)
         for end in self._shared.ends:
             vars(end)["_send_bytes"] = partial(self._write, end._send_bytes)  # type: ignore[attr-defined]
         for queue in self._shared.queues:  # in place of its own thread, whose backlog would not be on record
-            queue._thread = feeder = ThreadPoolExecutor(1, "tallyhouse-queue")
+            queue._thread = feeder = Errands("tallyhouse-queue")
             queue._buffer = SimpleNamespace(append=partial(self._put, queue, feeder), clear=lambda: None)
 
     def end_task(self) -> None:
@@ -97,6 +102,11 @@ class Holdings:
         finally:
             self.count(_STEPS, -1)
 
+    def release(self, release: Callable[[], None], at: int, change: int) -> None:
+        with self.step():
+            release()
+            self.count(at, change)
+
     def count(self, at: int, change: int) -> None:
         with self._changing:
             self._record[at] += change
@@ -116,7 +126,7 @@ class Holdings:
             finally:
                 self.count(_WRITES, -1)
 
-    def _put(self, queue: Any, feeder: ThreadPoolExecutor, item: object) -> None:
+    def _put(self, queue: Any, feeder: Errands, item: object) -> None:
         try:
             message = ForkingPickler.dumps(item)
         except BaseException:
@@ -161,8 +171,6 @@ class _Recorded:
                 return False
 
     def release(self, *_: object) -> None:
-        with self._holdings.step():
-            self._raw.release()
-            self._holdings.count(self._at, -1)
+        self._holdings.release(self._raw.release, self._at, -1)
 
     __enter__, __exit__ = acquire, release
