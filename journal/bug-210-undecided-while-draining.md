@@ -6,8 +6,8 @@
 
 **Cause.** Draining workers are not able, so each new round opened undecided. Late work waits for such a round's version, which never came.
 
-**Fix.** With no able worker, a round keeps to the last round's version if that round carries late work and its workers are still live.
+**Fix.** With no able worker, a round of a periodic job, or of one with `late="carry"`, takes the version of workers that are still live. The first try was too wide: see [bug 220](bug-220-tied-to-draining-version.md).
 
 **Test.** `test_late_work_of_a_draining_fleet_joins_the_next_round`, in `tests/seats/test_versions.py`.
 
-**Cost.** Such a round cannot use another version's workers that come after it opens, as before the fix for bug 135. Rounds with keys can.
+**Cost.** Such a round cannot use another version's workers that come after it opens, as before the fix for bug 135.

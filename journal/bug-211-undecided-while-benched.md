@@ -8,6 +8,6 @@
 
 **Fix.** A round takes the version of workers that are only benched, and then waits for those.
 
-**Test.** The last of `tests/seats/test_versions.py`.
+**Test.** `test_a_round_that_opens_while_all_of_its_workers_are_benched_is_dealt_as_their_probe`, in `tests/seats/test_versions.py`.
 
 **Cost.** None.

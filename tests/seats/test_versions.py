@@ -74,3 +74,19 @@ def test_a_round_that_opens_while_all_of_its_workers_are_benched_is_dealt_as_the
     bench.submit(key="next")
     bench.run(3)
     assert [(seal.key, seal.fresh) for seal in bench.seals[4:]] == [("next", 2)]
+
+
+def test_an_input_is_not_tied_to_a_version_whose_workers_are_draining():
+    bench = Bench()
+    bench.job(2)
+    old = bench.hire("abc", version="v1", slots=2)
+    bench.submit(job=2)
+    bench.submit()
+    for worker in old:
+        worker.answer()
+        worker.core.drain(bench.now)
+    bench.run(0.5)
+    bench.submit(input="another")
+    bench.hire("abc", work_s=0, version="v2")
+    bench.run(0.5)
+    assert [(seal.status, seal.version) for seal in bench.seals] == [("complete", "v1"), ("complete", "v2")]

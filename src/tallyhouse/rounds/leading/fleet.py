@@ -12,7 +12,7 @@ from tallyhouse.rounds.leading.setbacks import Setbacks
 from tallyhouse.rounds.leading.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job, Round
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import Claim, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
@@ -106,7 +106,7 @@ class Fleet:
         """As `choices`, for a round whose input is bound to no version."""
         needs, last = self._needs_of(spec), self._machine.rounds.get(round_key(job.id, job.opened))
         if spec.version is None and not any(self.total(need).able for need in needs):
-            return self._with_no_able_worker(spec, needs, last) or [spec.need.at(UNDECIDED)]
+            return self._with_no_able_worker(spec, needs) or [spec.need.at(UNDECIDED)]
         if len(needs) == 1:
             return needs
 
@@ -118,12 +118,15 @@ class Fleet:
 
         return sorted(self.sound(job, spec), key=merit, reverse=True)
 
-    def _with_no_able_worker(self, spec: JobSpec, needs: list[Need], last: Round | None) -> list[Need]:
-        """Workers that are only benched will be probed, and those that drain may yet bring late work."""
-        live = [need for need in needs if self.total(need).live]
-        if self.total(spec.need).able:  # under any version, for which they are not benched
-            return sorted(live, key=lambda need: -self.total(need).live)
-        return [need for need in live if last and last.carries and last.version == need.version]
+    def _with_no_able_worker(self, spec: JobSpec, needs: list[Need]) -> list[Need]:
+        """Workers that are only benched will be probed, and those that drain may yet bring late work.
+
+        A submitted input has no other round, so it waits for any version unless its job is all for late work.
+        """
+        are_benched = self.total(spec.need).able  # under any version, for which they are not benched
+        expects_late_work = spec.late == "carry" or (spec.late == "auto" and spec.every is not None)
+        live = [need for need in needs if self.total(need).live] if are_benched or expects_late_work else []
+        return sorted(live, key=lambda need: -self.total(need).live)
 
     def sound(self, job: Job, spec: JobSpec) -> list[Need]:
         """The versions with enough workers, of those that reach the floor and are not failing the job."""
