@@ -6,7 +6,7 @@
 
 **Cause.** The node took any folder of that name that it could write to, and followed links in it.
 
-**Fix.** `MemoryFolder` uses only a folder that belongs to the node's user or to root, and in which others cannot replace files. It opens only plain
+**Fix.** `MemoryFolder` uses only a folder that belongs to the node's user or to root, and in which others cannot replace files. It opens only
 files of its own with one name. It checks at each use, since a cleaner may remove the folder at any time. `serve` refuses with the cause.
 
 **Wrong guess.** Demanding mode 0700 would refuse a mounted `tmpfs`, which the manual advises for containers.

@@ -98,9 +98,9 @@ class MemoryFolder(DiskFolder):
 
     def _open(self, path: str, flags: int) -> int:
         self.make()
-        descriptor = super()._open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
+        descriptor = super()._open(path, flags | os.O_NOFOLLOW)
         found = os.fstat(descriptor)
-        if not stat.S_ISREG(found.st_mode) or found.st_uid != os.geteuid() or found.st_nlink > 1:
+        if found.st_uid != os.geteuid() or found.st_nlink > 1:
             os.close(descriptor)
             raise PermissionError(errno.EPERM, "this node did not make the file", path)
         return descriptor
