@@ -217,3 +217,12 @@ def test_a_backlog_and_periodic_jobs_that_each_want_everything_get_half_each():
     cluster.run(15)
     started, _ = cluster.run(30)
     assert started["submitted"] / started.total() == pytest.approx(0.5, abs=0.03)
+
+
+def test_a_way_to_the_majority_that_gets_longer_for_good_is_soon_no_lag():
+    control, clock = Overload(Surroundings(lambda name: False), Random(0), 0.0), 0.0
+    for took_s in [0.002] * 100 + [0.2] * 40:
+        clock += took_s
+        control.follow(0.0, clock)
+        control.committed(took_s)
+    assert not control.is_on and control.lag_s < 0.01

@@ -25,7 +25,7 @@ rates: one that asks for less skips nothing, and those that ask for the same ski
 
 import math
 import random
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 
 import numpy as np
@@ -45,6 +45,7 @@ ONSET_S = 0.3  # more builds pressure, and makes submitted inputs wait though th
 STOP_S = 0.75  # from here no round starts
 
 SLOWEST_COMMIT_S = 0.3  # the most that the quickest commit may take before the excess counts as lag
+USUAL_COMMIT_S = 3.0  # over which the quickest is taken
 COMMIT_WEIGHT = 2.0  # of a slow commit, since a round waits for more entries than gateways' steps
 SMOOTHING_S = 0.15  # over which lag is averaged
 THROUGHPUT_S = 0.6  # over which results are counted
@@ -78,7 +79,8 @@ class Overload:
         if not self.is_on:
             surroundings.pressure = max(0.0, surroundings.pressure - RELIEF * unled_s)
         self.lag_s = TARGET_S if self.is_on else 0.0
-        self._quickest_commit_s, self._commit_lag_s = math.inf, 0.0
+        self._quick_commits: deque[tuple[float, float]] = deque()  # when, and how long; none beaten since
+        self._commit_lag_s = 0.0
         self._calm_s = self._behind_s = 0.0  # for which lag has been calm, or over ONSET_S
         self._openings = math.inf  # of submitted rounds, that this entry has room for
         self._is_in_doubt = False  # pressure is building
@@ -117,9 +119,15 @@ class Overload:
         self._throughput.count(int(np.count_nonzero(np.frombuffer(outcomes, "<u4") < Code.WAIT.value)))
 
     def committed(self, took_s: float) -> None:
-        self._quickest_commit_s = min(self._quickest_commit_s, took_s)
-        unexplained_s = max(0.0, self._quickest_commit_s - SLOWEST_COMMIT_S)
-        self._commit_lag_s = COMMIT_WEIGHT * (took_s - self._quickest_commit_s) + unexplained_s
+        """The way to a majority can get longer for good, as when a near follower is lost. That is no lag."""
+        recent = self._quick_commits
+        while recent and recent[-1][1] >= took_s:
+            recent.pop()
+        recent.append((self._looked, took_s))
+        while recent[0][0] < self._looked - USUAL_COMMIT_S:
+            recent.popleft()
+        quickest_s = recent[0][1]
+        self._commit_lag_s = COMMIT_WEIGHT * (took_s - quickest_s) + max(0.0, quickest_s - SLOWEST_COMMIT_S)
 
     def follow(self, gateways_lag_s: float, clock: float) -> None:
         """Call it for each entry, before any round starts."""
