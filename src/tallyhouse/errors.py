@@ -29,6 +29,10 @@ class NotLeader(Unavailable):
     """This replica does not lead its group."""
 
 
+class Stale(TallyhouseError):
+    """The call is older than what it would overwrite. Its caller, if it still waits, makes it afresh."""
+
+
 class Overloaded(TallyhouseError):
     """New work was refused for lack of capacity or disk. Nothing was changed."""
 

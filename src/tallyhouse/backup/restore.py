@@ -19,9 +19,9 @@ from tallyhouse.consensus.membership import VACANT, Membership
 from tallyhouse.consensus.messages import Position
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import CATALOG
-from tallyhouse.rounds.replicated import records, snapshot
+from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import put_back
+from tallyhouse.rounds.replicated.rewind import as_restored, put_back
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
@@ -129,10 +129,8 @@ def _new_history(node: NodeConfig, shard: int) -> History:
 
 
 def _kept(machine: Machine, found: list[Record]) -> Iterator[Record]:
-    for record in found:
-        job = machine.jobs.get(records.job_of(record.key) or 0)
-        is_sealed = job is not None and 0 < (records.round_of(record) or 0) <= job.sealed
-        if (is_sealed or records.is_name(record.key)) and record.expires > machine.clock:
+    for each in found:
+        if record := as_restored(machine, each):
             machine.seq += 1
             yield Record(machine.seq, record.key, record.body, record.expires)
 

@@ -2,9 +2,8 @@
 
 import shlex
 import sys
-import time
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,7 +17,7 @@ from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, file_options, read_inputs
 from tallyhouse.cli.seals import HEADING, seal_line
-from tallyhouse.client.sync import Job, Seal
+from tallyhouse.client.sync import Job, Run, Seal
 from tallyhouse.errors import Conflict
 from tallyhouse.model.job import describe_version
 from tallyhouse.text import counted
@@ -26,7 +25,6 @@ from tallyhouse.text import counted
 SOME_SHORT = 3  # the exit status
 INTERRUPTED = 130
 KEYS_SHOWN = 10
-IN_FLIGHT_S = 0.2  # for a batch that was on its way at Ctrl-C to reach the queue
 
 
 @dataclass
@@ -37,16 +35,9 @@ class _Tally:
     short_keys: list[str] = field(default_factory=list)
     short_versions: set[str | None] = field(default_factory=set)
     changed_keys: list[str] = field(default_factory=list)  # which have a round with another input
-    keys_in_hand: set[str] = field(default_factory=set)  # taken from the file, with no seal yet
-
-    def taking(self, pairs: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
-        for key, value in pairs:
-            self.keys_in_hand.add(key)
-            yield key, value
 
     def add(self, seal: Seal) -> None:
         self.statuses[seal.status] += 1
-        self.keys_in_hand.discard(str(seal.key))
         if seal.status == "short":
             self.short_keys.append(str(seal.key))
             self.short_versions.add(seal.version)
@@ -95,9 +86,9 @@ def submit(
     """
     inputs, tally = read_inputs(file, **reading), _Tally()
     with connected(profile) as client:
-        job = attach(client, name)
+        job = Run(attach(client, name))
         seals = job.map(
-            tally.taking((each.key, each.value) for each in inputs),
+            ((each.key, each.value) for each in inputs),
             window=window,
             retry=not no_retry and ("thin" if retry == "thin" else True),
             replace=replace,
@@ -132,13 +123,11 @@ def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool, tally: _T
             progress.update(task, advance=1, short=len(tally.short_keys))
 
 
-def _withdraw(job: Job, tally: _Tally) -> None:
+def _withdraw(job: Run, tally: _Tally) -> None:
     """Only its own inputs, since other drivers may share the job."""
     stop = shlex.join(["tallyhouse", "job", "cancel", job.name])
     click.echo(f"\nWithdrawing the inputs that have not started. If this is cut short: {stop}", err=True)
-    job.cancel(tally.keys_in_hand)
-    time.sleep(IN_FLIGHT_S)
-    job.cancel(tally.keys_in_hand)
+    job.withdraw()
     _summarize(job.name, tally)
     click.echo(
         f"Withdrawn. Rounds that had started still run, for up to {job.spec.deadline:g} s, and their grades "

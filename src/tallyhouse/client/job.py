@@ -3,13 +3,11 @@
 import asyncio
 import contextlib
 import itertools
-import os
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Iterable
 from functools import partial
 from time import monotonic
 from types import EllipsisType
 from typing import Any, Unpack
-from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,9 +28,9 @@ from tallyhouse.model.question import hash_of_input, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
+from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
     AskAgain,
-    ChangeJob,
     DescribeJob,
     DescribeRound,
     FindKey,
@@ -43,6 +41,9 @@ from tallyhouse.wire.calls import (
     ReadSeals,
     Seals,
     Submit,
+    SubmitMany,
+    Taken,
+    as_resent,
     new_request,
 )
 from tallyhouse.wire.pages import read_all
@@ -54,30 +55,17 @@ DETAILS_AT_ONCE = 64
 BATCH_KEYS = 1000  # in one cancel
 
 
-class Changes:
-    """Numbers a client's changes. A shard ignores a number it has passed, so a job's go one at a time."""
-
-    def __init__(self) -> None:
-        self.client = os.urandom(16)
-        self._serials = itertools.count(1)
-        self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
-
-    @contextlib.asynccontextmanager
-    async def turn(self, job: int) -> AsyncIterator[int]:
-        async with self._locks.setdefault(job, asyncio.Lock()):
-            yield next(self._serials)
-
-
 class Job:
     """Made by `Client.job`. It is bound to the job's id, so it never follows a later job of the same name."""
 
-    def __init__(self, connection: Connection, changes: Changes, info: JobInfo, named: Named) -> None:
+    def __init__(self, connection: Connection, info: JobInfo, named: Named) -> None:
         self.name: str = info.name
         self.id: int = info.id
         self.spec: JobSpec = info.spec  # as last seen; `info` refreshes it
         self._shard = info.shard
         self._namings = [named]  # with one more for each update that changes the judges
-        self._connection, self._changes = connection, changes
+        self._connection, self._caller = connection, Caller(info.id)
+        self._owner = b""  # of the inputs that it maps: see sync.Run
 
     def __repr__(self) -> str:
         return f"<Job {self.name!r}>"
@@ -104,7 +92,7 @@ class Job:
         call.input_hash, call.retry, call.replace = hash_of_input(data), check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
-        return Round(self, await self._forward(call, int), key, named)
+        return Round(self, await self._caller.submit(call, self._in_time()), key, named)
 
     async def map(
         self,
@@ -149,12 +137,13 @@ class Job:
     async def seal(
         self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
     ) -> "Seal":
-        """The seal of a round, or of a key's latest round under the job's version and needs.
+        """The seal of a round, or of a key's current input under the job's version and needs.
 
         It waits as long as any call does; with timeout=0 it raises NotFound.
         """
         if key is not None and round is None:
-            return _checked(await self.seal(await self._find(key), timeout), self._namings)
+            namings = [named.filled_from(self._named) for named in self._namings]
+            return _checked(await self.seal(await self._find(key), timeout), namings)
         if key is not None or round is None:
             raise Invalid("give either a round's number or key=")
         if round < 1:
@@ -263,7 +252,7 @@ class Job:
         Their rounds seal as `cancelled`, and their keys can be submitted again.
         """
         if keys is None:
-            await self._change(cancel=True)
+            await self._caller.cancel(None, self._in_time())
             return
         if isinstance(keys, str):
             raise Invalid("keys must be a list of keys, not one key")
@@ -271,7 +260,7 @@ class Job:
         for key in keys:
             check_name("a key", key)
         for at in range(0, len(keys), BATCH_KEYS):
-            await self._change(cancel=keys[at : at + BATCH_KEYS])
+            await self._caller.cancel(keys[at : at + BATCH_KEYS], self._in_time())
 
     async def close(self) -> None:
         """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
@@ -286,9 +275,15 @@ class Job:
         return self._namings[-1]
 
     def _mapper(self, window: Window, retry: AskAgain, replace: bool, version: str | None) -> Mapper:
-        options = Options(self._named.at(version), check_retry(retry), bool(replace))
+        options = Options(self._named.at(version), check_retry(retry), bool(replace), self._owner)
         ramp, read = Ramp(self.spec.fanout), partial(self._next, timeout=None)
-        return Mapper(self.id, self.name, window, ramp, options, self._forward, read)
+        return Mapper(self.id, self.name, window, ramp, options, self._forward, self._submit_many, read)
+
+    async def _submit_many(self, call: SubmitMany) -> Taken:
+        return await self._caller.submit_many(call, self._in_time())
+
+    async def _withdraw(self) -> None:
+        await self._caller.withdraw(self._owner, self._in_time())
 
     async def _whole(self, record: SealRecord) -> "Seal":
         """A large result is fetched only now, so that a page of seals never holds more than one."""
@@ -331,9 +326,11 @@ class Job:
         return min(moments)
 
     async def _change(self, **fields: Any) -> None:
-        async with self._changes.turn(self.id) as serial:
-            change = ChangeJob(job=self.id, client=self._changes.client, serial=serial, **fields)
-            self.spec = (await self._forward(change, JobInfo)).spec
+        self.spec = (await self._caller.change(self._in_time(), **fields)).spec
+
+    def _in_time(self) -> Ask:
+        """For the calls of one operation, which share the client's timeout."""
+        return partial(self._forward, deadline=Deadline(self._connection.timeout))
 
     async def _forward(
         self,
@@ -347,7 +344,10 @@ class Job:
         attempts = itertools.count()
 
         def forward() -> Forward:
-            return Forward(shard=self._shard, call=call, local=local, resent=next(attempts) > 0)
+            resent = next(attempts) > 0
+            return Forward(
+                shard=self._shard, call=as_resent(call) if resent else call, local=local, resent=resent
+            )
 
         return await self._connection.call(forward, reply, deadline)
 

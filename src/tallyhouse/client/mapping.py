@@ -11,7 +11,7 @@ import logging
 import random
 from collections.abc import Awaitable, Callable
 from time import monotonic
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from tallyhouse.client.judges import Named
 from tallyhouse.client.ramp import Ramp
@@ -20,7 +20,9 @@ from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window
 from tallyhouse.errors import Cancelled, Expired, Invalid, JobClosed, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED
+from tallyhouse.model.question import is_of_unknown_version
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
@@ -30,7 +32,7 @@ from tallyhouse.wire.calls import (
     SubmitMany,
     Taken,
     Versions,
-    new_request,
+    new_requests,
 )
 
 PAGE = 256
@@ -45,6 +47,7 @@ class Options(NamedTuple):
     named: Named
     retry: AskAgain
     replace: bool
+    owner: bytes
 
 
 def check_retry(retry: AskAgain) -> AskAgain:
@@ -61,12 +64,13 @@ class Mapper:
         window: Window,
         ramp: Ramp,
         options: Options,
-        ask: Callable[[SubmitMany | FindVersions, Any], Awaitable[Any]],
+        ask: Ask,
+        submit: Callable[[SubmitMany], Awaitable[Taken]],
         read: Callable[[int, int], Awaitable[list[SealRecord]]],
     ) -> None:
         """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
         self._job_id, self._name, self._window, self._ramp = job_id, name, window, ramp
-        self._options, self._ask, self._read = options, ask, read
+        self._options, self._ask, self._submit, self._read = options, ask, submit, read
         self._retries = Retries(bool(options.retry))
         self._trial = Trial()
         self._judges = Named(UNDECIDED, None)  # of the rounds that it is submitting
@@ -164,10 +168,10 @@ class Mapper:
     async def _exchange(self, batch: list[Item]) -> tuple[str, bool]:
         """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
         try:
-            call = SubmitMany(
-                job=self._job_id, submits=list(map(self._call, batch)), **self._judges._asdict()
+            submits = list(map(self._call, batch, new_requests(len(batch))))
+            taken = await self._submit(
+                SubmitMany(job=self._job_id, submits=submits, **self._judges._asdict())
             )
-            taken: Taken = await self._ask(call, Taken)
         except Overloaded as error:
             self._retries.put_back(batch)
             self._notice.update(str(error))
@@ -190,7 +194,7 @@ class Mapper:
         self._moved()
         return refusal, grew or (bool(batch) and not refusal)
 
-    def _call(self, item: Item) -> Submit:
+    def _call(self, item: Item, request: bytes) -> Submit:
         retry = self._options.retry
         if retry == "thin" and item.key in self._submitted_keys:
             retry = True
@@ -198,15 +202,25 @@ class Mapper:
             job=self._job_id,
             input=item.input,
             input_hash=item.input_hash,
-            request=new_request(),
+            request=request,
             key=item.key,
             version=self._judges.version,
             needs=self._judges.needs,
             retry=item.key not in self._retries.short_keys and retry,
             replace=self._options.replace,
-            instead_of=item.seal.round if item.seal else 0,
+            instead_of=item.seal.round if item.seal else item.expired,
             needs_workers=True,
+            is_chosen=self._is_chosen,
+            owner=self._options.owner,
         )
+
+    @property
+    def _is_chosen(self) -> bool:
+        return self._options.named.version == UNDECIDED
+
+    def _is_judged(self, item: Item, seal: SealRecord) -> bool:
+        is_unknown = is_of_unknown_version(seal.version, seal.question, item.input_hash, seal.key)
+        return self._judges.gave(seal) or (is_unknown and self._is_chosen)
 
     def _record(self, batch: list[Item], taken: Taken) -> str:
         """Returns why some of the batch was refused for now, or an empty string."""
@@ -251,13 +265,17 @@ class Mapper:
                 raise JobClosed(f"job {self._name!r} was closed before round {first} could open")
         except (Expired, JobClosed) as error:
             for item in self._awaited.pop(first):
-                self._retries.failed(item, error)
+                if isinstance(error, Expired) and item.reused and item.expired != first:
+                    item.expired = first  # since its key was looked up
+                    self._retries.put_back([item])
+                else:
+                    self._retries.failed(item, error)
             return
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
                 if seal.cancelled:
                     raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
-                if not self._judges.gave(seal):  # they were chosen or changed while it was queued
+                if not self._is_judged(item, seal):  # they were chosen or changed while it was queued
                     self._retries.put_back([item])
                 elif self._retries.enabled and not item.asks and _was_interrupted(seal):
                     item.seal, item.asks = seal, 1

@@ -45,6 +45,7 @@ class Item:
     slowdowns_before: int = 0  # likewise
     is_held: bool = False  # its outcome may yet be dropped for another version's: see trial.py
     reused: bool = False  # its round was there before this run
+    expired: int = 0  # such a round, whose seal was gone by the time that it was read
 
     def take_seal(self, on_conflict: OnConflict | None) -> SealRecord | None:
         """Its outcome, raised if it is an error that `on_conflict` does not take."""

@@ -6,7 +6,7 @@ from typing import Any, Self, Unpack
 
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Definition, make_spec, seconds_until
-from tallyhouse.client.job import Changes, Job
+from tallyhouse.client.job import Job
 from tallyhouse.client.judges import Named
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
@@ -45,7 +45,6 @@ class Client:
 
     def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
         self._settings = profile, node, timeout
-        self._changes = Changes()
         self._connection: Connection | None = None
 
     def __await__(self) -> Generator[Any, None, Self]:
@@ -93,7 +92,7 @@ class Client:
         seen, deadline = UNSEEN, Deadline(self._connected.timeout)
         while isinstance(info := await self._connected.call(call, JobInfo | int, deadline), int):
             seen = info
-        return Job(self._connected, self._changes, info, Named().after(definition))
+        return Job(self._connected, info, Named().after(definition))
 
     async def jobs(self) -> list[JobInfo]:
         """Every job that has not been deleted, by name."""

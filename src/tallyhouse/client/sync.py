@@ -1,6 +1,8 @@
 """The blocking client. Each method runs its namesake in `session` or `job`, which documents it."""
 
+import os
 from collections.abc import Iterable, Iterator, Sequence
+from copy import copy
 from types import EllipsisType
 from typing import Any, Self, Unpack
 
@@ -215,6 +217,18 @@ class Job:
 
     def delete(self) -> None:
         self._loop.run(self._job.delete())
+
+
+class Run(Job):
+    """For one run of `tallyhouse submit`. The job knows which queued inputs only its `map` was given."""
+
+    def __init__(self, job: Job) -> None:
+        super().__init__(copy(job._job), job._loop)
+        self._job._owner = os.urandom(16)
+
+    def withdraw(self) -> None:
+        """Those inputs, and any that are still on their way. Its `map` must have been closed."""
+        self._loop.run(self._job._withdraw())
 
 
 class Round:

@@ -15,7 +15,7 @@ from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import OnBehalf, OpenJob, ReadView
-from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals
+from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals, as_resent
 from tallyhouse.wire.link import Link
 
 PATIENCE_S = 0.3  # without a leader, before the client is told to try another node
@@ -60,7 +60,7 @@ class Router:
                 else:
                     await asyncio.sleep(RETRY_S)
             now = monotonic()
-            attempt = _aged(call, now - since)
+            attempt = as_resent(_aged(call, now - since))
 
     async def view(self) -> View:
         """The catalog's view, no older than this call. The mesh's own may be of any age."""

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from msgspec.msgpack import encode
 
 from tallyhouse import values
-from tallyhouse.model.job import UNDECIDED, describe_version
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.model.seal import SealRecord
 
 HASH_BYTES = 16
@@ -29,6 +29,11 @@ def has_judges(seal: SealRecord, version: str | None, needs: Collection[str] | N
     """UNDECIDED and None stand for any. A seal that does not say is given the benefit of the doubt."""
     has_version = version == UNDECIDED or seal.graded_by in (version, UNDECIDED)
     return has_version and (needs is None or seal.needs is None or set(needs) == set(seal.needs))
+
+
+def is_of_unknown_version(version: str | None, question: bytes, input_hash: bytes, key: str | None) -> bool:
+    """A round that opened in format 1 says that it mixes versions, though its job never asked for that."""
+    return version == ANY_VERSION and question != question_of(input_hash, key, version)
 
 
 def other_judges(seal: SealRecord) -> str:

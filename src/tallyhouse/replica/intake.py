@@ -1,25 +1,34 @@
 """Takes submits in at a shard's leader, so that one job's flood costs the others little.
 
 A batch's keys are looked up together, and what is new goes into one log entry. An input that would be refused
-is refused without being logged.
+is refused without being logged. Where a key comes again with another question, the batch is taken in parts.
 """
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from msgspec.structs import replace
 
 from tallyhouse.cluster.lines import Lines, Outcome
-from tallyhouse.errors import Conflict, Invalid, NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
+from tallyhouse.errors import (
+    Conflict,
+    Invalid,
+    NotFound,
+    NotLeader,
+    Overloaded,
+    Stale,
+    TallyhouseError,
+    Unavailable,
+)
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.replica import keys, questions
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.leading.leader import Leader
-from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command
-from tallyhouse.rounds.replicated.jobs import another_input, input_hash_of
+from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Reuse
+from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of, shared_with
 from tallyhouse.rounds.replicated.machine import Answer
-from tallyhouse.rounds.replicated.records import Asked, key_label, label_of
+from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, request_label
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.text import counted
@@ -32,9 +41,11 @@ from tallyhouse.wire.calls import (
     SubmitMany,
     Taken,
     Versions,
+    stem_of,
 )
 
 Commit = Callable[[list[Command | None]], Awaitable[list[Answer | None]]]
+Step = CheckedSubmit | Reuse | Outcome  # the command that a submit needs, or its outcome if it needs none
 
 
 class Intake:
@@ -44,13 +55,13 @@ class Intake:
         self._lines = Lines(self._answer)
 
     async def submit(self, call: Submit) -> int:
-        outcome = await self._join(await self._job(call.job), call)
+        outcome = await self._join(await self.job(call.job), call)
         if isinstance(outcome, TallyhouseError):
             raise outcome
         return outcome
 
     async def submit_many(self, call: SubmitMany) -> Taken:
-        job = await self._job(call.job)
+        job = await self.job(call.job)
         outcomes = await asyncio.gather(*(self._join(job, submit) for submit in call.submits))
         self._leader()  # a caller that met an election asks the next leader
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
@@ -66,7 +77,16 @@ class Intake:
         rounds = await self._rounds_of(job, [call.key])
         if not rounds:
             raise NotFound(f"job {job.name!r} has no round with key {call.key!r:.220}")
-        return questions.latest_by(judges, rounds).round
+        answer = questions.answer_of(judges, rounds)
+        if call.version != UNDECIDED and questions.is_unattributed(answer):
+            raise Conflict(
+                f"key {call.key!r} has no round by {describe_version(call.version)}; "
+                f"round {answer.round} does not say which version graded it"
+            )
+        return answer.round
+
+    async def count(self, job_id: int) -> int:
+        return (await self.job(job_id)).stamps.count
 
     async def versions(self, call: FindVersions) -> Versions:
         await self._commit([None])
@@ -77,7 +97,7 @@ class Intake:
             return Versions([named], named, tags, submitted)
         rounds = await self._rounds_of(job, call.keys)
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
-        grades = Counter(asked.version for asked in rounds if asked.status != "short")
+        grades = Counter(asked.version for asked in rounds if asked.has_grade)
         if self._served(job):
             return Versions(self._leader().fleet.for_a_run(job, grades), UNDECIDED, tags, submitted)
         stored = max(
@@ -91,10 +111,12 @@ class Intake:
     async def _rounds_of(self, job: Job, some_keys: list[str]) -> list[Asked]:
         machine = self._shard.machine
         found = await keys.latest(machine, self._archive, job, list(map(key_label, some_keys)))
-        each_keys = [await keys.all_rounds(machine, self._archive, job, last) for last in found.values()]
+        lasts = {key: found[key_label(key)] for key in some_keys if key_label(key) in found}
+        each_keys = [await keys.all_rounds(machine, self._archive, job, *pair) for pair in lasts.items()]
         return [asked for rounds in each_keys for asked in rounds]
 
-    async def _job(self, job_id: int) -> Job:
+    async def job(self, job_id: int) -> Job:
+        """A deposed leader may not know of it, so NotFound takes a commit."""
         self._leader()
         if job_id not in self._shard.machine.jobs:
             await self._commit([None])
@@ -102,23 +124,41 @@ class Intake:
 
     def _join(self, job: Job, call: Submit) -> asyncio.Future[Outcome]:
         """A repeat of a call that took effect is never told that nothing was changed."""
-        if (refusal := self._lines.refusal(job.id)) and label_of(call) not in job.labels:
+        if not call.resent and (refusal := self._lines.refusal(job.id)) and label_of(call) not in job.labels:
             refused: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
             refused.set_result(Overloaded(refusal))
             return refused
         return self._lines.join(job.id, call)
 
     async def _answer(self, job_id: int, calls: list[Submit]) -> list[Outcome]:
-        """A call that the shard sends back, since another with its key came first, is looked up again."""
-        outcomes = await self._look_up_and_log(job_id, calls)
+        outcomes: list[Outcome] = []
+        stale: dict[bytes, Stale] = {}  # by the stem of a batch, whose later submits must not overtake
+        for part in _parts(calls):
+            firsts: dict[bytes, Submit] = {}
+            for call in part:
+                firsts.setdefault(label_of(call), call)
+            found = dict(zip(firsts, await self._answer_part(job_id, [*firsts.values()], stale), strict=True))
+            outcomes += [found[label_of(call)] for call in part]
+        return outcomes
+
+    async def _answer_part(
+        self, job_id: int, calls: list[Submit], stale: dict[bytes, Stale]
+    ) -> list[Outcome]:
+        """A call that the shard sends back, since its key changed after the lookup, is looked up again."""
+        outcomes = await self._look_up_and_log(job_id, calls, stale)
+        for call, outcome in zip(calls, outcomes, strict=True):
+            if isinstance(outcome, Stale):
+                stale[stem_of(call.request)] = outcome
         overtaken = [at for at, outcome in enumerate(outcomes) if isinstance(outcome, Unavailable)]
         if 0 < len(overtaken) < len(calls):
-            again = await self._answer(job_id, [calls[at] for at in overtaken])
+            again = await self._answer_part(job_id, [calls[at] for at in overtaken], stale)
             for at, outcome in zip(overtaken, again, strict=True):
                 outcomes[at] = outcome
         return outcomes
 
-    async def _look_up_and_log(self, job_id: int, calls: list[Submit]) -> list[Outcome]:
+    async def _look_up_and_log(
+        self, job_id: int, calls: list[Submit], stale: dict[bytes, Stale]
+    ) -> list[Outcome]:
         """A key's old round is given out only after a commit in the same term.
 
         A deposed leader might not know that the job's version has changed.
@@ -126,46 +166,96 @@ class Intake:
         leader, machine = self._leader(), self._shard.machine
         job = machine.jobs.find(job_id)
         checked = job.sealed
-        found = await keys.latest(machine, self._archive, job, list(map(label_of, calls)))
-        steps = [await self._step(job, call, found.get(label_of(call)), checked) for call in calls]
-        if all(isinstance(step, Overloaded) for step in steps):
-            return [step for step in steps if isinstance(step, Overloaded)]
+        requests = [request_label(call.request) for call in calls if call.resent and call.key is not None]
+        found = await keys.latest(machine, self._archive, job, [*map(label_of, calls), *requests])
+        steps: list[Step] = []
+        resent = []
+        for call in calls:
+            step = stale.get(stem_of(call.request)) or await self._step(job, call, found, checked)
+            steps.append(step)
+            if isinstance(step, Stale):
+                stale[stem_of(call.request)] = step
+            elif call.resent and call.seen is not None and not isinstance(step, Unavailable):
+                resent.append((label_of(call), call.request, call.seen))
+        if not resent and all(isinstance(step, Overloaded | Stale) for step in steps):
+            return [step for step in steps if isinstance(step, TallyhouseError)]
         if self._leader() is not leader:
             raise NotLeader("the shard's leader changed")
-        commands = [step for step in steps if isinstance(step, CheckedSubmit)]
-        answers = iter(await self._commit([*commands, None]))
-        return [_outcome(next(answers)) if isinstance(step, CheckedSubmit) else step for step in steps]
+        commands = [step for step in steps if isinstance(step, CheckedSubmit | Reuse)]
+        answers = iter(await self._commit([*commands, *([Answered(job_id, resent)] if resent else []), None]))
+        return [
+            _outcome(next(answers)) if isinstance(step, CheckedSubmit | Reuse) else step for step in steps
+        ]
 
-    async def _step(
-        self, job: Job, call: Submit, last: Asked | None, checked: int
-    ) -> CheckedSubmit | Outcome:
-        """The command that a call needs, or its outcome if it needs none. `last` is of its label."""
-        command = CheckedSubmit(call, checked)
+    async def _step(self, job: Job, call: Submit, found: dict[bytes, Asked], checked: int) -> Step:
+        """`found` has the latest rounds of its label and of its request."""
+        command, last = CheckedSubmit(call, checked), found.get(label_of(call))
+        own = last if last and call.request == last.request else found.get(request_label(call.request))
+        if own:
+            return _repeated(call, own)
         try:
-            if last is None:
+            if last is None or call.key is None:
                 questions.check_judges(job, call)
-            elif call.key is None or call.request == last.request:
-                return _repeated(call, last)
             else:
-                number, rounds = await self._round_for(job, call, last)
-                if number is not None:
-                    return number
+                key = call.key
+                if job.stamps.is_passed(label_of(call), call.request):  # it must not undo that one
+                    call = replace(call, replace=False, retry=False, instead_of=0)
+                best, rounds = await self._round_for(job, call, key, last)
+                if best is not None:
+                    return self._reuse(job, call, best, rounds, last.round, checked)
                 command.replaces, command.earlier = last.round, questions.worth_remembering(rounds)
+                command.outdone = last.request, last.input_hash
+            check_fresh(job, call)
             self._shard.machine.jobs.check_submit(job, call)
-        except (Conflict, Invalid, Overloaded, Unavailable) as error:
+        except (Conflict, Invalid, Overloaded, Stale, Unavailable) as error:
             return error
-        if reason := self._leader().refusal or (call.needs_workers and self._lack_of_workers(job, call)):
+        if reason := self._leader().refusal(job) or (call.needs_workers and self._lack_of_workers(job, call)):
             return Overloaded(reason)
         return command
 
-    async def _round_for(self, job: Job, call: Submit, last: Asked) -> tuple[int | None, list[Asked]]:
-        """And the key's rounds. Earlier ones are read only if the latest is not the wanted grade."""
+    async def _round_for(
+        self, job: Job, call: Submit, key: str, last: Asked
+    ) -> tuple[Asked | None, list[Asked]]:
+        """And the key's rounds, which take a trip to history only if it has several or an old one."""
         judges, input_hash = self._judges(job, call), input_hash_of(call)
-        is_wanted = judges.were_asked(last) and last.input_hash == input_hash and last.status != "short"
-        if is_wanted and (number := questions.round_for(call, input_hash, judges, [last])):
-            return number, [last]
-        rounds = await keys.all_rounds(self._shard.machine, self._archive, job, last, call)
-        return questions.round_for(call, input_hash, judges, rounds), rounds
+        rounds = await keys.all_rounds(self._shard.machine, self._archive, job, key, last, call)
+        best = questions.round_for(call, input_hash, judges, rounds)
+        if best is None or not questions.is_unbound(best) or self._may_take_unbound(job, call, best.round):
+            return best, rounds
+        if not call.replace and not questions.is_current(input_hash, judges, rounds):
+            raise another_input(call, questions.answer_of(judges, rounds).round)
+        return None, rounds
+
+    def _may_take_unbound(self, job: Job, call: Submit, number: int) -> bool:
+        """A queued input is then bound to the call's version, so that version must be able to grade it."""
+        if call.version == UNDECIDED:
+            return True
+        if number <= job.opened:
+            return call.is_chosen
+        fleet = self._leader().fleet
+        has_floor = fleet.live_by_version(job.spec).get(call.version, 0) >= job.spec.floor_count
+        return has_floor or call.version in fleet.served(job)
+
+    def _reuse(
+        self, job: Job, call: Submit, best: Asked, rounds: list[Asked], latest: int, checked: int
+    ) -> Reuse | int:
+        """Nothing is logged unless the key goes back to an earlier input, or a queued one changes."""
+        input_hash = input_hash_of(call)
+        goes_back = call.replace and not questions.is_current(input_hash, self._judges(job, call), rounds)
+        queue = (
+            job.queue[best.round - job.opened - 1 : best.round - job.opened]
+            if best.round > job.opened
+            else []
+        )
+        is_shared = any(queued.is_withdrawn or shared_with(job, queued, call) != queued for queued in queue)
+        if not goes_back and not is_shared:
+            return best.round
+        check_fresh(job, call)
+        binds = bool(queue) and questions.is_unbound(best) and call.version != UNDECIDED
+        order = list(dict.fromkeys(asked.round for asked in (best, *rounds))) if goes_back else []
+        return Reuse(
+            replace(call, input=b"", input_hash=input_hash), checked, latest, best.round, order, binds
+        )
 
     def _judges(self, job: Job, call: Insisting) -> questions.Judges:
         is_free = job.spec.version is None and call.version == UNDECIDED
@@ -196,6 +286,23 @@ class Intake:
         return (
             f"{lack}. Live: {', '.join(others)}. A call keeps to one version, so start again to use another"
         )
+
+
+def _parts(calls: list[Submit]) -> Iterator[list[Submit]]:
+    """In order. Within each, the calls with one label are alike, so the first one's outcome is theirs."""
+    start, firsts = 0, dict[bytes, Submit]()
+    for at, call in enumerate(calls):
+        first = firsts.setdefault(label_of(call), call)
+        if first is not call and not _are_alike(first, call):
+            yield calls[start:at]
+            start, firsts = at, {label_of(call): call}
+    yield calls[start:]
+
+
+def _are_alike(first: Submit, call: Submit) -> bool:
+    """A call that is resent may have an outcome of its own already."""
+    shares_fate = not call.resent or stem_of(call.request) == stem_of(first.request)
+    return shares_fate and replace(call, request=first.request) == first
 
 
 def _repeated(call: Submit, last: Asked) -> Outcome:

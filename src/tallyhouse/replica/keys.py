@@ -1,15 +1,16 @@
 """Finds what a key has been asked. `questions` then decides whether a submit needs a new round.
 
 A key has a round for each question that it was asked, and one more for each retry. Its record in history
-describes the latest and lists the earlier ones, whose seals say the rest. The state machine knows only the
-rounds that are in memory, which is why the leader looks before it logs.
+describes the latest and lists the earlier ones, whose seals say the rest. Going back to an earlier input
+starts no round, so a second record then puts them in their new order. The state machine knows only the rounds
+that are in memory, which is why the leader looks before it logs.
 """
 
 from msgspec.structs import replace
 
 from tallyhouse import values
-from tallyhouse.model.job import UNDECIDED
-from tallyhouse.model.question import question_in_format_1, short_hash
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED
+from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated import records
@@ -24,7 +25,8 @@ from tallyhouse.wire.mesh import round_key
 async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
     """The latest round of each label that has one. It misses no round that had sealed when it was called."""
     numbers = {label: job.labels[label][0] for label in labels if label in job.labels}
-    found = {label: _unsealed(machine, job, n) for label, n in numbers.items() if n > job.sealed}
+    unsealed = {label: _unsealed(machine, job, n) for label, n in numbers.items() if n > job.sealed}
+    found = {label: asked for label, asked in unsealed.items() if asked}
     wanted = [label for label in labels if label not in found and job.may_have_sealed(label)]
     bodies = await archive.get([records.label_key(job.id, label) for label in wanted]) if wanted else []
     stored = {label: body for label, body in zip(wanted, bodies, strict=True) if body is not None}
@@ -32,29 +34,50 @@ async def latest(machine: Machine, archive: Archive, job: Job, labels: list[byte
 
 
 async def all_rounds(
-    machine: Machine, archive: Archive, job: Job, last: Asked, call: Submit | None = None
+    machine: Machine, archive: Archive, job: Job, key: str, last: Asked, call: Submit | None = None
 ) -> list[Asked]:
-    """A key's rounds that have not expired, the latest first. A call helps to read a seal of format 1."""
-    is_described = last.needs is not None
-    listed = last.earlier if is_described else [(last.round, last.input_hash)]
-    rounds = [last] if is_described else []
-    rounds += [_unsealed(machine, job, number) for number, _ in listed if number > job.sealed]
+    """A key's rounds, the one that it was last given first. A call helps to read a seal of format 1.
+
+    Those that were withdrawn or have expired are left out, but `last` stays to show the key's current input.
+    """
+    is_expired = last.expires <= archive.clock()
+    is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
+    if is_expired or is_described:
+        rounds, listed = [replace(last, status="expired") if is_expired else last], last.earlier
+    else:
+        rounds, listed = [], [(last.round, last.input_hash), *last.earlier]
+    unsealed = [number for number, _ in listed if job.sealed < number <= job.opened + len(job.queue)]
+    rounds += filter(None, (_unsealed(machine, job, number) for number in unsealed))
     sealed = [(number, input_hash) for number, input_hash in listed if number <= job.sealed]
-    bodies = await archive.get([records.seal_key(job.id, number) for number, _ in sealed])
-    for (_, input_hash), body in zip(sealed, bodies, strict=True):
-        if body is not None:
-            rounds += _sealed(job, records.seal_decoder.decode(body), input_hash, call)
-    return rounds
+    wanted = [records.seal_key(job.id, number) for number, _ in sealed]
+    bodies = await archive.get(
+        wanted + [records.order_key(job.id, records.key_label(key))] * bool(last.earlier)
+    )
+    for (_, input_hash), body in zip(sealed, bodies, strict=False):
+        if body is not None and not (seal := records.seal_decoder.decode(body)).cancelled:
+            rounds += _sealed(job, seal, input_hash, call)
+    order = records.order_decoder.decode(bodies[-1]) if last.earlier and bodies[-1] else []
+    return sorted(rounds, key=lambda asked: _place(asked.round, order))
 
 
-def _unsealed(machine: Machine, job: Job, number: int) -> Asked:
-    """A queued input will run under the version and needs that the job has when its round opens."""
+def _place(number: int, order: list[int]) -> tuple[int, int]:
+    if number in order:
+        return 1, order.index(number)
+    return 0 if number > max(order, default=0) else 2, -number
+
+
+def _unsealed(machine: Machine, job: Job, number: int) -> Asked | None:
+    """None if it was withdrawn. A queued input will run under the job's version and needs at its opening."""
     if number <= job.opened:
         round_ = machine.open[round_key(job.id, number)]
         queued, version, spec = round_.asked, round_.version, round_.spec
+        if is_of_unknown_version(version, round_.question, queued.input_hash, queued.key):
+            version = UNDECIDED
     else:
         queued = job.queue[number - job.opened - 1]
-        version, spec = job.spec.version or queued.version, job.spec
+        version, spec = job.spec.version or queued.bound_version, job.spec
+    if queued.is_withdrawn and queued.key is not None:
+        return None
     input_hash = queued.input_hash or short_hash(queued.input)  # one of format 1 has none
     return Asked(
         number, input_hash, queued.request, version, "unsealed", spec.need.tags, earlier=queued.earlier
@@ -66,6 +89,8 @@ def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) 
     asked = records.asked_by(seal, input_hash, job.spec)
     if asked.needs is None:
         asked.needs = job.spec.need.tags if job.needs_in_format_2 is None else job.needs_in_format_2
+    if is_of_unknown_version(seal.version, seal.question, input_hash, seal.key):
+        asked.version = UNDECIDED
     if not seal.is_of_format_1:
         return [asked]
     return [replace(asked, version=setting or UNDECIDED) for setting in _setting_of(job, seal, asked, call)]

@@ -2,6 +2,9 @@
 
 A **question** is an input together with its **judges**: the handler's version and the job's `needs`. A round
 answers only its own question, and a question that has a grade is not asked again.
+
+Among the rounds by a caller's judges, the first has the key's **current input**. Only `replace` changes that,
+and the key's seal is that input's. Every list of rounds here is in the order of `keys.all_rounds`.
 """
 
 from collections.abc import Collection
@@ -21,9 +24,22 @@ class Judges(NamedTuple):
 
     versions: frozenset[str | None] | None  # None is any
     needs: tuple[str, ...]
+    is_named: bool = False  # so a grade of an unknown version will not do
 
     def were_asked(self, asked: Asked) -> bool:
+        """Or may yet be, if its version is still to be chosen."""
+        if self.is_named and is_unattributed(asked):
+            return False
         return asked.needs == self.needs and (self.versions is None or asked.version in self.versions)
+
+
+def is_unattributed(asked: Asked) -> bool:
+    """Whether it has a grade from before seals named their version."""
+    return asked.version == UNDECIDED and asked.status in ("complete", "partial")
+
+
+def is_unbound(asked: Asked) -> bool:
+    return asked.version == UNDECIDED and asked.status == "unsealed"
 
 
 def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Judges:
@@ -36,7 +52,8 @@ def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Jud
     if spec.version is not None:
         return Judges(frozenset([spec.version]), spec.need.tags)
     versions = served if call.version == UNDECIDED else [call.version]
-    return Judges(frozenset([*versions, UNDECIDED]) if versions else None, spec.need.tags)
+    is_named = call.version != UNDECIDED and not call.is_chosen
+    return Judges(frozenset([*versions, UNDECIDED]) if versions else None, spec.need.tags, is_named)
 
 
 def check_judges(job: Job, call: Insisting) -> None:
@@ -50,33 +67,38 @@ def check_judges(job: Job, call: Insisting) -> None:
         raise Conflict(f"job {job.name!r} needs {list(spec.needs)}, and this call is for {list(call.needs)}")
 
 
-def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Asked]) -> int | None:
-    """The round that answers the call, or None if it needs a new one. `rounds` has the latest first."""
-    theirs = [asked for asked in rounds if judges.were_asked(asked)]
-    same = [asked for asked in theirs if asked.input_hash == input_hash]
+def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Asked]) -> Asked | None:
+    """The round that answers the call, or None if it needs a new one."""
+    kept = [asked for asked in rounds if judges.were_asked(asked) and asked.status != "expired"]
+    same = [asked for asked in kept if asked.input_hash == input_hash]
+    may_ask = call.replace or not kept or is_current(input_hash, judges, rounds)
     if not same:
-        if theirs and not call.replace:
-            raise another_input(call, theirs[0].round)
+        if not may_ask:
+            raise another_input(call, kept[0].round)
         return None
-    best = _best_of(same)
-    if best.status == "unsealed":
-        return best.round
+    sure = [asked for asked in same if asked.has_grade and not is_unbound(asked)]
+    best = sure[0] if sure and call.version != UNDECIDED else _best_of(same)
+    if best.status == "unsealed" or not may_ask:
+        return best
     is_wanting = (best.status == "short" and bool(call.retry)) or (best.is_thin and call.retry == "thin")
-    return None if is_wanting or best.round == call.instead_of else best.round
+    return None if is_wanting or best.round == call.instead_of else best
 
 
-def latest_by(judges: Judges, rounds: list[Asked]) -> Asked:
-    """For the latest input that these judges were given. If there was none, it is the key's latest round."""
+def is_current(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
+    return next((asked.input_hash for asked in rounds if judges.were_asked(asked)), None) == input_hash
+
+
+def answer_of(judges: Judges, rounds: list[Asked]) -> Asked:
+    """The round whose seal is the key's. If these judges were given no input, it is the key's first round."""
     theirs = [asked for asked in rounds if judges.were_asked(asked)] or rounds[:1]
     return _best_of([asked for asked in theirs if asked.input_hash == theirs[0].input_hash])
 
 
 def _best_of(rounds: list[Asked]) -> Asked:
-    """The latest, but a short round does not hide a grade."""
-    return next((asked for asked in rounds if asked.status != "short"), rounds[0])
+    """The first, but a short round does not hide a grade."""
+    return next((asked for asked in rounds if asked.has_grade), rounds[0])
 
 
 def worth_remembering(rounds: list[Asked]) -> Earlier:
     """For the record of the key's next round."""
-    kept = [(asked.round, asked.input_hash) for asked in rounds if asked.status != "short"]
-    return kept[: limits.EARLIER_ROUNDS]
+    return [(asked.round, asked.input_hash) for asked in rounds if asked.has_grade][: limits.EARLIER_ROUNDS]

@@ -131,7 +131,7 @@ class Reads:
             job = self._shard.machine.jobs.get(job_id)
             if job is None:
                 await self._confirmer.leads(monotonic())
-            elif job.retired < number:
+            elif job.retired < number or key in self._shard.machine.rounds:
                 raise NotLeader("this replica is behind")
             stored = await self._archive.get(
                 [records.detail_key(job_id, number), records.ledger_key(job_id, number)]

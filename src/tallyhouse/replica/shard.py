@@ -8,10 +8,11 @@ from collections.abc import Callable
 from functools import partial
 from time import monotonic, thread_time
 from typing import Any
+from weakref import WeakValueDictionary
 
 from tallyhouse import limits
 from tallyhouse.cluster.tasks import next_beat
-from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
+from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
@@ -28,9 +29,10 @@ from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.rounds.replicated.entry import Command
-from tallyhouse.rounds.replicated.jobs import changed_spec
+from tallyhouse.rounds.replicated.entry import Answered, Command
+from tallyhouse.rounds.replicated.jobs import changed_spec, is_repeat
 from tallyhouse.rounds.replicated.machine import Answer
+from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.record import owner_of
 from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportInputs, ExportJobs, Place, ReadIndex
@@ -48,6 +50,7 @@ from tallyhouse.wire.calls import (
     ListNames,
     NamedJob,
     ReadClock,
+    ReadCount,
     ReadDetail,
     ReadPage,
     ReadSeals,
@@ -100,6 +103,7 @@ class ShardApp(App):
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
         self._demand: Demand | None = None
+        self._changing = WeakValueDictionary[int, asyncio.Lock]()  # by job, so that a burst delays no other
 
     @property
     def leading(self) -> int | None:
@@ -175,11 +179,16 @@ class ShardApp(App):
                 return await self._reads.page(call)
             case Recall():
                 return await self._reads.recall(call)
-            case CreateJob() | ChangeJob():
-                return await self._change(call)
             case ConfirmJob():
                 await self._reads.job(call.job)
                 return self.service.machine.epoch
+            case CreateJob():
+                return await self._create(call)
+            case ChangeJob():
+                async with self._changing.setdefault(call.job, asyncio.Lock()):
+                    return await self._change(call)
+            case ReadCount():
+                return await self._intake.count(call.job)
             case DescribeJob():
                 await self._barrier()
                 return self._info(self.service.machine.jobs.find(call.job))
@@ -224,13 +233,34 @@ class ShardApp(App):
             gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
 
-    async def _change(self, call: CreateJob | ChangeJob) -> JobInfo:
-        job = self.service.machine.jobs.get(call.job)
-        if isinstance(call, CreateJob) and job is None:
+    async def _create(self, call: CreateJob) -> JobInfo:
+        if call.job not in self.service.machine.jobs:
             self._leader().check_room(call.spec, None, call.job)
-        elif isinstance(call, ChangeJob) and job is not None and call.spec:
-            self._leader().check_room(changed_spec(job.spec, call), job.spec)
-        [answer] = await self._commit([call])
+        return await self._log([call])
+
+    async def _change(self, call: ChangeJob) -> JobInfo:
+        """`call.spec` may hold anything, so it is logged only as valid settings of a job that exists."""
+        job, labels = await self._intake.job(call.job), labels_of(call)
+        if is_repeat(job, call):
+            await self._barrier()
+            return self._info(job)
+        job.stamps.check(call.seen, labels)
+        stamping: list[Command | None] = []
+        if call.resent and call.seen is not None:
+            stamping.append(Answered(job.id, [(label, b"", call.seen) for label in labels]))
+        spec = changed_spec(job.spec, call)
+        try:
+            if call.spec:
+                self._leader().check_room(spec, job.spec)
+        except Overloaded:
+            if stamping:
+                await self._commit([*stamping, None])
+            raise
+        return await self._log([call, *stamping])
+
+    async def _log(self, commands: list[Command | None]) -> JobInfo:
+        """The job as the first leaves it."""
+        answer, *_ = await self._commit(commands)
         if isinstance(answer, TallyhouseError):
             raise answer
         assert isinstance(answer, Job)

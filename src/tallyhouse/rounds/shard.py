@@ -5,7 +5,7 @@ import random
 from collections import defaultdict
 from collections.abc import Callable
 
-from msgspec.msgpack import Decoder, encode
+from msgspec.msgpack import encode
 
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
@@ -13,11 +13,9 @@ from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.entry import decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
-
-_entry = Decoder(Entry)
 
 
 class Shard:
@@ -56,7 +54,7 @@ class Shard:
         return self.leader.report(name, report, self.clock.read(now)) or self.leader.wake_at < before
 
     def apply(self, entry: bytes, now: float) -> None:
-        decoded = _entry.decode(entry)
+        decoded = decode_entry(entry)
         snapshot.check_format(decoded.format)
         self.clock.at_least(decoded.clock, now)
         answers = self.machine.apply(decoded)

@@ -1,5 +1,7 @@
 """Submits many rounds in one request, since a request costs more than a small round does."""
 
+from functools import partial
+
 from msgspec.json import encode
 from msgspec.structs import asdict
 
@@ -10,9 +12,7 @@ from tallyhouse.web.batch_shapes import Batch
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import on_job
 from tallyhouse.web.shapes import NewRound, Problem
-from tallyhouse.wire.api import Forward
-from tallyhouse.wire.calls import BATCH_BYTES, FindVersions, Submit, SubmitMany, Taken, Versions, new_request
-from tallyhouse.wire.link import decoder
+from tallyhouse.wire.calls import BATCH_BYTES, FindVersions, Submit, SubmitMany, Versions, new_requests
 
 SAMPLE_KEYS = 16  # whose stored grades choose a batch's version
 
@@ -20,15 +20,15 @@ SAMPLE_KEYS = 16  # whose stored grades choose a batch's version
 @on_job
 async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     """Submit several rounds. Each is taken or refused in order. All that name no version get one."""
-    submits = [as_submit(job, new) for new in x.body.rounds]
+    submits = list(map(partial(as_submit, job), x.body.rounds, new_requests(len(x.body.rounds))))
     size = sum(len(submit.input) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
     unnamed = [submit for submit in submits if submit.version == UNDECIDED]
     version = x.body.version or (await _choose_version(x, job, unnamed) if unnamed else None)
     for submit in unnamed:
-        submit.version = version
+        submit.version, submit.is_chosen = version, not x.body.version
     call = SubmitMany(job=job.id, submits=submits)
-    taken: Taken = decoder(Taken).decode(await x.ask(Forward(shard=job.shard, call=call)))
+    taken = await x.site.caller(job.id).submit_many(call, x.shard_of(job))
     rounds = [each if isinstance(each, int) else Problem(each.error, each.message) for each in taken.answers]
     return encode(Batch(rounds, taken.sealed, version))
 
@@ -36,7 +36,7 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
 async def _choose_version(x: Exchange, job: JobInfo, submits: list[Submit]) -> str | None:
     """The best that is served, or else the one whose grades are stored."""
     call = FindVersions(job=job.id, keys=[submit.key for submit in submits[:SAMPLE_KEYS] if submit.key])
-    found: Versions = decoder(Versions).decode(await x.ask(Forward(shard=job.shard, call=call)))
+    found: Versions = await x.shard_of(job)(call, Versions)
     if not found.served and found.stored == UNDECIDED:
         raise Overloaded(
             f"job {job.name!r} has no live worker, so no version can be chosen for the batch. "
@@ -45,9 +45,9 @@ async def _choose_version(x: Exchange, job: JobInfo, submits: list[Submit]) -> s
     return found.served[0] if found.served else found.stored
 
 
-def as_submit(job: JobInfo, new: NewRound) -> Submit:
+def as_submit(job: JobInfo, new: NewRound, request: bytes) -> Submit:
     """`new` is as `bodies.parse` leaves it."""
     options = asdict(new)
     data, input_hash = options.pop("input")
     options["version"] = options["version"] or UNDECIDED
-    return Submit(job=job.id, input=data, input_hash=input_hash, request=new_request(), **options)
+    return Submit(job=job.id, input=data, input_hash=input_hash, request=request, **options)

@@ -6,14 +6,18 @@ from collections.abc import AsyncIterator, Callable
 from typing import Any, TypeVar
 
 from aiohttp import web
+from msgspec import Raw
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
+from tallyhouse.model.job import JobInfo
 from tallyhouse.web import large
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import HEADERS, Refused
 from tallyhouse.web.site import Site
-from tallyhouse.wire.api import ApiCall
+from tallyhouse.wire.api import ApiCall, Forward, Forwarded
+from tallyhouse.wire.caller import Ask
+from tallyhouse.wire.link import decoder
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
 BODY_S = 10.0
@@ -69,6 +73,15 @@ class Exchange:
 
     async def ask(self, call: ApiCall) -> Any:
         return await self.site.front.answer(self.token, call)
+
+    def shard_of(self, job: JobInfo) -> Ask:
+        """For the job's Caller. A request whose connection closes is cancelled, and so is not made afresh."""
+
+        async def ask(call: Forwarded, reply: Any) -> Any:
+            answer = await self.ask(Forward(shard=job.shard, call=call))
+            return decoder(reply).decode(answer) if isinstance(answer, Raw) else answer
+
+        return ask
 
     async def convert(self, size: int, work: Callable[[], T]) -> T:
         self.hold(size)

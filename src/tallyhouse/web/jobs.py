@@ -1,6 +1,5 @@
 """Operations on jobs. Each docstring here and in `seals` is its operation's description."""
 
-import os
 from collections.abc import Awaitable, Callable
 from functools import wraps
 from typing import Any
@@ -11,8 +10,7 @@ from msgspec.json import encode
 from tallyhouse.errors import NotFound
 from tallyhouse.model.job import JobInfo
 from tallyhouse.web.exchange import Exchange
-from tallyhouse.wire.api import AllJobs, DeleteJob, Forward, OpenJob
-from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.wire.api import AllJobs, DeleteJob, OpenJob
 
 INFO_BYTES = 600  # roughly, of one job
 
@@ -70,24 +68,19 @@ async def get_job(x: Exchange) -> JobInfo:
 @on_job
 async def change_job(x: Exchange, job: JobInfo) -> Any:
     """Change settings or the standing input, or pause, resume or close the job."""
-    change = ChangeJob(
-        job=job.id,
-        client=os.urandom(16),
-        serial=1,
+    return await x.site.caller(job.id).change(
+        x.shard_of(job),
         input=x.body.input,
         spec=to_builtins(x.body.spec) or {},
         state=x.body.state,
         start_in=x.body.start_in,
     )
-    return await x.ask(Forward(shard=job.shard, call=change))
 
 
 @on_job
 async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
     """Withdraw the inputs that have not started. Their rounds seal as `cancelled`."""
-    keys = x.body.keys
-    change = ChangeJob(job=job.id, client=os.urandom(16), serial=1, cancel=True if keys is None else keys)
-    return await x.ask(Forward(shard=job.shard, call=change))
+    return await x.site.caller(job.id).cancel(x.body.keys, x.shard_of(job))
 
 
 async def delete_job(x: Exchange) -> JobInfo:

@@ -32,6 +32,7 @@ from tallyhouse.wire.calls import (
     ReadPage,
     ReadSeals,
     Seals,
+    new_request,
 )
 from tallyhouse.wire.link import decoder
 from tallyhouse.wire.pages import read_all
@@ -45,8 +46,8 @@ T = TypeVar("T")
 @on_job
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
-    call = as_submit(job, x.body)
-    number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
+    call = as_submit(job, x.body, new_request())
+    number = await x.site.caller(job.id).submit(call, x.shard_of(job))
 
     def render(page: Seals) -> bytes:
         seal = Raw(_json_if_judged(page.seals[0], job, call)) if page.seals else None
@@ -76,7 +77,7 @@ async def get_seal(x: Exchange, job: JobInfo) -> bytes:
 
 @on_job
 async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
-    """The seal of a key's latest round under the job's version and needs. It is not found until it seals."""
+    """The seal of a key's current input under the job's version and needs. It is not found until it seals."""
     call = FindKey(job=job.id, key=x.path.key, version=x.query.version or UNDECIDED)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
     return await _seal(x, job, number, x.query.wait, lambda seal: _json_if_judged(seal, job, call))

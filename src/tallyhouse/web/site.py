@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable, Coroutine
+from functools import lru_cache
 from typing import Any, Generic, TypeVar
 
 from msgspec.json import encode
@@ -17,6 +18,7 @@ from tallyhouse.web.connection import Connections
 from tallyhouse.web.load import Load
 from tallyhouse.web.shapes import JobBrief, Overview
 from tallyhouse.wire.api import Status
+from tallyhouse.wire.caller import Caller
 
 FRESH_S = 0.9  # a little under the dashboard's period
 JOBS_PER_S = 1000  # the most that overviews ask the shard leaders to list
@@ -48,6 +50,7 @@ class Site:
         self.connections = Connections()
         self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
         self.jobs: dict[str, JobInfo] = {}  # spares a request the two commits that finding its job takes
+        self.caller: Callable[[int], Caller] = lru_cache(KNOWN_JOBS)(Caller)  # by job id
         self.status: Shared[Status] = Shared(lambda: read_status(front.router))
         self.overview: Shared[bytes] = Shared(self._overview)
 

@@ -21,6 +21,7 @@ from tallyhouse.wire.calls import (
     FindShort,
     FindVersions,
     ReadClock,
+    ReadCount,
     ReadDetail,
     ReadPage,
     ReadSeals,
@@ -43,6 +44,7 @@ Forwarded = (
     | FindShort
     | FindVersions
     | ChangeJob
+    | ReadCount
     | DescribeJob
     | DescribeRound
     | ReadSeals

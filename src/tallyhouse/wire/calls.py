@@ -1,10 +1,14 @@
-"""Calls that a replica answers. Each docstring names the reply. All are safe to repeat."""
+"""Calls that a replica answers. Each docstring names the reply. All are safe to repeat.
+
+A copy of a call may arrive at any later time. rounds/replicated/stamps.py says how `seen` makes it harmless.
+"""
 
 import os
 import time
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
@@ -15,7 +19,10 @@ from tallyhouse.model.seal import SealRecord
 
 BATCH_INPUTS = 256  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
+REQUEST_BYTES = 20
+LAST_ROUND = 2**32 - 1
 
+Owner = Annotated[bytes, Meta(max_length=16)]  # random, for a run that may withdraw its own inputs
 AskAgain = bool | Literal["thin"]
 CancelledKeys = Annotated[list[str], Meta(max_length=limits.QUEUED_INPUTS)]
 
@@ -43,6 +50,7 @@ class Insisting(JobCall, kw_only=True):
 
     version: str | None = UNDECIDED  # for a job that names none, it chooses the workers
     needs: Annotated[tuple[str, ...], Meta(max_length=limits.TAGS)] | None = None
+    is_chosen: bool = False  # its user named no version, so a grade of an unknown one will do too
 
 
 class Submit(Insisting, kw_only=True, omit_defaults=True):
@@ -60,6 +68,9 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     replace: bool = False  # ask again instead of a Conflict
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
     input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
+    seen: int | None = None  # from ReadCount. Stale if its key has been changed since.
+    resent: bool = False  # another copy may have arrived, or may yet
+    owner: Owner = b""
 
 
 class SubmitMany(Insisting, kw_only=True):
@@ -92,9 +103,9 @@ class Taken(Struct, array_like=True):
 
 
 class FindKey(Insisting, kw_only=True):
-    """int: the key's latest round by the job's present judges, sealed or not. NotFound if it has no round.
+    """int: the round of the key's current input by the job's present judges, sealed or not.
 
-    If it has only rounds by other judges, it is the latest of those.
+    If it has only rounds by other judges, it is the latest of those. NotFound if it has no round.
     """
 
     key: str
@@ -113,23 +124,56 @@ class Versions(Struct, array_like=True):
     submitted: int  # the job's highest round so far
 
 
+def new_requests(count: int) -> list[bytes]:
+    """Ids for the submits of one call, in order.
+
+    A shard need not look in its history for one that sorts after all before it.
+    """
+    stem = time.time_ns().to_bytes(8) + os.urandom(REQUEST_BYTES - 10)
+    return [stem + place.to_bytes(2) for place in range(count)]
+
+
 def new_request() -> bytes:
-    """An id for a Submit. A shard need not look in its history for one that sorts after all before it."""
-    return time.time_ns().to_bytes(8) + os.urandom(12)
+    return new_requests(1)[0]
+
+
+def stem_of(request: bytes) -> bytes:
+    """What the submits of one call have in common."""
+    return request[:-2] if len(request) == REQUEST_BYTES else request
+
+
+def follows(request: bytes, other: bytes) -> bool:
+    """Whether it has a later place in the same call."""
+    return request > other and stem_of(request) == stem_of(other)
 
 
 class ChangeJob(JobCall, kw_only=True):
     """JobInfo. Closing drops a paused job's queue. Deleting drops any queue, and history."""
 
-    client: bytes  # random for each client
-    serial: int  # rises with each of its changes, so that a delayed retry cannot undo a later one
+    client: bytes = b""  # random for each client. A cancel with `until` needs none.
+    serial: int = 0  # rises with each of its changes, so that a delayed retry cannot undo a later one
     name: str | None = None  # only the steward gives one, to part two jobs that a recovery left with one name
     input: bytes | None = None
     spec: dict[str, Any] = {}  # JobSpec fields to change, as builtins; not aggregate or handler
     state: Literal["running", "paused", "closed", "deleted"] | None = None
     start_in: float | None = None  # seconds to the next periodic start
     start_at: float | None = None  # or its time on the shard's clock, which no delay on the way can shift
-    cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys
+    cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys,
+    until: int | None = None  # up to this round, so that a copy spares later inputs,
+    owner: Owner = b""  # and only if this run alone has been given them
+    seen: int | None = None  # from ReadCount. Stale if what it sets has been set since.
+    resent: bool = False  # as in Submit
+
+
+def as_resent(call: Any) -> Any:
+    """Any call, for an attempt after its first."""
+    if isinstance(call, SubmitMany):
+        return replace(call, submits=list(map(as_resent, call.submits)))
+    return replace(call, resent=True) if isinstance(call, Submit | ChangeJob) else call
+
+
+class ReadCount(JobCall, kw_only=True):
+    """int: how many changes the job has had, for `seen`. It may be out of date, which is safe."""
 
 
 class DescribeJob(JobCall, kw_only=True):
@@ -264,6 +308,7 @@ ShardCall = (
     | FindVersions
     | ChangeJob
     | ConfirmJob
+    | ReadCount
     | DescribeJob
     | DescribeRound
     | FindShort

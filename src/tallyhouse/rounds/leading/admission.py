@@ -34,6 +34,7 @@ from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading import rivals
+from tallyhouse.rounds.leading.capacity import memory_refusal
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.overload import Overload
 from tallyhouse.rounds.leading.rivals import Announcer, Rival
@@ -193,7 +194,9 @@ class Admission:
         return opening
 
     def _stands_aside(self, job: Job, clock: float) -> bool:
-        """Whether it waits for something other than slots: its workers after a restore, or its pace."""
+        """Whether it waits for anything but slots: memory, its workers after a restore, or its pace."""
+        if memory_refusal(self._jobs, job, self._opened_by_job[job.id]):
+            return True
         return self._fleet.lacks_floor(job) or self._fleet.throttles.holds(job, clock)
 
     def _open_withdrawn(self, clock: float) -> list[Open]:

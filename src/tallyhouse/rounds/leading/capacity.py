@@ -3,10 +3,12 @@
 from tallyhouse.errors import Overloaded
 from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.replicated.state import load_of
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.state import Job, load_of
 
 SHARD_SEATS_PER_S = 700_000  # about two thirds of a core, for its leader
 SEATS_HELD = 40_000_000  # of rounds in memory, at 12 bytes each
+SMALL_SHARE = 8  # the part of the free seats that one job may hold, once half of them are held
 
 
 def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
@@ -21,7 +23,13 @@ def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
         )
 
 
-def memory_refusal(seats_held: int) -> str:
-    if seats_held <= SEATS_HELD:
+def memory_refusal(jobs: Jobs, job: Job, opening: int = 0) -> str:
+    """Why the job may open no round, after so many that it is about to. Those that hold little go on."""
+    more = opening * job.spec.fanout
+    held, total = jobs.seats[job.id] + more, jobs.seats_held + more
+    if total <= SEATS_HELD // 2 or held <= (SEATS_HELD - total) // SMALL_SHARE:
         return ""
-    return f"the shard holds {SEATS_HELD:,} seats open to late work; shorten late_window, or add nodes"
+    return (
+        f"job {job.name!r} holds {held:,} seats open to fresh or late work, and its shard {total:,} of at "
+        f"most {SEATS_HELD:,}; give its inputs keys, shorten late_window, or add nodes"
+    )

@@ -179,4 +179,5 @@ class Fleet:
 
 def _bound_version(job: Job, place: int) -> str | None:
     """Of the input at this place in its queue. The job's own version overrides any."""
-    return job.queue[place].version if job.spec.version is None and place < len(job.queue) else UNDECIDED
+    is_bindable = job.spec.version is None and place < len(job.queue)
+    return job.queue[place].bound_version if is_bindable else UNDECIDED

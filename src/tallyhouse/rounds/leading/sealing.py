@@ -118,7 +118,7 @@ def draft_seal(
         late=0,
         started=round_.started + round_.stood_still,
         elapsed=0.0,
-        deadline=float(spec.deadline),
+        deadline=float(round_.deadline),
         skipped=round_.skipped,
         eligible=round_.eligible,
         arrivals=[],

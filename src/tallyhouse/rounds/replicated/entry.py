@@ -1,6 +1,9 @@
 """What a shard's log holds. The leader has already judged everything, so replicas only record."""
 
+import sys
+
 from msgspec import Struct
+from msgspec.msgpack import Decoder
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord
@@ -32,9 +35,28 @@ class CheckedSubmit(Struct, tag=True):
     opening: Open | None = None  # used if its round is the next, which saves an entry
     replaces: int = 0  # the key's latest round, if the leader found that it must be asked again
     earlier: Earlier = []  # and those of its rounds that are worth remembering
+    outdone: tuple[bytes, bytes] | None = None  # the request and the input's hash of `replaces`
 
 
-Command = CreateJob | CheckedSubmit | ChangeJob
+class Reuse(Struct, tag=True):
+    """Gives a submit a round that its key has. A queued one takes on the submit's version and owner."""
+
+    call: Submit  # without its input
+    checked: int  # as in CheckedSubmit,
+    latest: int  # whose `replaces` this is
+    round: int
+    order: list[int] = []  # of the key's rounds from now on, if this one's input becomes its current one
+    binds: bool = False  # the round must still be queued, or it may have another version
+
+
+class Answered(Struct, tag=True):
+    """Stamps what resent calls name, unless they are stale. Each has a label, a request and `seen`."""
+
+    job: int
+    calls: list[tuple[bytes, bytes, int]]
+
+
+Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered
 
 
 class Entry(Struct, array_like=True):
@@ -55,3 +77,16 @@ class Entry(Struct, array_like=True):
     outage: float = 0.0  # seconds for which the clock stood still, which only periodic schedules count
     shelved: list[int] = []  # open rounds whose inputs move to history: see inputs.py
     term: int = 0  # in a leader's first entry, which makes a cut before all else: see wire/cuts.py
+
+
+_decoder = Decoder(Entry)
+
+
+def decode_entry(data: bytes) -> Entry:
+    """Before format 4, a change that was then refused could be logged with settings nested to the limit."""
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(2 * limit)
+    try:
+        return _decoder.decode(data)
+    finally:
+        sys.setrecursionlimit(limit)

@@ -3,30 +3,42 @@
 An entry of format 1 is applied under the limits of its time, so that its replay refuses the same commands.
 """
 
-from collections.abc import Iterable, Mapping
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
+from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED, JobSpec, check_name
 from tallyhouse.model.question import hash_of_input, short_hash
-from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
 from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of
-from tallyhouse.rounds.replicated.records import label_of
-from tallyhouse.rounds.replicated.state import Job, Queued, Round
-from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
+from tallyhouse.rounds.replicated.records import key_label, label_of
+from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
+from tallyhouse.rounds.replicated.state import Job, Queued, Round, labels_for
+from tallyhouse.wire.calls import BATCH_INPUTS, ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
 
-CLIENTS_REMEMBERED = 32
+CLIENTS_REMEMBERED, FORMAT_3_CLIENTS = 1024, 32
+MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
 FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
 
 
 class Jobs(dict[int, Job]):
-    def __init__(self) -> None:
+    def __init__(self, store: Callable[[bytes, bytes, float], None]) -> None:
+        """`store` takes a record for history: its key, its body and its expiry."""
+        self._store = store
         self.format = FORMAT  # of the entry that is being applied
         self.held = HeldInputs()
         self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
+        self.seats_held = 0  # by the rounds in memory
+        self.seats: Counter[int] = Counter()  # the same, by job
+        self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
 
     def find(self, job_id: int) -> Job:
         job = self.get(job_id)
@@ -49,6 +61,7 @@ class Jobs(dict[int, Job]):
         job = Job(call.job, call.name, call.spec, call.spec, "running", None, start)
         self._set_standing(job, call.input)
         job.state = "paused" if call.paused else "running"
+        job.kept_until = 0.0 if self.format > 3 else math.inf
         self[job.id] = job
         return job
 
@@ -62,9 +75,10 @@ class Jobs(dict[int, Job]):
         if is_overtaken and call.version == UNDECIDED and not call.replace:
             if input_hash != known_hash:
                 raise another_input(call, known_round)
+            if (place := known_round - job.opened - 1) >= 0:
+                job.queue[place] = shared_with(job, job.queue[place], call)
             return known_round
-        if is_overtaken or job.retired > command.checked:
-            raise Unavailable("the key must be looked up again")
+        _check_lookup(job, call, command.replaces, command.checked)
         self._check_call(job, call)
         last = job.opened + len(job.queue)
         if call.after not in (None, last) and not command.replaces:
@@ -72,11 +86,39 @@ class Jobs(dict[int, Job]):
         self._check_queue(job)
         self._hold(job, len(call.input), cost_of(call.input, label))
         _wake(job, clock, job.has_input)
-        job.queue.append(
-            Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
-        )
+        queued = Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
+        queued.owners = (call.owner,) if call.owner else ()
+        job.queue.append(queued)
         job.labels[label] = last + 1, input_hash
+        if self.format > 3 and command.replaces:
+            job.stamps.stamp(label, call.request)
+        if command.outdone:
+            self._remember(job, *command.outdone, command.replaces, clock)
         return last + 1
+
+    def reuse(self, command: Reuse, clock: float) -> int:
+        call, label = command.call, label_of(command.call)
+        job = self.find(call.job)
+        _check_lookup(job, call, command.latest, command.checked)
+        if (place := command.round - job.opened - 1) >= 0:
+            if place >= len(job.queue) or job.queue[place].is_withdrawn:
+                raise _look_again()
+            job.queue[place] = shared_with(job, job.queue[place], call)
+        elif command.binds:
+            raise _look_again()
+        if command.order:
+            until = job.kept_until if max(command.order) <= job.sealed else math.inf
+            self._store(records.order_key(job.id, label), encode(command.order), until)
+            job.stamps.stamp(label, call.request)
+            self._remember(job, call.request, call.input_hash, command.round, clock)
+        return command.round
+
+    def answered(self, command: Answered) -> int:
+        stamps = self.find(command.job).stamps
+        for label, request, seen in command.calls:
+            if not stamps.is_stale(seen, [label], request):
+                stamps.stamp(label, request)
+        return stamps.count
 
     def check_submit(self, job: Job, call: Submit) -> None:
         """Raise what a submit that needs a new round would raise now, so that it need not be logged."""
@@ -119,8 +161,9 @@ class Jobs(dict[int, Job]):
     def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
         """`rounds` are those in memory."""
         job = self.find(call.job)
-        if job.serials.get(call.client, -1) >= call.serial:
+        if is_repeat(job, call):
             return job
+        job.stamps.check(call.seen, labels_of(call))
         revives = call.input is not None or call.spec or call.state in ("running", "paused")
         if revives and not job.takes_inputs:
             raise JobClosed(f"job {job.name!r} is closed")
@@ -143,38 +186,62 @@ class Jobs(dict[int, Job]):
             _wake(job, clock, had_input)
         if self.format > 2 and job.needs_in_format_2 is None and spec.needs != job.spec.needs:
             job.needs_in_format_2 = job.spec.need.tags
+        if self.format > 3:
+            _stamp_change(job, call, spec)
         job.spec = spec
         if call.cancel:
-            self._withdraw(job, None if call.cancel is True else set(call.cancel), rounds)
+            self._withdraw(job, call, clock, rounds)
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
             self._set_standing(job, None)
         else:
             job.state = call.state or job.state
-        job.serials.pop(call.client, None)
-        job.serials[call.client] = call.serial
-        if len(job.serials) > CLIENTS_REMEMBERED:
+        if call.until is None:
+            job.serials.pop(call.client, None)
+            job.serials[call.client] = call.serial
+        if len(job.serials) > (CLIENTS_REMEMBERED if self.format > 3 else FORMAT_3_CLIENTS):
             del job.serials[next(iter(job.serials))]
         if job.ended:
-            self._drop_inputs(job)
+            self._drop_inputs(job, rounds)
         return job
 
-    def _withdraw(self, job: Job, keys: set[str] | None, rounds: Mapping[int, Round]) -> None:
+    def _withdraw(self, job: Job, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> None:
         """Each input keeps its round's number, which a caller may be waiting on. A key is left as it was."""
+        keys = None if isinstance(call.cancel, bool) else set(call.cancel)
+        count = len(job.queue) if call.until is None else max(0, call.until - job.opened)
         freed = set()
-        for place, queued in enumerate(job.queue):
-            if not queued.is_withdrawn and (keys is None or queued.key in keys):
-                label = queued.label if queued.key is None else b""
-                cost = cost_of(b"", label) - cost_of(queued.input, queued.label)
-                self._hold(job, -len(queued.input), cost)
-                job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
-                if not label:
-                    job.labels.pop(queued.label, None)
-                    freed.add(queued.label)
-        for number in range(job.retired + 1, job.opened + 1) if freed else ():
-            round_ = rounds.get(round_key(job.id, number))
-            if round_ and round_.asked.label in freed:
-                job.labels[round_.asked.label] = number, round_.asked.input_hash
+        for place, queued in enumerate(job.queue[:count]):
+            if queued.is_withdrawn or (keys is not None and queued.key not in keys):
+                continue
+            if call.owner and queued.owners != (call.owner,):
+                job.queue[place] = replace(queued, owners=tuple(o for o in queued.owners if o != call.owner))
+                continue
+            label = queued.label if queued.key is None else b""
+            cost = cost_of(b"", label) - cost_of(queued.input, queued.label)
+            self._hold(job, -len(queued.input), cost)
+            job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
+            if not label:
+                freed.add(queued.label)
+                if self.format > 3:
+                    self._remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
+        self._relabel(job, freed, rounds)
+
+    def _relabel(self, job: Job, freed: set[bytes], rounds: Mapping[int, Round]) -> None:
+        """For labels that have lost a round. History answers for those that have no other in memory."""
+        if not freed:
+            return
+        in_memory = ((n, rounds.get(round_key(job.id, n))) for n in range(job.retired + 1, job.opened + 1))
+        opened = ((number, round_.asked) for number, round_ in in_memory if round_)
+        remaining = labels_for([*opened, *enumerate(job.queue, job.opened + 1)])
+        job.labels = {label: latest for label, latest in job.labels.items() if label not in freed}
+        job.labels |= {label: latest for label, latest in remaining.items() if label in freed}
+
+    def _remember(self, job: Job, request: bytes, input_hash: bytes, number: int, clock: float) -> None:
+        """For a repeat of a submit that its key does not lead back to."""
+        if request:
+            label, until = records.request_label(request), clock + records.REQUEST_MEMORY_S
+            self._store(records.label_key(job.id, label), encode((number, input_hash)), until)
+            job.note_stored(label)
 
     def _finishes_queue(self, job: Job) -> bool:
         """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""
@@ -182,12 +249,14 @@ class Jobs(dict[int, Job]):
             return False  # as it was when the entry was written
         return bool(job.queue) and job.state == "running"
 
-    def _drop_inputs(self, job: Job) -> None:
+    def _drop_inputs(self, job: Job, rounds: Mapping[int, Round]) -> None:
         self._set_standing(job, None)
         for queued in job.queue:
             self._hold(job, -len(queued.input), -cost_of(queued.input, queued.label))
             job.labels.pop(queued.label, None)  # a restored standing input has none
-        job.queue = []
+        freed, job.queue = {queued.label for queued in job.queue}, []
+        if self.format > 3:
+            self._relabel(job, freed, rounds)
 
     def _set_standing(self, job: Job, data: bytes | None) -> None:
         self._hold(job, len(data or b"") - len(job.input or b""), cost_of(data) - cost_of(job.input))
@@ -216,9 +285,10 @@ class Jobs(dict[int, Job]):
         _check_input(job.spec, call.input)
 
     def _check_queue(self, job: Job) -> None:
-        if self.format > 1 and job.sealed - job.retired >= limits.SEALED_ROUNDS and job.spec.every is None:
+        unretired = self.unretired[job.id]
+        if self.format > 1 and unretired >= limits.SEALED_ROUNDS and job.spec.every is None:
             raise Overloaded(
-                f"job {job.name!r} has {job.sealed - job.retired:,} sealed rounds that wait for late work; "
+                f"job {job.name!r} has {unretired:,} sealed rounds that wait for late work; "
                 "give its inputs keys, or shorten its deadline or late_window"
             )
         if len(job.queue) >= limits.QUEUED_INPUTS:
@@ -247,6 +317,47 @@ def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
     if changed.need.panel != spec.need.panel:  # its keys' grades would pass for those of the new judges
         raise Invalid("a panel's seats can be changed, but not which tags it has; create another job")
     return changed
+
+
+def is_repeat(job: Job, call: ChangeJob) -> bool:
+    """Whether it has taken effect, or a later change of its client has."""
+    return call.until is None and job.serials.get(call.client, -1) >= call.serial
+
+
+def _stamp_change(job: Job, call: ChangeJob, spec: JobSpec) -> None:
+    labels = labels_of(call)
+    has_new_judges = (spec.version, spec.needs) != (job.spec.version, job.spec.needs)
+    keys = None if call.cancel is True else call.cancel or []
+    if has_new_judges or keys is None or len(keys) > BATCH_INPUTS:
+        labels.append(EVERY_INPUT)
+    else:
+        labels += map(key_label, keys)
+    for label in labels:
+        job.stamps.stamp(label)
+
+
+def check_fresh(job: Job, call: Submit) -> None:
+    job.stamps.check(call.seen, (label_of(call), EVERY_INPUT), call.request)
+
+
+def _check_lookup(job: Job, call: Submit, latest: int, checked: int) -> None:
+    """That what the leader found of the call's label still holds."""
+    if job.labels.get(label_of(call), (0, b""))[0] > latest or job.retired > checked:
+        raise _look_again()
+    check_fresh(job, call)
+
+
+def _look_again() -> Unavailable:
+    return Unavailable("the key must be looked up again")
+
+
+def shared_with(job: Job, queued: Queued, call: Submit) -> Queued:
+    """A queued input, once this submit has been given its round too."""
+    owners = queued.owners
+    if owners and call.owner not in owners:
+        owners = (*owners, call.owner) if call.owner and len(owners) < MOST_OWNERS else ()
+    binds = job.spec.version is None and queued.bound_version == UNDECIDED and call.version != UNDECIDED
+    return replace(queued, owners=owners, version=call.version if binds else queued.version)
 
 
 def input_hash_of(call: Submit) -> bytes:

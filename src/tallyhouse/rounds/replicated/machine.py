@@ -8,14 +8,14 @@ format, and one of an older format is applied by that format's rules.
     sealed      its seal is in history, and it stays in `rounds` to answer resends and late work
     retired     it has left memory, and its ledger in history answers any later resend
 
-A job's rounds pass each stage in order: retired <= sealed <= opened.
+A job's rounds open and seal in order. Each retires at its own time.
 """
 
 import heapq
 import math
 
 from msgspec.msgpack import encode
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tallyhouse import limits
 from tallyhouse.consensus.ballot import epoch
@@ -24,18 +24,29 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.model.seal import VALUES_APART, Detail, SealRecord
 from tallyhouse.rounds.replicated import _sheet, pages, records
-from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, Open, Skip
+from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Entry, Open, Reuse, Skip
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
-from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, UNDECIDED, Job, Queued, Round, SeatLog
+from tallyhouse.rounds.replicated.stamps import SWEEP_S
+from tallyhouse.rounds.replicated.state import (
+    RECENT_ROUNDS,
+    UNDECIDED,
+    Job,
+    Queued,
+    Round,
+    SeatLog,
+    labels_for,
+)
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
-from tallyhouse.wire.mesh import job_of, round_key
+from tallyhouse.wire.mesh import RETELL_S, job_of, round_key
 
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
+FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
+FREED_ROUND_SEATS = 2000  # with this many more for each round
 
 Answer = int | Job | TallyhouseError
 
@@ -44,26 +55,35 @@ class Machine:
     def __init__(self) -> None:
         self.clock = 0.0
         self.stood_still = 0.0  # the sum of all outages
-        self.jobs = Jobs()
+        self.jobs = Jobs(self._store)
         self.rounds: dict[int, Round] = {}
         self.open: dict[int, Round] = {}  # in the order of opening
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
-        self.seats_held = 0
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
         self.seq = 0
         self.records: list[Record] = []  # for the history; the owner takes them
         self.cuts = NO_CUTS
+        self._has_whole_labels = False
 
     @property
     def epoch(self) -> int:
         return epoch(self.cuts[-1].term)
 
+    @property
+    def seats_held(self) -> int:
+        return self.jobs.seats_held
+
     def apply(self, entry: Entry) -> list[Answer]:
         """Returns the answer to each command."""
+        if entry.clock // SWEEP_S != self.clock // SWEEP_S:
+            for job in self.jobs.values():
+                job.stamps.sweep()
         self.clock, self.jobs.format = entry.clock, entry.format
         if entry.term:
             self.cuts = with_cut(self.cuts, entry.term, self.seq)
+        if entry.format > 3 and not self._has_whole_labels:
+            self._mend_labels()
         self._store_names(self.names.tell(entry.names, self.clock))
         _sheet.record(self.sheets, entry.runs)
         has_pages = entry.format > 1
@@ -74,6 +94,8 @@ class Machine:
             self.open[key].errors = self.open[key].errors_with(errors)
         for key, seats in entry.seats.items():
             self._log_seats(self.open[key], seats)
+        if entry.format > 3:
+            self._keep_names([self.open[round_key(seal.job_id, seal.round)] for seal in entry.seals])
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
             self._seal(seal, contributors, has_pages)
         for skip in entry.skips:
@@ -92,9 +114,13 @@ class Machine:
 
     def admit(self, round_: Round, image: Image, cells: bytes) -> None:
         self.sheets[round_.key] = new_sheet(round_, image, cells)
-        self.seats_held += round_.spec.fanout
+        self.jobs.seats_held += round_.spec.fanout
+        self.jobs.seats[job_of(round_.key)] += round_.spec.fanout
         self.rounds[round_.key] = round_
-        if not round_.sealed:
+        round_.version = round_.spec.version or round_.version  # which a round of format 1 lacks
+        if round_.sealed:
+            self.jobs.unretired[job_of(round_.key)] += 1
+        else:
             self.open[round_.key] = round_
 
     def is_orphan(self, record: Record) -> bool:
@@ -104,6 +130,23 @@ class Machine:
         """
         job = records.job_of(record.key)
         return job is not None and record.seq <= self.seq and job not in self.jobs
+
+    def _mend_labels(self) -> None:
+        """Before format 4, a close or a restore could drop an unsealed round's label. It changes no other."""
+        for job in self.jobs.values():
+            opened = (self.open[round_key(job.id, n)].asked for n in range(job.sealed + 1, job.opened + 1))
+            job.labels = labels_for(enumerate([*opened, *job.queue], job.sealed + 1)) | job.labels
+        self._has_whole_labels = True
+
+    def _keep_names(self, sealing: list[Round]) -> None:
+        """For as long as these rounds' contributor lists, whose time counts from the seal, however late."""
+        for round_ in sealing:
+            spec = round_.spec
+            for_outcomes = spec.late_window + records.OUTCOME_MEMORY_S
+            keep = round_.deadline + max(for_outcomes, min(spec.keep_contributors, spec.keep or math.inf))
+            self._store_names(self.names.keep_for(keep, self.clock))
+        if any(round_.due + RETELL_S < self.clock for round_ in sealing):
+            self._store_names(self.names.retell(self.clock))
 
     def _log_seats(self, round_: Round, seats: SeatLog | bytes) -> None:
         round_.seats = seats
@@ -122,11 +165,18 @@ class Machine:
             kept = contributions(round_.key, sheet.accepted_runs).kept_values()
         for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, self.clock):
             self._store(*page)
-        job.retire_at = max(job.retire_at, self.clock, self._needed_until(round_, seal))
+        if self.jobs.format > 3 and kept_apart and not seal.is_stored_apart and spec.aggregate.grows:
+            self._store(*pages.drop_order(round_, self.clock + spec.keep_contributors))
+        retire_at = max(self.clock, self._needed_until(round_, seal))
+        job.retire_at = max(job.retire_at, retire_at)
+        if self.jobs.format < 4:  # rounds retired in order
+            retire_at = job.retire_at
         job.late_until = max(job.late_until, round_.expires)
-        heapq.heappush(self.retiring, (job.retire_at, round_.key))
+        heapq.heappush(self.retiring, (retire_at, round_.key))
+        self.jobs.unretired[job.id] += 1
         expires = self.clock + (spec.keep or math.inf)
-        remembered = max(job.retire_at, round_.expires) + records.OUTCOME_MEMORY_S
+        job.kept_until = max(job.kept_until, expires)
+        remembered = max(retire_at, round_.expires) + records.OUTCOME_MEMORY_S
         self._store(records.seal_key(job.id, seal.round), encode(seal), expires)
         self._store(
             records.detail_key(job.id, seal.round),
@@ -135,9 +185,11 @@ class Machine:
         )
         if label := round_.asked.label:
             until = self.clock + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
-            self._store(records.label_key(job.id, label), self._label_record(job, round_, seal), until)
-            if not job.may_have_sealed(label):
-                job.last_labels[label[0]] = label
+            if self.jobs.format > 3 and round_.asked.earlier:  # whose seals may be kept for longer
+                until = max(until, job.kept_until)
+            body = self._label_record(job, round_, seal, expires)
+            self._store(records.label_key(job.id, label), body, until)
+            job.note_stored(label)
         self.jobs.release(job.id, round_.asked)
         round_.sealed = True
         sheet.seal()
@@ -174,12 +226,14 @@ class Machine:
 
     def _needed_until(self, round_: Round, seal: SealRecord) -> float:
         """A job can seal thousands of rounds a second, so those that can have no late work leave early."""
+        if self.jobs.format > 3 and (seal.cancelled or self.jobs[seal.job_id].state == "deleted"):
+            return self.clock
         is_spent = not round_.carries or seal.fresh == seal.fanout
         if self.jobs.format > 1 and round_.spec.every is None and is_spent:
             return min(round_.expires, self.clock + RESEND_S)
         return round_.expires
 
-    def _label_record(self, job: Job, round_: Round, seal: SealRecord) -> bytes:
+    def _label_record(self, job: Job, round_: Round, seal: SealRecord, expires: float) -> bytes:
         """A `records.Asked`. By now `job.labels` may name the key's next round instead."""
         asked = round_.asked
         if self.jobs.format == 1:
@@ -189,8 +243,8 @@ class Machine:
         if self.jobs.format == 2:
             return encode((seal.round, asked.input_hash, asked.request, round_.spec.version, seal.status))
         record = records.asked_by(seal, asked.input_hash, round_.spec)
-        record.request, record.earlier = asked.request, asked.earlier
-        return encode(record)
+        record.request, record.earlier, record.expires = asked.request, asked.earlier, expires
+        return encode(astuple(record)[:-1] if self.jobs.format == 3 else record)
 
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]
@@ -203,7 +257,8 @@ class Machine:
         asked = self.jobs.next_input(job)
         job.opened += 1
         job.next_start = opening.started + (job.spec.every or 0.0)
-        version = job.spec.version or (opening.version if asked.version == UNDECIDED else asked.version)
+        bound = asked.bound_version if self.jobs.format > 3 else asked.version
+        version = job.spec.version or (opening.version if bound == UNDECIDED else bound)
         if self.jobs.format == 1:
             question = question_in_format_1(asked.input, asked.key, job.spec.version)
         else:
@@ -211,6 +266,9 @@ class Machine:
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
         round_.version, round_.stood_still, job.awaits_workers = version, self.stood_still, False
+        previous = self.open.get(key - 1) if self.jobs.format > 3 else None
+        if previous and previous.deadline > round_.deadline and previous.due > round_.due:
+            round_.stretched = previous.due - round_.started  # it cannot seal before that one does
         self.admit(round_, Image(), bytes(job.spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
 
@@ -226,6 +284,10 @@ class Machine:
         try:
             if isinstance(command, CheckedSubmit):
                 return self._submit(command)
+            if isinstance(command, Reuse):
+                return self.jobs.reuse(command, self.clock)
+            if isinstance(command, Answered):
+                return self.jobs.answered(command)
             if isinstance(command, CreateJob):
                 job = self.jobs.create(command, self.clock)
             else:
@@ -237,7 +299,18 @@ class Machine:
         self._store_names(self.names.keep_for(keep, self.clock))
         if job.state == "deleted":
             heapq.heappush(self.retiring, (self.clock + records.OUTCOME_MEMORY_S, round_key(job.id, 0)))
+            if self.jobs.format > 3 and self.jobs.unretired[job.id]:
+                self._free(job)
         return job
+
+    def _free(self, job: Job) -> None:
+        """No late work can count in a deleted job, so its sealed rounds give up their seats."""
+        at = self.clock
+        for place, (due, key) in enumerate(self.retiring):
+            if job_of(key) == job.id and key in self.rounds:
+                self.retiring[place] = min(due, at), key
+                at += (self.rounds[key].spec.fanout + FREED_ROUND_SEATS) / FREED_SEATS_PER_S
+        heapq.heapify(self.retiring)
 
     def _retire(self, key: int) -> None:
         job = self.jobs[job_of(key)]
@@ -246,23 +319,27 @@ class Machine:
             return
         round_ = self.rounds.pop(key)
         refusal = round_.late_refusal if self.clock < round_.expires else Code.TOO_OLD
+        if refusal == Code.SEAT_TAKEN and self.jobs.format > 3 and job.state == "deleted":
+            refusal = Code.JOB_CLOSED
         ledger = records.ledger_of(round_.number, self.sheets.pop(key), refusal)
         expires = max(self.clock, round_.expires) + records.OUTCOME_MEMORY_S
         self._store(records.ledger_key(job.id, round_.number), ledger, expires)
-        self.seats_held -= round_.spec.fanout
+        self.jobs.seats_held -= round_.spec.fanout
+        self.jobs.seats[job.id] -= round_.spec.fanout
+        self.jobs.unretired[job.id] -= 1
         latest, _ = job.labels.get(round_.asked.label, (0, b""))
         if latest == round_.number:
             del job.labels[round_.asked.label]
-        job.retired = round_.number
+        job.retired = max(job.retired, round_.number)
 
     def _forget(self, job: Job) -> None:
         """A deleted job stays a while, so that a delayed create cannot bring it back."""
-        if job.retired < job.opened:
+        if self.jobs.seats[job.id]:
             heapq.heappush(self.retiring, (self.clock + records.OUTCOME_MEMORY_S, round_key(job.id, 0)))
         else:
             remembered = max(job.retire_at, job.late_until) + records.OUTCOME_MEMORY_S
             self._store(records.drop_key(job.id), b"", remembered)
-            del self.jobs[job.id]
+            del self.jobs[job.id], self.jobs.seats[job.id], self.jobs.unretired[job.id]
 
     def _store_names(self, names: list[tuple[int, str, float]]) -> None:
         for worker, name, until in names:

@@ -35,6 +35,9 @@ class Names(Struct, array_like=True):
         if seconds <= self.keep:
             return []
         self.keep = seconds
+        return self.retell(clock)
+
+    def retell(self, clock: float) -> list[tuple[int, str, float]]:
         return self.tell({worker: name for worker, (name, _) in (self.older | self.newer).items()}, clock)
 
     def age(self, clock: float, oldest_open_start: float) -> None:

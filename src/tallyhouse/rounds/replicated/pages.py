@@ -56,7 +56,11 @@ def at_seal(round_: Round, results: RoundResults, are_needed: bool, clock: float
         yield from _pages(round_, results, range(first, count), sealed_by)
         yield _page(round_, 0, count.to_bytes(2), sealed_by)
     elif round_.pages:
-        yield DROP + records.pages_prefix(job_of(round_.key), round_.number), b"", clock
+        yield drop_order(round_, clock)
+
+
+def drop_order(round_: Round, at: float) -> Stored:
+    return DROP + records.pages_prefix(job_of(round_.key), round_.number), b"", at
 
 
 def _pages(round_: Round, results: RoundResults, indexes: range, sealed_by: float) -> Iterator[Stored]:

@@ -1,5 +1,6 @@
 """What a shard writes to its history, and how it is read back."""
 
+import math
 import struct
 from typing import Literal
 
@@ -29,16 +30,23 @@ class Asked(Struct, array_like=True):
     """A label's latest round. That of a request id has only the first two fields.
 
     So has any of format 1, and one of format 2 ends at `status`. With no `needs`, read the round's seal.
+    One of format 3 lacks `expires`.
     """
 
     round: int
     input_hash: bytes
     request: bytes = b""  # of the submit that started it
     version: str | None = None  # of its workers, or UNDECIDED. Format 2 has the job's setting.
-    status: Status | Literal["unsealed"] | None = None
+    status: Status | Literal["unsealed", "expired"] | None = None
     needs: tuple[str, ...] | None = None
     is_thin: bool = False  # it has fewer results than the quorum of its whole fan-out, and not by choice
     earlier: Earlier = []
+    expires: float = math.inf  # its seal does, which the record may outlive
+
+    @property
+    def has_grade(self) -> bool:
+        """Or may yet get one."""
+        return self.status not in ("short", "expired")
 
 
 def asked_by(seal: SealRecord, input_hash: bytes, spec: JobSpec) -> Asked:
@@ -49,6 +57,7 @@ def asked_by(seal: SealRecord, input_hash: bytes, spec: JobSpec) -> Asked:
 seal_decoder = Decoder(SealRecord)
 detail_decoder = Decoder(Detail)
 label_decoder = Decoder(Asked)
+order_decoder = Decoder(list[int])
 _KEY = struct.Struct(">IcI")
 
 
@@ -80,6 +89,11 @@ def label_key(job: int, label: bytes) -> bytes:
     return job.to_bytes(4) + label
 
 
+def order_key(job: int, label: bytes) -> bytes:
+    """Of a key's rounds, once a `replace` has gone back to an earlier input. Later rounds come first."""
+    return job.to_bytes(4) + b"o" + label
+
+
 def name_key(worker: int) -> bytes:
     return bytes(4) + b"n" + worker.to_bytes(8)  # no job has id 0
 
@@ -101,6 +115,10 @@ def is_seal(key: bytes) -> bool:
     return key[4:5] == b"s" and job_of(key) is not None
 
 
+def is_order(key: bytes) -> bool:
+    return key[4:5] == b"o" and job_of(key) is not None
+
+
 def is_input(key: bytes) -> bool:
     return key[4:5] == b"i" and job_of(key) is not None
 
@@ -116,7 +134,12 @@ def round_of(record: Record) -> int | None:
 
 
 def label_of(call: Submit) -> bytes:
-    return b"r" + call.request if call.key is None else key_label(call.key)
+    return request_label(call.request) if call.key is None else key_label(call.key)
+
+
+def request_label(request: bytes) -> bytes:
+    """Of a submit with no key, or of one whose key has gone on to something else."""
+    return b"r" + request
 
 
 def key_label(key: str) -> bytes:

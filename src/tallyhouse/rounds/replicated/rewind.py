@@ -1,9 +1,15 @@
 """A job as a backup holds it: as if no round after its last seal had opened, and with its inputs apart."""
 
+import math
+
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job, Queued
+from tallyhouse.rounds.replicated.stamps import Stamps
+from tallyhouse.rounds.replicated.state import Job, Queued, labels_for
+from tallyhouse.wire.history import DROP, Record
 from tallyhouse.wire.mesh import round_key
 
 
@@ -18,9 +24,9 @@ def unsealed(machine: Machine, job: Job) -> list[Queued]:
 
 def rewound(machine: Machine, job: Job) -> Job:
     """Its open rounds go back to the head of its queue, so that each key keeps its round's number."""
-    queue = [replace(asked, input=b"") for asked in unsealed(machine, job)]
-    labels = {asked.label: job.labels[asked.label] for asked in queue if asked.label}
-    job = replace(job, queue=queue, labels=labels, serials={}, opened=job.sealed, retired=job.sealed)
+    queue = [replace(asked, input=b"", owners=()) for asked in unsealed(machine, job)]
+    job = replace(job, queue=queue, serials={}, stamps=Stamps(), opened=job.sealed, retired=job.sealed)
+    job.labels = labels_for(enumerate(queue, job.sealed + 1))
     return replace(job, state="running", closing=True) if job.ended and queue else job
 
 
@@ -32,10 +38,24 @@ def put_back(job: Job, inputs: dict[int, bytes]) -> None:
             break
         asked.input = inputs[key]
         count += 1
-    for asked in job.queue[count:]:
-        job.labels.pop(asked.label, None)
     if count < len(job.queue) and job.spec.every is None:
         job.closing = False  # the close came later still
     del job.queue[count:]
+    job.labels = labels_for(enumerate(job.queue, job.sealed + 1))
     if job.closing and not job.queue:
         job.state = "closed"
+
+
+def as_restored(machine: Machine, record: Record) -> Record | None:
+    """A backup's history may go on past its jobs. What it says of later rounds is left out."""
+    is_drop = record.key.startswith(DROP) and not record.drops_a_job
+    subject = Record(0, record.key[len(DROP) :], b"", math.inf) if is_drop else record
+    if subject.expires <= machine.clock:
+        return None
+    if records.is_name(record.key):
+        return record
+    job = machine.jobs.get(records.job_of(subject.key) or 0)
+    if job is not None and records.is_order(record.key):
+        order = [n for n in records.order_decoder.decode(record.body) if n <= job.sealed + len(job.queue)]
+        return replace(record, body=encode(order))
+    return record if job is not None and 0 < (records.round_of(subject) or 0) <= job.sealed else None

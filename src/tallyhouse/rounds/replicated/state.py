@@ -1,20 +1,22 @@
 """The jobs and rounds that a shard keeps in memory."""
 
 import math
+from collections.abc import Iterable
 from typing import Literal
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
 from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.replicated.stamps import Stamps
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
 
-Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, the latest first, each with its input's hash
+Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, in order, each with its input's hash
 
 
 class Queued(Struct, array_like=True):
@@ -26,6 +28,12 @@ class Queued(Struct, array_like=True):
     version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
     earlier: Earlier = []
     is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
+    owners: tuple[bytes, ...] = ()  # the runs that were given it, unless any other caller was
+
+    @property
+    def bound_version(self) -> str | None:
+        """For a job that names none. Versions mix only while the job says so."""
+        return UNDECIDED if self.version == ANY_VERSION else self.version
 
 
 class Job(Struct, array_like=True):
@@ -41,20 +49,22 @@ class Job(Struct, array_like=True):
     serials: dict[bytes, int] = {}  # the last change of each recent client
     opened: int = 0
     sealed: int = 0
-    retired: int = 0  # rounds up to this one have left memory
-    retire_at: float = 0.0  # of its last sealed round, so that rounds retire in order
+    retired: int = 0  # the highest round that has left memory
+    retire_at: float = 0.0  # by when all of its sealed rounds have
     skipped: int = 0
     unreported_skips: int = 0
     short: int = 0
     partial: int = 0
     recent: list[tuple[str, float]] = []
-    last_labels: dict[int, bytes] = {}  # the furthest key and request id sealed, by their first byte
+    last_labels: dict[int, bytes] = {}  # the furthest key and request id in history, by their first byte
     awaits_workers: bool = False  # it was restored, and opens no round until its floor of workers is live
     input_hash: bytes = b""  # of the standing input, once a round has needed it
     closing: bool = False  # it was closed with inputs queued, and runs until the last of them opens
     late_until: float = 0.0  # the end of its sealed rounds' windows for late work
     last_version: str | None = UNDECIDED  # of its latest round that was not short
     needs_in_format_2: tuple[str, ...] | None = None  # if it has changed since: such seals do not say
+    stamps: Stamps = field(default_factory=Stamps)
+    kept_until: float = math.inf  # when its longest-kept seal expires; unknown if it began before format 4
 
     @property
     def ended(self) -> bool:
@@ -85,6 +95,10 @@ class Job(Struct, array_like=True):
         """Keys often count up, and then a new one is known to be new without a look at history."""
         last = self.last_labels.get(label[0], b"")
         return (len(label), label) <= (len(last), last)
+
+    def note_stored(self, label: bytes) -> None:
+        if not self.may_have_sealed(label):
+            self.last_labels[label[0]] = label
 
     def info(self, shard: int, blocked: str = "") -> JobInfo:
         return JobInfo(
@@ -139,6 +153,7 @@ class Round(Struct, array_like=True):
     stood_still: float = 0.0  # the shard's clock had, for this long in all, when it opened
     pages: int = 0  # of its values that are in history already
     shelved_bytes: int = 0  # of its input, once that has moved to history
+    stretched: float = 0.0  # its deadline, if an earlier round's ends after its job's would
 
     @property
     def number(self) -> int:
@@ -152,8 +167,12 @@ class Round(Struct, array_like=True):
         return SeatLog({"": np.packbits(offered, bitorder="little").tobytes()})
 
     @property
+    def deadline(self) -> float:
+        return self.stretched or self.spec.deadline
+
+    @property
     def due(self) -> float:
-        return self.started + self.spec.deadline
+        return self.started + self.deadline
 
     @property
     def expires(self) -> float:
@@ -174,6 +193,11 @@ class Round(Struct, array_like=True):
 
     def errors_with(self, more: list[str]) -> list[str]:
         return list(dict.fromkeys(self.errors + more))[:ERROR_SAMPLES]
+
+
+def labels_for(rounds: Iterable[tuple[int, Queued]]) -> dict[bytes, tuple[int, bytes]]:
+    """`Job.labels` for these rounds, each with its number, in order."""
+    return {asked.label: (number, asked.input_hash) for number, asked in rounds if asked.label}
 
 
 def load_of(spec: JobSpec, extra: int = 0) -> float:

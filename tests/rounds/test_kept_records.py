@@ -1,0 +1,107 @@
+"""What a shard stores lasts as long as whatever leans on it, and no longer."""
+
+import asyncio
+import math
+
+import numpy as np
+import pytest
+from msgspec.msgpack import decode, encode
+
+from tallyhouse.aggregates import Collect, Fields, VectorMean
+from tallyhouse.replica import keys
+from tallyhouse.rounds.replicated import records, snapshot
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.rewind import put_back, rewound
+from tallyhouse.wire.history import DROP
+from tallyhouse.wire.mesh import round_key
+from tests.rounds.bench import Bench
+
+LABEL = records.key_label("k")
+
+
+def stored(bench):
+    return {record.key: record for record in bench.follower.machine.records}
+
+
+def replacing(bench, number):
+    command = bench.submission("new", key="k")
+    command.call.replace, command.replaces, command.earlier = True, number, [(number, b"hash")]
+    return bench.command(command)
+
+
+def with_queued_replacement():
+    bench = Bench()
+    bench.submit("old", key="k")
+    bench.change(state="paused")
+    assert replacing(bench, 1) == 2
+    return bench
+
+
+def test_a_close_that_drops_a_replacement_leaves_the_key_its_open_round():
+    bench = with_queued_replacement()
+    bench.change(state="closed")
+    machine = bench.follower.machine
+    assert asyncio.run(keys.latest(machine, None, machine.jobs[1], [LABEL]))[LABEL].round == 1
+    assert rewound(machine, machine.jobs[1]).labels[LABEL][0] == 1
+
+
+def test_a_label_that_an_earlier_release_dropped_is_mended():
+    bench = with_queued_replacement()
+    bench.change(state="closed")
+    machine = Machine()
+    for data in bench.entries:
+        entry = decode(data, type=Entry)
+        entry.format = 3
+        machine.apply(entry)
+    assert LABEL not in machine.jobs[1].labels
+    machine.apply(Entry(4, machine.clock))
+    assert machine.jobs[1].labels[LABEL][0] == 1
+
+
+def test_a_replacement_that_a_backup_missed_leaves_the_key_its_earlier_round():
+    machine = with_queued_replacement().follower.machine
+    job = rewound(machine, machine.jobs[1])
+    put_back(job, {round_key(1, 1): b"old"})
+    assert job.labels[LABEL][0] == 1
+
+
+def test_a_key_is_kept_while_an_earlier_seal_of_it_is():
+    bench = Bench()
+    bench.submit("old", key="k")
+    bench.send(1, range(10))
+    bench.change(spec={"keep": 1})
+    bench.send(replacing(bench, 1), range(10))
+    assert stored(bench)[records.seal_key(1, 2)].expires < 2
+    assert stored(bench)[records.label_key(1, LABEL)].expires == math.inf
+
+
+@pytest.mark.parametrize(("late_window", "overdue_s"), [(3600, 0), (0, 5000)])
+def test_names_are_kept_as_long_as_a_list_that_has_them(late_window, overdue_s):
+    bench = Bench(keep_contributors=1, late_window=late_window)
+    bench.submit()
+    rows, _ = bench.rows(1, [0])
+    bench._report(results=rows.tobytes(), blobs=encode([]), names={100: "w"})
+    bench.run(0.05)
+    bench.now += overdue_s
+    bench.run(6)
+    assert stored(bench)[records.name_key(100)].expires >= stored(bench)[records.detail_key(1, 1)].expires
+
+
+def test_kept_values_go_with_their_list_if_the_result_does_not_need_them():
+    aggregate = Fields({"gradient": VectorMean(110_000), "note": Collect()})
+    bench = Bench(aggregate=aggregate, keep_values=True, keep_contributors=100, quorum=1)
+    bench.submit()
+    for seat in range(10):
+        bench.send(1, [seat], {"gradient": np.ones(110_000), "note": "n"})
+    bench.run(0.5)
+    assert not bench.seals[0].is_stored_apart and records.page_key(1, 1, 0) in stored(bench)
+    assert 100 < stored(bench)[DROP + records.pages_prefix(1, 1)].expires < 102
+
+
+def test_a_round_that_was_stored_with_no_version_has_its_jobs():
+    bench = Bench(version="v1")
+    bench.submit()
+    machine = bench.follower.machine
+    machine.open[round_key(1, 1)].version = "*"  # as a snapshot of format 1 is read
+    assert snapshot.restore(snapshot.capture(machine)()).open[round_key(1, 1)].version == "v1"
