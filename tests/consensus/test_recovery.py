@@ -210,6 +210,24 @@ def test_force_waits_for_a_replica_that_the_operator_could_reach():
     assert group.leader is group.c
 
 
+def test_a_majority_that_returns_cannot_depose_a_recovery_that_it_has_heard_of():
+    group = Group().start().settle()
+    group.c.kill()
+    group.run(0.5)
+    group.a.kill(), group.b.kill()
+    group.start("c").run(1)
+    force(group, "c", gone="ab")
+    group.forced = True
+    group.until(lambda: group.leader)
+    group.start().until(lambda: all(epoch(replica.status().term) for replica in group.up))
+    group.network.partition("c", "ab")
+    terms = list(group.terms)
+    group.run(5)
+    assert group.terms == terms and "a recovery was forced" in group.a.status().waiting
+    group.network.heal()
+    group.settle(10)
+
+
 def test_a_late_order_does_nothing():
     group = Group().start().settle()
     late = Order(["a", "b"], group.c.status().term)

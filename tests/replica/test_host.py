@@ -157,7 +157,8 @@ def test_two_wiped_disks_stop_the_group_until_it_is_forced(tmp_path, caplog):
             for node in "ab":
                 group.start(node)
             await group.until(lambda: all("stopped" in h.status().waiting for h in group.hosts.values()))
-            group.hosts["a"].force_recover(Order([], max(h.status().term for h in group.hosts.values())))
+            order = Order([], max(host.status().term for host in group.hosts.values()))
+            group.hosts["a"].force_recover(order, time.monotonic())
             await group.commit(b"two")
             assert group.notes["a"].applied[0] == b"one"
 

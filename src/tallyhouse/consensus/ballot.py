@@ -20,8 +20,10 @@ def least_epoch_at(unix_s: float) -> int:
 
 
 class Ballot:
-    def __init__(self, me: str, own: Vote, membership: Membership, forced: bool) -> None:
+    def __init__(self, me: str, own: Vote, membership: Membership, forced: bool, last_term: int) -> None:
         self.membership = membership
+        # A recovery was forced, and this log has yet to hear from it. Its own quorums may be abandoned ones.
+        self._is_outdated = epoch(own.term) > epoch(last_term)
         self._forced = forced
         self.votes = {me: own}
         self.roll: dict[str, int] = {}  # the identities that granted the trial before it
@@ -43,7 +45,7 @@ class Ballot:
         While `patient`, a candidate without a seat leaves the election to a quorum that has seats.
         """
         granted, membership = self.granted, self.membership
-        quorum = membership.is_quorum(granted)
+        quorum = membership.is_quorum(granted) and not self._is_outdated
         if quorum and membership.holds(self._me, granted[self._me]):
             return membership
         # An identity newer than the ballot may stand for a disk lost since, after it confirmed something.
@@ -61,6 +63,11 @@ class Ballot:
             )
         absent = ", ".join(sorted(self.membership.seats.keys() - self.votes.keys()))
         present = {node: vote.identity for node, vote in self.votes.items()}
+        if absent and self._is_outdated:
+            return (
+                f"waiting for {absent}: a recovery was forced, and this replica does not have its log. "
+                f"If the rest are gone for good, run `{FORCE_COMMAND}` again"
+            )
         if not absent or self.membership.is_quorum(present):
             return "waiting for an election"
         if not any(self.membership.seats.values()):

@@ -174,7 +174,7 @@ class Election:
         me, state = self._placement.me, self._writer.state
         request = VoteRequest(state.term, state.identity, trial, self._log.last, self._log.last_term)
         self._output.sends += [(node, request) for node in membership.seats if node != me]
-        return Ballot(me, self._vote(request, granted=True), membership, forced)
+        return Ballot(me, self._vote(request, granted=True), membership, forced, self._log.last_term)
 
     def _vote(self, request: VoteRequest, granted: bool) -> Vote:
         state = self._writer.state

@@ -87,7 +87,7 @@ class Follower:
             self.incoming = None
         self.unfinished = self.incoming
 
-    def reply(self, identity: int, fit: bool, cramped: bool) -> Appended | None:
+    def reply(self, identity: int, fit: bool, cramped: int) -> Appended | None:
         match = 0 if self.diverged else min(self._verified, self._log.synced)
         if match <= self._reported and not self._reply_due:
             return None

@@ -173,13 +173,14 @@ class Leader:
         if placement.me not in placement.nodes:
             ready = [node for node in ready if node in placement.nodes]
         elif not (placement.retiring or disk_is_behind):
-            ready = [n for n in ready if not peers[n].cramped]
+            least = min((peers[n].cramped for n in ready), default=0)
+            ready = [n for n in ready if peers[n].cramped == least and least < max(placement.cramped, 1)]
             if not placement.cramped:
                 ready = [n for n in ready if n == self._heir and now < self._heir_until]
         if ready:
             self._successor = max(ready, key=lambda node: (peers[node].heard_at, -placement.rank(node)))
             self._successor_told, self._heir_until = False, -math.inf
-            self._transfer_ends_at = now + self._tuning.transfer_s
+            self._transfer_ends_at = now + self._tuning.transfer_s + self.replication.starved_s
 
     def _transfer(self, successor: str, now: float) -> None:
         peer = self.replication.peers[successor]

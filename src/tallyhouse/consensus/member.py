@@ -147,7 +147,7 @@ class Member:
             raise ValueError("a group needs at least one node")
         self._placement.nodes = list(nodes)
 
-    def set_cramped(self, cramped: bool) -> None:
+    def set_cramped(self, cramped: int) -> None:
         self._placement.cramped = cramped
 
     def purge(self, now: float) -> None:

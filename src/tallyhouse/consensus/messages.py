@@ -45,7 +45,7 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
     fit: bool  # able and willing to lead
     rewind_to: int | None = None  # the Append did not fit: try after this index
     diverged: bool = False  # a forced recovery dropped entries that it has applied
-    cramped: bool = False  # its disk is nearly full
+    cramped: int = 0  # see Placement
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+SHORT_OF_CPU, SHORT_OF_DISK = 1, 2
+
 
 @dataclass
 class Placement:
@@ -9,7 +11,7 @@ class Placement:
     group: int
     nodes: list[str]
     retiring: bool = False  # this process is about to stop
-    cramped: bool = False  # its disk is nearly full, so it leads only if no other has room
+    cramped: int = 0  # above 0 while it is short of something, and then it leads only if none is less so
 
     @property
     def preferred(self) -> str:

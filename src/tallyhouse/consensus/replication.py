@@ -21,7 +21,7 @@ class Peer:
     match: int = 0
     fit: bool = False
     diverged: bool = False
-    cramped: bool = False
+    cramped: int = 0
     heard_at: float = -math.inf
     contact_at: float = -math.inf  # when the last Append that it answered was sent
     beat_at: float = -math.inf

@@ -101,8 +101,8 @@ class Host:
         self._member.set_nodes(nodes)
         self.poke()
 
-    def set_cramped(self, cramped: bool) -> None:
-        """While the disk is nearly full, leave the leadership to a replica that has room."""
+    def set_cramped(self, cramped: int) -> None:
+        """While it is short of disk or CPU, leave the leadership to a replica that is better off."""
         self._member.set_cramped(cramped)
 
     def purge(self, now: float) -> None:
@@ -123,9 +123,9 @@ class Host:
         """If it leads, beat at the next step, so that `confirmed_at` soon passes `now`."""
         self._member.beat(now)
 
-    def force_recover(self, order: Order) -> None:
+    def force_recover(self, order: Order, now: float) -> None:
         """Go on from the best log within reach, though confirmed entries may be lost."""
-        self._member.force_recover(order, time.monotonic())
+        self._member.force_recover(order, now)
         self.poke()
 
     def status(self) -> MemberStatus:

@@ -137,7 +137,7 @@ class Server(Handler):
 
     async def _manage(self, call: ReplicaCall) -> ReplicaStatus | None:
         if isinstance(call, ForceRecover):
-            self.host.force_recover(Order(call.gone, call.term, call.least_epoch))
+            self.host.force_recover(Order(call.gone, call.term, call.least_epoch), monotonic())
             if self.host.status().term <= call.term:
                 self.app.go_on_without(call.gone)
             return None

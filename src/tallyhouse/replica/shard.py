@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 
 from tallyhouse import limits
 from tallyhouse.cluster.tasks import next_beat
+from tallyhouse.consensus.placement import SHORT_OF_CPU, SHORT_OF_DISK
 from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
@@ -26,6 +27,7 @@ from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
+from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -104,6 +106,7 @@ class ShardApp(App):
         self._routes: Routes = Routes(replica, shard)
         self._demand: Demand | None = None
         self._changing = WeakValueDictionary[int, asyncio.Lock]()  # by job, so that a burst delays no other
+        self._starvation = Starvation()
 
     @property
     def leading(self) -> int | None:
@@ -335,7 +338,9 @@ class ShardApp(App):
 
     def _survey(self) -> None:
         group, blocked = self.replica.group, self._disk_refusal()
-        self.replica.host.set_cramped(bool(blocked))
+        extra_s = self.replica.mesh.patience.extra_s
+        is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
+        self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
         self._surroundings.blocked = blocked
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         self._surroundings.nodes = sum(not node.leaving for node in self.replica.mesh.view.nodes.values())

@@ -92,7 +92,8 @@ class Node(Machine):
                 return False
             if log.membership.unanimous:  # its peers have yet to confirm a recovery, which needs them all
                 return False
-            if host.now - host.caught_up_at > BATCH_S or (
+            asleep_s = 0.0 if status.applied < status.commit else host.slack_s  # one that rests steps seldom
+            if host.now - host.caught_up_at > BATCH_S + asleep_s or (
                 group != CATALOG and not self.apps[group].archive.whole
             ):
                 return False

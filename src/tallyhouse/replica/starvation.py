@@ -1,0 +1,28 @@
+"""When a replica is too short of CPU to lead, so that a majority that is well should take over."""
+
+import math
+
+from tallyhouse.patience import MOST_EACH_S
+
+STARVED_LEADER_S = 0.4  # of patience that its stalls have earned, at which a leader makes way,
+TENURE_S = 5.0  # if it has led for this long
+MEMORY_S = 60.0  # for which it then asks not to be given the lead
+
+
+class Starvation:
+    """Where all are short of CPU only the leader may stall, so the lead must not go round and round."""
+
+    def __init__(self) -> None:
+        self._led_since = math.inf
+        self._starved_leading_at = -math.inf
+
+    def is_unfit(self, extra_s: float, is_leading: bool, now: float) -> bool:
+        """`extra_s` is the process's own, from patience.py."""
+        if not is_leading:
+            self._led_since = math.inf
+            return extra_s > MOST_EACH_S or now - self._starved_leading_at < MEMORY_S
+        self._led_since = min(self._led_since, now)
+        if extra_s <= STARVED_LEADER_S or now - self._led_since <= TENURE_S:
+            return False
+        self._starved_leading_at = now
+        return True
