@@ -129,7 +129,7 @@ class HistoryFile:
                 DiskFolder(parent).sync()
             return State(VERSION, unwiped=False)
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
-        if not 1 <= state.version <= VERSION:
+        if state.version not in (1, VERSION):
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
         if schema != _SCHEMA:
             raise Damaged("the schema has changed")
