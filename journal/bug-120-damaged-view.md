@@ -6,7 +6,7 @@
 
 **Cause.** The file had no checksum.
 
-**Fix.** It ends with a checksum of its bytes and the cluster's id. A file that fails it counts as missing, and the view comes from the catalog. A file of an earlier release has none, and is believed until the next change of the view replaces it.
+**Fix.** It ends with a checksum of its bytes and the cluster's id. A file that fails it counts as missing, and the view comes from the catalog. A file of an earlier release has none, and is given one at the node's first start.
 
 **Test.** `tests/node/test_saved_view.py` flips every bit.
 

@@ -31,11 +31,16 @@ def test_no_flipped_bit_in_the_saved_view_is_believed(config):
         assert config.view() == first
 
 
-def test_a_view_that_an_earlier_release_saved_is_read(config):
+def test_a_view_that_an_earlier_release_saved_is_read_and_given_a_checksum(config):
     view = replace(config.view(), version=3, revoked=["t"])
     fields = {name: getattr(view, name) for name in ("version", "nodes", "groups", "revoked", "shards")}
-    (config.data / "view.json").write_bytes(msgspec.json.encode(fields))
+    path = config.data / "view.json"
+    path.write_bytes(msgspec.json.encode(fields))
     assert config.view() == view
+    config.add_checksum()
+    assert config.view() == view
+    path.write_bytes(path.read_bytes().replace(b'["t"]', b'["u"]'))
+    assert config.view().version == 0
 
 
 def test_the_settings_give_a_nodes_address_unless_it_is_that_of_one_that_left(config):

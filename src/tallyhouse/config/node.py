@@ -113,6 +113,11 @@ class NodeConfig:
     def save_view(self, view: View) -> None:
         write_file(self.data / "view.json", self._with_checksum(msgspec.json.encode(view)[:-1]))
 
+    def add_checksum(self) -> None:
+        """To a view that an earlier release saved, which could otherwise go without one for good."""
+        if (view := self.view()).version and b'"checksum":' not in (self.data / "view.json").read_bytes():
+            self.save_view(view)
+
     def _read_view(self) -> View:
         data = (self.data / "view.json").read_bytes()
         *fields, checksum = msgspec.structs.astuple(msgspec.json.decode(data, type=_SavedView))

@@ -23,7 +23,7 @@ async def keep_sweeping(config: NodeConfig) -> None:
     while True:
         with suppress(OSError):  # its replica is still stopping, or the disk is failing and says so elsewhere
             departed = _departed(config)
-            if departed and not _has_foreign_log(config):
+            if departed and not has_foreign_log(config):
                 for group in departed:
                     _discard(config, group, trash)
         if trash.exists():
@@ -41,7 +41,7 @@ def _departed(config: NodeConfig) -> list[int]:
     return [group for group in groups if view.version and any(map(Path.exists, config.files(group)))]
 
 
-def _has_foreign_log(config: NodeConfig) -> bool:
+def has_foreign_log(config: NodeConfig) -> bool:
     """The folder may be another cluster's, with a view from before views named their cluster."""
     for folder in config.data.glob("group-*[0-9]"):
         form = Format(config.cluster, int(folder.name.rpartition("-")[2]))
