@@ -106,3 +106,18 @@ def test_a_driver_that_names_its_version_in_an_update_gets_no_other_ones_grade(c
     job.update(version="v2")
     with pytest.raises(th.Conflict):
         job.seal(key="k")
+
+
+def test_a_round_under_another_version_does_not_bring_back_a_replaced_input(crew):
+    releases = [Release(crew, version, lambda task: 1 // task.input, count=1) for version in ("v1", "v2")]
+    job = crew.job(th.Sum(), fanout=1, deadline=10, version="v1")
+    try:
+        job.submit(1, key="k").result(20)
+        assert job.submit(0, key="k", replace=True).result(20).status == "short"
+        job.update(version="v2")
+        job.submit(0, key="k").result(20)
+        job.update(version="v1")
+        assert job.seal(key="k").round == 2
+    finally:
+        for release in releases:
+            release.dismiss()

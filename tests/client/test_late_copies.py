@@ -127,6 +127,17 @@ def test_a_change_that_timed_out_does_not_undo_another_drivers(shared, job, wire
     assert copies and job.info().spec.deadline == 7
 
 
+def test_changes_that_wait_their_turn_keep_to_the_timeout(shared, job, wire):
+    async def main():
+        async with th.aio.connect(shared.profile(), timeout=2) as client:
+            mine = await client.job(job.name)
+            wire.delay_all()
+            async with asyncio.timeout(20):  # one after another, they would take 100 s
+                return await asyncio.gather(*(mine.pause() for _ in range(50)), return_exceptions=True)
+
+    assert set(map(type, asyncio.run(main()))) == {TimeoutError}
+
+
 def test_a_copy_of_a_refused_submit_is_refused_too(job, wire):
     wire.delay_next()
     with pytest.raises(th.Conflict):
@@ -192,3 +203,16 @@ def test_ctrl_c_spares_what_another_driver_has_submitted_too(shared, job, tmp_pa
         assert run.wait(30) == 130
     job.resume()
     assert [job.seal(n).cancelled for n in (1, 2, 3, 4)] == [False, True, False, True]
+
+
+def test_cancels_that_wait_together_go_together(shared, job, wire):
+    async def main():
+        async with th.aio.connect(shared.profile()) as client:
+            mine = await client.job(job.name)
+            await asyncio.gather(*(mine.submit(n, key=str(n)) for n in range(200)))
+            wire.take()
+            await asyncio.gather(*(mine.cancel([str(n)]) for n in range(1, 200)))
+
+    asyncio.run(main())
+    assert len(wire.take()) < 20
+    assert sorted(outcome(job), key=str) == [0] + [None] * 199

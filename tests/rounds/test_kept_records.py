@@ -12,7 +12,7 @@ from tallyhouse.replica import keys
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import put_back, rewound
+from tallyhouse.rounds.replicated.rewind import as_restored, put_back, rewound
 from tallyhouse.wire.history import DROP
 from tallyhouse.wire.mesh import round_key
 from tests.rounds.bench import Bench
@@ -105,3 +105,12 @@ def test_a_round_that_was_stored_with_no_version_has_its_jobs():
     machine = bench.follower.machine
     machine.open[round_key(1, 1)].version = "*"  # as a snapshot of format 1 is read
     assert snapshot.restore(snapshot.capture(machine)()).open[round_key(1, 1)].version == "v1"
+
+
+def test_a_key_that_was_graded_again_while_a_backup_ran_keeps_its_earlier_grade():
+    bench = Bench()
+    bench.send(bench.submit("old", key="k"), range(10))
+    machine = snapshot.restore(bench.follower.snapshot()())
+    bench.send(replacing(bench, 1), range(10))
+    record = as_restored(machine, stored(bench)[records.label_key(1, LABEL)])
+    assert records.label_decoder.decode(record.body) == records.Asked(1, b"hash")

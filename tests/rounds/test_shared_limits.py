@@ -7,6 +7,7 @@ from msgspec import Raw
 from msgspec.msgpack import encode
 
 from tallyhouse import limits, values
+from tallyhouse.errors import Overloaded
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading import capacity
 from tallyhouse.rounds.leading.tending import ENTRY_BYTES
@@ -94,3 +95,12 @@ def test_after_a_shorter_deadline_every_seal_is_within_the_one_that_it_states():
     bench.run(8)
     assert bench.seals[0].deadline == 5 and bench.seals[-1].deadline == 1
     assert all(seal.elapsed < seal.deadline + 0.1 for seal in bench.seals)
+
+
+def test_a_deleted_job_makes_room_for_another_at_once(monkeypatch):
+    monkeypatch.setattr(limits, "JOBS", 1)
+    bench = Bench()
+    create = CreateJob(job=2, name="other", spec=bench.spec)
+    assert isinstance(bench.command(create), Overloaded)
+    bench.change(state="deleted")
+    assert bench.command(create).id == 2

@@ -7,6 +7,7 @@ is refused without being logged. Where a key comes again with another question, 
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -66,7 +67,7 @@ class Intake:
         self._leader()  # a caller that met an election asks the next leader
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
-        answers = [n if isinstance(n, int) else Refusal(type(n).__name__, str(n)) for n in outcomes]
+        answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
         slowdown = self._leader().fleet.throttles.slowdown(job)
         return Taken(answers, job.opened, job.sealed, self._lack_of_workers(job, call), slowdown)
 
@@ -216,9 +217,15 @@ class Intake:
     async def _round_for(
         self, job: Job, call: Submit, key: str, last: Asked
     ) -> tuple[Asked | None, list[Asked]]:
-        """And the key's rounds, which take a trip to history only if it has several or an old one."""
+        """And the key's rounds. Earlier ones are read only if they could change the outcome."""
         judges, input_hash = self._judges(job, call), input_hash_of(call)
-        rounds = await keys.all_rounds(self._shard.machine, self._archive, job, key, last, call)
+        read = partial(keys.all_rounds, self._shard.machine, self._archive, job, key, call=call)
+        if last.earlier and last.input_hash == input_hash and not call.replace:
+            rounds = await read(replace(last, earlier=[]))
+            best = questions.round_for(call, input_hash, judges, rounds)
+            if best and best.has_grade and not questions.is_unbound(best):
+                return best, rounds
+        rounds = await read(last)
         best = questions.round_for(call, input_hash, judges, rounds)
         if best is None or not questions.is_unbound(best) or self._may_take_unbound(job, call, best.round):
             return best, rounds

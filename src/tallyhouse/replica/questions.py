@@ -70,8 +70,8 @@ def check_judges(job: Job, call: Insisting) -> None:
 def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Asked]) -> Asked | None:
     """The round that answers the call, or None if it needs a new one."""
     kept = [asked for asked in rounds if judges.were_asked(asked) and asked.status != "expired"]
-    same = [asked for asked in kept if asked.input_hash == input_hash]
     may_ask = call.replace or not kept or is_current(input_hash, judges, rounds)
+    same = [asked for asked in kept if asked.input_hash == input_hash and (may_ask or asked.has_grade)]
     if not same:
         if not may_ask:
             raise another_input(call, kept[0].round)
@@ -100,5 +100,12 @@ def _best_of(rounds: list[Asked]) -> Asked:
 
 
 def worth_remembering(rounds: list[Asked]) -> Earlier:
-    """For the record of the key's next round."""
-    return [(asked.round, asked.input_hash) for asked in rounds if asked.has_grade][: limits.EARLIER_ROUNDS]
+    """For the record of the key's next round: its grades, and the short rounds that show a current input."""
+    grades = [asked for asked in rounds if asked.has_grade][: limits.EARLIER_ROUNDS]
+    firsts = {(asked.version, asked.needs): asked for asked in reversed(rounds)}.values()
+    shorts = [
+        asked
+        for asked in firsts
+        if asked.status == "short" and any(grade.input_hash != asked.input_hash for grade in grades)
+    ]
+    return [(asked.round, asked.input_hash) for asked in grades + shorts[: limits.EARLIER_ROUNDS]]

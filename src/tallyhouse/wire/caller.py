@@ -8,15 +8,23 @@ import asyncio
 import itertools
 import os
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import Any
 
 from msgspec.structs import replace
 
-from tallyhouse.errors import Stale
+from tallyhouse.errors import Overloaded, Stale
 from tallyhouse.model.job import JobInfo
 from tallyhouse.wire.calls import LAST_ROUND, ChangeJob, ReadCount, Refusal, Submit, SubmitMany, Taken
 
 Ask = Callable[[Any, Any], Awaitable[Any]]  # takes a call for the job's shard, and the type of its reply
+CANCEL_KEYS = 1000  # of the cancels that go together
+
+
+@dataclass(eq=False)
+class _Cancel:
+    keys: list[str]
+    info: JobInfo | None = None  # once it has taken effect
 
 
 class Caller:
@@ -25,7 +33,8 @@ class Caller:
     def __init__(self, job: int) -> None:
         self._job, self._client, self._serials = job, os.urandom(16), itertools.count(1)
         self._seen = 0
-        self._reading, self._changing = asyncio.Lock(), asyncio.Lock()
+        self._reading, self._changing, self._cancelling = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
+        self._cancels: dict[_Cancel, None] = {}  # that have yet to return, in order
 
     async def submit(self, call: Submit, ask: Ask) -> int:
         while True:
@@ -41,15 +50,20 @@ class Caller:
         """Its submits' ids come from one `new_requests`."""
         answers: dict[bytes, int | Refusal] = {}
         left = call.submits
+        taken: Taken | None = None
         while True:
             seen = self._seen
-            taken: Taken = await ask(
-                replace(call, submits=[replace(each, seen=seen) for each in left]), Taken
-            )
-            answers.update(zip((each.request for each in left), taken.answers, strict=True))
+            try:
+                reply: Taken = await ask(replace(call, submits=[replace(s, seen=seen) for s in left]), Taken)
+            except Overloaded as error:
+                if taken is None:
+                    raise
+                reply = replace(taken, answers=[Refusal.of(error) for _ in left])  # the others were taken
+            answers.update(zip((each.request for each in left), reply.answers, strict=True))
+            taken = replace(reply, answers=[answers[each.request] for each in call.submits])
             left = [replace(each, resent=True) for each in left if _is_stale(answers[each.request])]
             if not left:
-                return replace(taken, answers=[answers[each.request] for each in call.submits])
+                return taken
             await self._renew(seen, ask)
 
     async def change(self, ask: Ask, **fields: Any) -> JobInfo:
@@ -65,16 +79,38 @@ class Caller:
                     continue
 
     async def cancel(self, keys: list[str] | None, ask: Ask) -> JobInfo:
-        """The first call shuts out earlier submits that are still on their way, and finds the last round."""
-        call = ChangeJob(job=self._job, cancel=True if keys is None else keys, until=0)
-        info: JobInfo = await ask(call, JobInfo)
-        if info.submitted > info.opened:
-            info = await ask(replace(call, until=info.submitted), JobInfo)
-        return info
+        """Each may go through the job's whole queue, so those of a few keys that wait here go together."""
+        if keys is None:
+            return await self._cancel(True, ask)
+        mine = _Cancel(keys)
+        self._cancels[mine] = None
+        try:
+            async with self._cancelling:
+                if mine.info is None:
+                    room, together = CANCEL_KEYS, [mine]
+                    for each in self._cancels:
+                        if (room := room - len(each.keys)) < 0:
+                            break
+                        together.append(each)
+                    wanted = dict.fromkeys(key for each in together for key in each.keys)
+                    mine.info = await self._cancel(list(wanted), ask)
+                    for each in together:
+                        each.info = mine.info
+                return mine.info
+        finally:
+            del self._cancels[mine]
 
     async def withdraw(self, owner: bytes, ask: Ask) -> None:
         """The queued inputs that only this run was given. It submits no more, so any copy is harmless."""
         await ask(ChangeJob(job=self._job, cancel=True, until=LAST_ROUND, owner=owner), JobInfo)
+
+    async def _cancel(self, what: bool | list[str], ask: Ask) -> JobInfo:
+        """The first call shuts out earlier submits that are still on their way, and finds the last round."""
+        call = ChangeJob(job=self._job, cancel=what, until=0)
+        info: JobInfo = await ask(call, JobInfo)
+        if info.submitted > info.opened:
+            info = await ask(replace(call, until=info.submitted), JobInfo)
+        return info
 
     async def _renew(self, stale: int | None, ask: Ask) -> None:
         async with self._reading:

@@ -90,6 +90,10 @@ class Refusal(Struct, array_like=True):
     error: str  # the name of its class
     message: str
 
+    @classmethod
+    def of(cls, error: TallyhouseError) -> "Refusal":
+        return cls(type(error).__name__, str(error))
+
     def as_error(self) -> TallyhouseError:
         return by_name(self.error)(self.message)
 

@@ -6,6 +6,7 @@ An entry of format 1 is applied under the limits of its time, so that its replay
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from itertools import chain
 
 import msgspec
 from msgspec.msgpack import encode
@@ -54,7 +55,7 @@ class Jobs(dict[int, Job]):
                     f"job {job.name!r} exists with another definition: {job.spec.differences(call.spec)}"
                 )
             return job
-        if len(self) >= limits.JOBS:
+        if len(self) >= limits.JOBS and (self.format < 4 or self._count_undeleted() >= limits.JOBS):
             raise Overloaded(f"the shard holds {limits.JOBS:,} jobs; delete some, or add nodes")
         self._check_spec(call.spec, call.input)
         start = clock + _delay(call.start_in)
@@ -62,6 +63,7 @@ class Jobs(dict[int, Job]):
         self._set_standing(job, call.input)
         job.state = "paused" if call.paused else "running"
         job.kept_until = 0.0 if self.format > 3 else math.inf
+        job.has_chosen_start = self.format > 3 and start > clock
         self[job.id] = job
         return job
 
@@ -179,8 +181,8 @@ class Jobs(dict[int, Job]):
         job.name = call.name or job.name
         self._set_standing(job, standing)
         if start is not None:
-            job.next_start = start
-        elif spec.every and spec.every != job.spec.every:
+            job.next_start, job.has_chosen_start = start, self.format > 3
+        elif spec.every and spec.every != job.spec.every and not self._awaits_chosen_start(job, clock):
             job.next_start = max(clock, min(job.next_start, clock + spec.every))
         else:
             _wake(job, clock, had_input)
@@ -204,6 +206,9 @@ class Jobs(dict[int, Job]):
         if job.ended:
             self._drop_inputs(job, rounds)
         return job
+
+    def _count_undeleted(self) -> int:
+        return sum(job.state != "deleted" for job in self.values())
 
     def _withdraw(self, job: Job, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> None:
         """Each input keeps its round's number, which a caller may be waiting on. A key is left as it was."""
@@ -232,9 +237,12 @@ class Jobs(dict[int, Job]):
             return
         in_memory = ((n, rounds.get(round_key(job.id, n))) for n in range(job.retired + 1, job.opened + 1))
         opened = ((number, round_.asked) for number, round_ in in_memory if round_)
-        remaining = labels_for([*opened, *enumerate(job.queue, job.opened + 1)])
-        job.labels = {label: latest for label, latest in job.labels.items() if label not in freed}
-        job.labels |= {label: latest for label, latest in remaining.items() if label in freed}
+        remaining = [
+            pair for pair in chain(opened, enumerate(job.queue, job.opened + 1)) if pair[1].label in freed
+        ]
+        for label in freed:
+            job.labels.pop(label, None)
+        job.labels |= labels_for(remaining)
 
     def _remember(self, job: Job, request: bytes, input_hash: bytes, number: int, clock: float) -> None:
         """For a repeat of a submit that its key does not lead back to."""
@@ -242,6 +250,11 @@ class Jobs(dict[int, Job]):
             label, until = records.request_label(request), clock + records.REQUEST_MEMORY_S
             self._store(records.label_key(job.id, label), encode((number, input_hash)), until)
             job.note_stored(label)
+
+    def _awaits_chosen_start(self, job: Job, clock: float) -> bool:
+        """Before format 4, such a start shows only by being further off than the period."""
+        beyond_s = 0.0 if job.has_chosen_start else job.spec.every or math.inf
+        return self.format > 3 and job.next_start > clock + beyond_s
 
     def _finishes_queue(self, job: Job) -> bool:
         """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""

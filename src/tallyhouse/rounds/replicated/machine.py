@@ -249,6 +249,7 @@ class Machine:
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]
         job.next_start += skip.starts * (job.spec.every or 0.0)
+        job.has_chosen_start = False
         job.skipped += skip.starts
         job.unreported_skips += skip.starts
 
@@ -256,7 +257,7 @@ class Machine:
         job = self.jobs[opening.job]
         asked = self.jobs.next_input(job)
         job.opened += 1
-        job.next_start = opening.started + (job.spec.every or 0.0)
+        job.next_start, job.has_chosen_start = opening.started + (job.spec.every or 0.0), False
         bound = asked.bound_version if self.jobs.format > 3 else asked.version
         version = job.spec.version or (opening.version if bound == UNDECIDED else bound)
         if self.jobs.format == 1:

@@ -115,6 +115,10 @@ def is_seal(key: bytes) -> bool:
     return key[4:5] == b"s" and job_of(key) is not None
 
 
+def is_key(key: bytes) -> bool:
+    return key[4:5] == b"k" and job_of(key) is not None
+
+
 def is_order(key: bytes) -> bool:
     return key[4:5] == b"o" and job_of(key) is not None
 

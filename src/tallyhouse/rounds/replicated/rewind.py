@@ -55,7 +55,19 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
     if records.is_name(record.key):
         return record
     job = machine.jobs.get(records.job_of(subject.key) or 0)
-    if job is not None and records.is_order(record.key):
+    if job is None:
+        return None
+    if records.is_order(record.key):
         order = [n for n in records.order_decoder.decode(record.body) if n <= job.sealed + len(job.queue)]
         return replace(record, body=encode(order))
-    return record if job is not None and 0 < (records.round_of(subject) or 0) <= job.sealed else None
+    if 0 < (records.round_of(subject) or 0) <= job.sealed:
+        return record
+    return _stepped_back(record, job.sealed) if records.is_key(record.key) else None
+
+
+def _stepped_back(record: Record, sealed: int) -> Record | None:
+    """A key's record with only its rounds up to that one, whose seals then say the rest."""
+    listed = sorted(records.label_decoder.decode(record.body).earlier, reverse=True)
+    if not (kept := [(number, input_hash) for number, input_hash in listed if number <= sealed]):
+        return None
+    return replace(record, body=encode(records.Asked(*kept[0], earlier=kept[1:])))

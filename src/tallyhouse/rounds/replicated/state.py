@@ -16,7 +16,7 @@ from tallyhouse.rounds.replicated.stamps import Stamps
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
 
-Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, in order, each with its input's hash
+Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 
 
 class Queued(Struct, array_like=True):
@@ -65,6 +65,7 @@ class Job(Struct, array_like=True):
     needs_in_format_2: tuple[str, ...] | None = None  # if it has changed since: such seals do not say
     stamps: Stamps = field(default_factory=Stamps)
     kept_until: float = math.inf  # when its longest-kept seal expires; unknown if it began before format 4
+    has_chosen_start: bool = False  # a driver gave `next_start`, so another period does not move it
 
     @property
     def ended(self) -> bool:

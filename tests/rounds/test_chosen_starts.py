@@ -1,0 +1,23 @@
+import pytest
+
+from tests.rounds.bench import Bench
+
+
+@pytest.mark.parametrize("every", [1, 60])
+def test_another_period_does_not_move_a_start_that_the_driver_chose(every):
+    bench = Bench(input=0, every=every)
+    job = bench.change(start_in=5)
+    bench.change(spec={"every": 0.5})
+    bench.run(4.5)
+    assert job.opened == 1
+    bench.run(0.6)
+    assert job.opened == 2
+
+
+def test_a_shorter_period_brings_forward_a_start_that_the_old_one_gave():
+    bench = Bench(input=0, every=60)
+    bench.change(start_in=0.2)
+    bench.run(0.5)
+    job = bench.change(spec={"every": 1})
+    bench.run(1.1)
+    assert job.opened == 3
