@@ -6,6 +6,10 @@ The names load on first use, so that a node's processes import neither the clien
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from tallyhouse.streams import fill_closed_descriptors
+
+fill_closed_descriptors()
+
 _HOMES = ("errors", "values", "aggregates", "client.sync", "worker")
 
 if TYPE_CHECKING:

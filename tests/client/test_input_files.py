@@ -192,7 +192,7 @@ REFUSED = [
     ("a.csv", 'id,text\n1,"open\n2,b\n', 'line 2: a quoted cell is not closed .*1,"open'),
     ("a.csv", "id,id\n1,2\n", "two columns named 'id'"),
     ("a.csv", CSV + CSV, "the header .* is repeated"),
-    ("a.csv", "ID,text\n1,a\n", r"no field 'id', only \['ID', 'text'\]"),
+    ("a.csv", "ID,Id\n1,a\n", r"no field 'id', only \['ID', 'Id'\]"),
     ("a.csv", "id,text\n,a\n", "line 2: a key must be"),
     ("a.csv", "id,text\n", "no inputs"),
     ("a.csv", CSV.encode("cp1252"), r"line 2 is not UTF-8 text: it has b'\\xe9'.*--encoding"),

@@ -7,6 +7,7 @@ from importlib.util import find_spec
 import click
 
 from tallyhouse.cli.common import Commands
+from tallyhouse.streams import write_output_whole
 
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
@@ -38,6 +39,8 @@ SERVER_COMMANDS = {
 }  # fmt: skip
 SERVER_MODULE = "tallyhouse.wire._bulk"  # it is in C, which only the whole package builds
 
+SERVICES = {"drill-part", "relay", "serve", "up", "worker"}  # whose output is a log, and no result
+
 # Importing NumPy otherwise starts a spinning thread for each core, and no command multiplies matrices.
 ONE_BLAS_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 
@@ -60,6 +63,8 @@ class LazyCommands(Commands):
             )
         if cmd_name != "worker":  # whose program is the user's, and inherits the environment
             os.environ.update(ONE_BLAS_THREAD)
+        if cmd_name not in SERVICES:
+            write_output_whole()
         module, name = COMMANDS[cmd_name].split(":")
         command: click.Command = getattr(import_module(f"{__name__}.{module}"), name)
         return command

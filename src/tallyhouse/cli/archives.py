@@ -13,8 +13,12 @@ from typing import Protocol
 import zstandard
 
 from tallyhouse.errors import Invalid
+from tallyhouse.streams import read_standard_input
 from tallyhouse.values import shown
 
+STANDARD_INPUT = Path("/dev/stdin")
+
+_ZIP_END, _ZIP_END_BYTES = b"PK\5\6", 22  # the record that closes an archive, before its comment
 _CHUNK_BYTES = 8192  # a stream's end copies the rest of its chunk, and a file may have a stream for each line
 
 
@@ -49,7 +53,7 @@ def unpacked(path: Path) -> tuple[PurePath, bytes]:
     """The name and content of a file, or of the one that is compressed in it."""
     suffix = path.suffix.lower()
     try:
-        data = path.read_bytes()
+        data = read_standard_input() if path == STANDARD_INPUT else path.read_bytes()
     except OSError as error:
         raise Invalid(f"cannot read it: {error.strerror}") from None
     try:
@@ -68,6 +72,13 @@ def _only_member(data: bytes) -> tuple[PurePath, bytes]:
         names = [name for name in names if not name.startswith("__MACOSX/")]
         if len(names) != 1:
             raise ValueError(f"it must hold one file, and has {shown(names)}")
+        before = data[: min(member.header_offset for member in archive.infolist())]
+        after = data[data.rindex(_ZIP_END) + _ZIP_END_BYTES + len(archive.comment) :]
+        if before not in (b"", b"PK\7\x08", b"PK00") or after.strip(b"\0\r\n"):  # less the marks of splitting
+            raise ValueError(
+                f"it has {len(before) + len(after):,} bytes outside its archive. Zip files cannot be joined "
+                "end to end, so submit each by itself"
+            )
         return PurePath(names[0]), archive.read(names[0])
 
 

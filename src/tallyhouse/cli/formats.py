@@ -14,6 +14,7 @@ from tallyhouse.errors import Invalid
 
 FORMATS = "jsonl", "json", "csv", "tsv", "parquet"
 
+_END_OF_FILE = "\x1a"  # which `copy` on Windows adds
 _BY_EXTENSION = {f".{format}": format for format in FORMATS} | {".ndjson": "jsonl"}
 
 
@@ -36,7 +37,7 @@ def read_records(path: Path, layout: Layout) -> tuple[str, list[Record]]:
         _check_options(format, layout)
         return format, _parquet_records(data)
     try:
-        text = decode_text(data, layout.encoding)
+        text = decode_text(data, layout.encoding).removesuffix(_END_OF_FILE)
     except Invalid as error:
         raise Invalid(f"{error}. Name its --encoding, such as cp1252, or check its file extension") from None
     format = format or _format_of(text)
@@ -49,7 +50,7 @@ def read_records(path: Path, layout: Layout) -> tuple[str, list[Record]]:
         return format, records_at(text, layout.records_path)
     if layout.format == "jsonl":
         return format, each_value(text)
-    return format, json_records(text, is_document=format == "json")
+    return format, json_records(text, is_document=format == "json", is_lines=named == format == "jsonl")
 
 
 def _format_of(text: str) -> str:

@@ -60,6 +60,15 @@ def is_number(cell: str) -> bool:
     return bool(_NUMBER.fullmatch(cell.strip()))
 
 
+def is_name(cell: str) -> bool:
+    """Whether it has the form of a column's name."""
+    return _kind(cell.strip()) is Kind.NAME
+
+
+def is_prose(cell: str) -> bool:
+    return _kind(cell.strip()) is Kind.PROSE
+
+
 def check_header(rows: Sequence[Row]) -> None:
     """Refuse a table whose first row may be a record or a title."""
     cells = [row.cells for row in rows[:ROWS_WEIGHED]]
@@ -75,19 +84,14 @@ def check_header(rows: Sequence[Row]) -> None:
             f"line {first.line}, {shown(first.cells)}, may be a record and not a header. If the file has no "
             "header, name its columns with --columns A,B,C. If this line names them, give --header"
         )
-    if len(cells) > 2 and _is_units(cells[1], cells[2:]):
-        raise Invalid(
-            f"line {rows[1].line}, {shown(cells[1])}, seems to give the columns' units. Remove it, or give "
-            "--header if the records start there"
-        )
 
 
 def is_header(row: list[str], below: list[list[str]]) -> bool:
     if len(row) > 1 and not row[0] and below and _is_index([other[0] for other in below]):
         return True
     if is_blank(row[1:]):
-        return _weight(row, below) > 0 and _names_the_only_column(row[0].strip(), below)
-    return _weight(row, below) >= ENOUGH
+        return weight(row, below) > 0 and _names_the_only_column(row[0].strip(), below)
+    return weight(row, below) >= ENOUGH
 
 
 def _is_index(column: list[str]) -> bool:
@@ -107,7 +111,7 @@ def _are_usual(names: list[str]) -> bool:
 def _header_below(rows: list[list[str]]) -> int | None:
     """The position of the next row of names, if it could be the header instead of the first row."""
     for at, row in enumerate(rows[1:TITLE_ROWS], 1):
-        if all(_kind(cell.strip()) is Kind.NAME for cell in row if cell.strip()):
+        if all(is_name(cell) for cell in row if cell.strip()):
             return at if _rivals(rows[0], row, rows[at + 1 :]) else None
     return None
 
@@ -118,23 +122,10 @@ def _rivals(first: list[str], row: list[str], below: list[list[str]]) -> bool:
     if any(is_usual_name(cell.strip()) for cell in row):
         return True
     mostly_above_numbers = max(2, len(row) // 2 + 1) * ABOVE_NUMBERS
-    return not _are_usual(first) and _weight(row, below) >= min(mostly_above_numbers, _weight(first, below))
+    return not _are_usual(first) and weight(row, below) >= min(mostly_above_numbers, weight(first, below))
 
 
-def _is_units(row: list[str], below: list[list[str]]) -> bool:
-    """It has text above the numbers, and nothing above the text."""
-    return (
-        len(row) > 1
-        and not all(row)
-        and all(
-            not is_number(cell) and all(at < len(other) and is_number(other[at]) for other in below)
-            for at, cell in enumerate(row)
-            if cell
-        )
-    )
-
-
-def _weight(row: list[str], below: list[list[str]]) -> int:
+def weight(row: list[str], below: list[list[str]]) -> int:
     """Higher the more there is to show that the row holds names, and not data."""
     total = 0
     for at, cell in enumerate(row):

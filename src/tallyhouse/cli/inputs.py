@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 import click
 
 from tallyhouse import values
-from tallyhouse.cli.archives import unpacked
+from tallyhouse.cli.archives import STANDARD_INPUT, unpacked
 from tallyhouse.cli.formats import FORMATS, Layout, read_records
 from tallyhouse.cli.json_files import json_values
 from tallyhouse.cli.tables import Dialect
@@ -24,7 +24,7 @@ COLUMNS_SHOWN = 30
 F = TypeVar("F", bound=Callable[..., Any])
 
 file_argument = click.argument(
-    "file", type=click.Path(), callback=lambda _, __, name: Path("/dev/stdin" if name == "-" else name)
+    "file", type=click.Path(), callback=lambda _, __, name: STANDARD_INPUT if name == "-" else Path(name)
 )
 
 
@@ -152,8 +152,12 @@ def _key(value: object) -> str:
 
 
 def _field(record: Any, name: str) -> Any:
+    """The one of that name, or else the only one that has it in another case."""
     if not isinstance(record, dict):
         raise Invalid(f"{values.shown(record)} is not an object, so it has no field {name!r}")
-    if name not in record:
+    if name in record:
+        return record[name]
+    alike = [each for each in record if each.casefold() == name.casefold()]
+    if len(alike) != 1:
         raise Invalid(f"there is no field {name!r}, only {list(record)!r:.200}")
-    return record[name]
+    return record[alike[0]]

@@ -3,11 +3,11 @@
 import json
 import re
 import shlex
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
 from tallyhouse import values
-from tallyhouse.cli.headers import is_usual_name
+from tallyhouse.cli.headers import is_prose, is_usual_name
 from tallyhouse.cli.records import Record, numbered
 from tallyhouse.errors import Invalid
 from tallyhouse.text import counted
@@ -20,6 +20,20 @@ Steps = tuple[str, ...]
 
 _SPACE = re.compile(r"[ \t\r\n]*")
 _LINE_END = re.compile(r"[ \t]*(?:[\r\n]|\Z)")
+_SETS = {
+    "data",
+    "examples",
+    "inputs",
+    "items",
+    "prompts",
+    "questions",
+    "records",
+    "results",
+    "rows",
+    "test",
+    "train",
+}
+_ABOUT_A_SET = {"date", "description", "name", "source", "split", "status", "title"}
 _SEND_AS_ONE = "or --format jsonl to send it as one input"
 
 
@@ -61,8 +75,11 @@ def _one_each(found: list[JsonValue]) -> list[Record]:
     return [Record(f"line {each.first_line}", each.value) for each in found]
 
 
-def json_records(text: str, is_document: bool) -> list[Record]:
-    """Each value is a record, unless the file is one value that holds the records."""
+def json_records(text: str, is_document: bool, is_lines: bool) -> list[Record]:
+    """Each value is a record, unless the file is one value that holds the records.
+
+    The flags say whether it is named as JSON, or as JSON Lines.
+    """
     found = list(json_values(text))
     if len(found) == 1:
         ((first_line, last_line, value),) = found
@@ -71,7 +88,40 @@ def json_records(text: str, is_document: bool) -> list[Record]:
             _check_items(value)
             return numbered("item", value)
         _check_is_one_record(value, is_document)
+    elif found:
+        is_indented = any(each.last_line > each.first_line for each in found)
+        if is_indented or not is_lines:
+            _check_not_joined(found, is_document or is_indented)
     return _one_each(found)
+
+
+def _check_not_joined(found: list[JsonValue], are_documents: bool) -> None:
+    """Refuse files that were joined end to end, each with its records in an array or a wrapper."""
+    for (line, _, value), other in zip(found[:MANY_TEXTS], found[1:] + found[:1], strict=False):
+        if isinstance(value, list):
+            is_chat = _is_list_of_objects(value) and not _is_list_of_records(value)
+            paths: list[Steps] = [()] * (_is_list_of_records(value) or (are_documents and not is_chat))
+        else:
+            paths = [
+                path
+                for path, members in _collections(value, ())
+                if _wraps(value, path, members, other.value, len(found))
+            ]
+        if paths:
+            raise Invalid(
+                f"line {line}: {shown(value)} is one of {len(found):,} JSON values, and may wrap records. "
+                f"Give {_option(paths[0])} to send the records in each, or --format jsonl to send each whole"
+            )
+
+
+def _wraps(value: dict[str, Any], path: Steps, members: Any, other: Any, count: int) -> bool:
+    """One of many values is likely to be a record with a list, so it takes more signs than a lone one."""
+    if not path:  # records have the same fields, and maps have different ids
+        return isinstance(other, dict) and _may_be_records(members) and not value.keys() & other.keys()
+    has_own_fields = any(is_usual_name(name) for name in value.keys() - {path[0]} - _ABOUT_A_SET)
+    if has_own_fields or not _seem_records(members):
+        return False
+    return path[-1].lower() in _SETS or (count < len(members) and _is_list_of_records(members))
 
 
 def _check_items(items: list[Any]) -> None:
@@ -123,7 +173,8 @@ def _seem_records(members: dict[str, Any] | list[Any]) -> bool:
     if isinstance(members, dict) and not _is_map(members):
         return False
     items = list(members.values()) if isinstance(members, dict) else members
-    if len(items) >= MANY_TEXTS and all(isinstance(item, str | list) for item in items):
+    by_text = isinstance(members, dict) and _are_texts(members)
+    if len(items) >= MANY_TEXTS and (by_text or all(isinstance(item, str | list) for item in items)):
         return True
     return len(items) > 1 and _is_list_of_records(items)
 
@@ -140,11 +191,19 @@ def _is_map(members: dict[str, Any]) -> bool:
     """Whether an object may map ids to records: its keys are numbered, or are not named as fields are."""
     if len(members) < 2:
         return False
-    if 2 * sum(any(map(str.isdigit, name)) for name in members) > len(members):
+    if 2 * sum(any(map(str.isdigit, name)) for name in members) > len(members) or _are_texts(members):
         return True
     kinds = {type(member) for member in members.values() if member is not None}
     unusual = sum(not is_usual_name(name) for name in members)
-    return len(kinds) == 1 and kinds <= {str, dict, list} and 2 * unusual > len(members)
+    is_uniform = len(kinds) == 1 and kinds <= {str, dict, list}
+    if 2 * unusual > len(members):
+        return is_uniform or len(members) >= MANY_TEXTS
+    endings = {re.split(r"[\W_]", name)[-1] for name in members}  # as in cats_essay and dogs_essay
+    return is_uniform and len(members) > 2 * len(endings)
+
+
+def _are_texts(names: Collection[str]) -> bool:
+    return 2 * sum(map(is_prose, names)) > len(names)
 
 
 def _is_list_of_objects(value: object) -> bool:

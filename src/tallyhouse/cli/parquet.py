@@ -1,6 +1,7 @@
 """Reads Parquet into records. Dates, times and decimals become text, as values have no such types."""
 
 import datetime
+import re
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -10,6 +11,7 @@ import pyarrow
 import pyarrow.parquet
 from pyarrow import types
 
+from tallyhouse.cli.parquet_types import range_indexes, restored, stored
 from tallyhouse.cli.records import Record, numbered
 from tallyhouse.errors import Invalid
 from tallyhouse.values import shown
@@ -17,21 +19,28 @@ from tallyhouse.values import shown
 Convert = Callable[[Any], Any]
 
 _BILLION = 10**9
+_FILE_START = re.compile(
+    rb"PAR1\x15[\x00\x04\x06]\x15"
+)  # the format's mark, and the start of a page's header
 
 
 def parquet_records(data: bytes) -> list[Record]:
     try:
         table = _checked_table(data)
-        columns = [_column_values(column) for column in table.columns]
-    except (pyarrow.ArrowException, OSError, ValueError, TypeError, OverflowError) as error:
+        columns = {
+            field.name: restored(field, _column_values(stored(table[field.name]))) for field in table.schema
+        }
+        columns |= {name: index for name, index in range_indexes(table).items() if name not in columns}
+    except (pyarrow.ArrowException, OSError, ValueError, TypeError, LookupError, OverflowError) as error:
         raise Invalid(f"cannot read it as Parquet: {error}") from None
-    names = table.column_names
-    return numbered("row", (dict(zip(names, row, strict=True)) for row in zip(*columns, strict=True)))
+    rows = zip(*columns.values(), strict=True)
+    return numbered("row", (dict(zip(columns, row, strict=True)) for row in rows))
 
 
 def _checked_table(data: bytes) -> Any:
     open_file = partial(pyarrow.parquet.ParquetFile, page_checksum_verification=True)
     file = open_file(pyarrow.BufferReader(data))
+    _check_is_one_file(data, file.metadata)
     table = file.read()
     if any(column.physical_type == "INT96" for column in file.schema):
         table = _unwrapped(
@@ -43,6 +52,17 @@ def _checked_table(data: bytes) -> Any:
     if len(set(table.column_names)) < table.num_columns:
         raise ValueError(f"two of its columns have the same name: {shown(table.column_names)}")
     return table
+
+
+def _check_is_one_file(data: bytes, metadata: Any) -> None:
+    """Only the last footer is read. If another file comes before its own, it leaves that many bytes over."""
+    groups = map(metadata.row_group, range(metadata.num_row_groups))
+    used = sum(group.column(at).total_compressed_size for group in groups for at in range(group.num_columns))
+    if second := _FILE_START.search(data, 1, len(data) - used):
+        raise ValueError(
+            f"another file starts at byte {second.start():,}. Parquet files cannot be joined end to end, so "
+            "submit each by itself"
+        )
 
 
 def _unwrapped(fine: Any, coarse: Any) -> Any:

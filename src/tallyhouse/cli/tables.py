@@ -11,6 +11,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple
 
+from tallyhouse.cli import stray_rows
 from tallyhouse.cli.headers import ROWS_WEIGHED, check_header, is_header, is_number, is_usual_name
 from tallyhouse.cli.records import Record
 from tallyhouse.cli.rows import QUOTED_CELL, Row, first_line, is_blank, split_rows
@@ -20,7 +21,9 @@ from tallyhouse.values import shown
 
 _DELIMITERS = {",": "','", "\t": "tab", ";": "';'", "|": "'|'"}  # and how each is given as an option
 _DECLARATION = re.compile(r'sep=([^"\r\n])(?=[\r\n])')  # a first line that spreadsheets write and obey
-_TOTAL = re.compile(r"(grand |sub)?totals?:?|sum|summe|gesamt", re.IGNORECASE)
+_UNWRITTEN = re.compile(r"\0(?:\0{7}|\0*\s*\Z)")  # a run of zero bytes, or any at the end
+_UNCLOSED_CELL = QUOTED_CELL.removesuffix('"')
+_PHRASE = re.compile(r"[^\W\d] +\w+\Z")  # its end, where a sentence could go on after a comma
 # One column of numbers with decimal commas, such as `mass, kg` above `3,5`.
 _DECIMAL_COLUMN = re.compile(r'[^,"\r\n]+, [^,"\r\n]+(?:[\r\n]+-?\d+,\d+)+\s*')
 _SAMPLE_CHARS = 1 << 20
@@ -50,23 +53,40 @@ class Reading(NamedTuple):
 
 def table_records(text: str, dialect: Dialect, hints: Hints) -> list[Record]:
     """Each row as a dict by the columns' names. Cells stay text, as only the handler knows their types."""
+    _check_no_zeros(text)
     if declared := _DECLARATION.match(text):
         text, dialect = text[declared.end() :], dialect._replace(delimiter=dialect.delimiter or declared[1])
     if dialect.delimiter is None:
         rows, names = _only_reading(text, dialect, hints)
     else:
         rows, names = _reading(text, dialect.delimiter, dialect, hints)
-    if rows and not (dialect.columns or dialect.header or set(hints.fields) & set(names.values())):
+    if not rows:
+        return []
+    is_named = {field.casefold() for field in hints.fields} & {name.casefold() for name in names.values()}
+    if not (dialect.columns or dialect.header or is_named):
         check_header(rows)
+    _check_names(names)
+    _check_rows(rows, list(names.values()), dialect)
     body = rows if dialect.columns and not dialect.header else rows[1:]
-    _check_names(names, body)
-    _check_no_totals(body)
     return [Record(f"line {line}", {name: cells[at] for at, name in names.items()}) for line, cells in body]
 
 
 def has_delimiter(text: str) -> bool:
     """Whether the first line may be a row of several cells."""
     return any(delimiter in first_line(text) for delimiter in _DELIMITERS)
+
+
+def _check_no_zeros(text: str) -> None:
+    """A download or a copy that was cut short leaves zeros where the rest was to go."""
+    if "\0" in first_line(text).strip("\0"):
+        raise Invalid(
+            f"its first line has zero bytes, in {shown(first_line(text))}. If it is UTF-16, give --encoding"
+        )
+    if zeros := _UNWRITTEN.search(text):
+        line = text.count("\n", 0, zeros.start()) + 1
+        raise Invalid(
+            f"line {line}: it has zero bytes in place of text, so it was cut short or damaged. Copy it again"
+        )
 
 
 def _only_reading(text: str, dialect: Dialect, hints: Hints) -> Reading:
@@ -141,18 +161,33 @@ def _check_one_column(text: str, usual: str) -> None:
 def _reading(text: str, delimiter: str, dialect: Dialect, hints: Hints) -> Reading:
     """Some programs quote TSV cells as in CSV, and to others a quote is an ordinary character."""
     if dialect.quotes is not None or delimiter != "\t" or '"' not in text:
-        return _fitted(list(split_rows(text, delimiter, dialect.quotes is not False)), dialect)
-    readings, refusals = [], []
+        return _fitted(list(split_rows(text, delimiter, dialect.quotes is not False)), delimiter, dialect)
+    readings, refusals = {}, []
     for quotes in True, False:
         try:
-            readings.append(_fitted(list(split_rows(text, delimiter, quotes)), dialect))
+            readings[quotes] = _fitted(list(split_rows(text, delimiter, quotes)), delimiter, dialect)
         except Invalid as error:
             refusals.append(error)
-    if not readings:
-        raise refusals[0]
-    if readings[0] != readings[-1]:
-        _check_quotes_wrap_cells(readings[-1].rows, hints)
-    return readings[0]
+    if True not in readings:
+        if False not in readings or _may_be_damaged(readings[False].rows):
+            raise refusals[0]
+        return readings[False]
+    if False in readings and readings[True] != readings[False]:
+        _check_quotes_wrap_cells(readings[False].rows, hints)
+    return readings[True]
+
+
+def _may_be_damaged(unquoted: list[Row]) -> bool:
+    """Whether quotes that fail to wrap the cells may have been meant to, as in a file that is cut short."""
+    opened = [(line, cell) for line, cells in unquoted for cell in cells if cell.startswith('"')]
+    wrapped = [cell for _, cell in opened if re.fullmatch(QUOTED_CELL, cell)]
+    unclosed = [line for line, cell in opened if re.fullmatch(_UNCLOSED_CELL, cell)]
+    is_cut = unquoted[-1].line in unclosed or len(unquoted[0].cells) == 1
+    return (
+        any('""' in cell[1:-1] for cell in wrapped)
+        or all(re.fullmatch(QUOTED_CELL, cell) for cell in unquoted[0].cells)
+        or (is_cut and len(wrapped) + len(unclosed) == len(opened))
+    )
 
 
 def _check_quotes_wrap_cells(unquoted: list[Row], hints: Hints) -> None:
@@ -172,7 +207,7 @@ def _check_quotes_wrap_cells(unquoted: list[Row], hints: Hints) -> None:
     )
 
 
-def _fitted(rows: list[Row], dialect: Dialect) -> Reading:
+def _fitted(rows: list[Row], delimiter: str, dialect: Dialect) -> Reading:
     """Only the first column may go without a name, as the index that pandas and R write does."""
     if not rows:
         return Reading([], {})
@@ -189,32 +224,49 @@ def _fitted(rows: list[Row], dialect: Dialect) -> Reading:
                 f"{shown(header)}. Each column needs a name, with nothing above the header; "
                 "check the quotes and --delimiter, or give --columns if there is no header"
             )
-    if any("\0" in name for name in header):
-        raise Invalid(f"its header has zero bytes, in {shown(header)}. If it is UTF-16, give --encoding")
+    if delimiter != "\t":
+        _check_ends(rows if dialect.columns else rows[1:], len(header), delimiter)
     return Reading(rows, names)
 
 
-def _check_names(names: dict[int, str], body: list[Row]) -> None:
+def _check_ends(body: list[Row], width: int, delimiter: str) -> None:
+    """A delimiter that ends a row and not the header is dropped, so it must not be a cell's own text."""
+    longer = [row for row in body if len(row.cells) > width]
+    for line, cells in longer:
+        last = cells[width - 1]
+        if width == 1 and not is_number(last):
+            advice = "If the file is one column with no quotes, give --delimiter tab. Otherwise"
+        elif len(longer) < len(body) and len(cells) == width + 1 and _PHRASE.search(last):
+            advice = "If it is,"
+        else:
+            continue
+        raise Invalid(
+            f"line {line}: the {delimiter!r} after {shown(last)} may be part of that cell. {advice} put the "
+            f"cell in quotes, or else remove the {delimiter!r}"
+        )
+
+
+def _check_names(names: dict[int, str]) -> None:
     for name, count in Counter(names.values()).items():
         if count > 1:
             raise Invalid(
                 f"it has two columns named {shown(name)}. Rename one or, if the file has no header, "
                 "give --columns"
             )
+
+
+def _check_rows(rows: list[Row], names: list[str], dialect: Dialect) -> None:
+    """Every row but the header must be a record. With --header, only what is plainly none is refused."""
+    stray_rows.check_no_rule(rows)
+    has_header = dialect.header or not dialect.columns
+    body = rows[1:] if has_header else rows
     if len(names) > 1:
-        last = max(names)
-        for line, cells in body:
-            if names[last] in cells[last] and all(cells[at].strip() == name for at, name in names.items()):
-                raise Invalid(f"line {line}: the header {shown(cells)} is repeated; remove it")
-
-
-def _check_no_totals(body: list[Row]) -> None:
-    if len(body) < 2:
-        return
-    line, cells = body[-1]
-    label, *figures = [cell.strip() for cell in cells if cell.strip()] or [""]
-    if _TOTAL.fullmatch(label) and figures and all(map(is_number, figures)):
-        raise Invalid(
-            f"line {line}: {shown(cells)} seems to be a row of totals. Remove it or, if it is a record, "
-            "move it up from the last line"
-        )
+        stray_rows.check_not_repeated(names, body)
+        if dialect.columns and dialect.header:
+            stray_rows.check_not_repeated(rows[0].cells, body)
+    elif not dialect.header:  # a list of words may have its column's name
+        stray_rows.check_not_repeated(names, body if has_header else body[:1])
+    if has_header and not dialect.header:
+        stray_rows.check_one_header_row(rows)
+        stray_rows.check_no_second_file(rows)
+    stray_rows.check_no_totals(body)

@@ -1,0 +1,103 @@
+"""Refuses a table that has, among its records, a row that is not one."""
+
+import re
+from collections.abc import Sequence
+from itertools import islice
+
+from tallyhouse.cli.headers import ENOUGH, ROWS_WEIGHED, is_name, is_number, weight
+from tallyhouse.cli.rows import Row
+from tallyhouse.errors import Invalid
+from tallyhouse.values import shown
+
+SUSPECTS_WEIGHED = 20
+
+_BYTE_ORDER_MARK = "\ufeff"
+_TOTAL = re.compile(r"(grand |sub)?totals?:?|sum|summe|gesamt", re.IGNORECASE)
+_RULE = re.compile(r"[\s:+=-]*")
+_MISSING = re.compile(r"[-?.]*|#?n/?a|nan|null|none|-?inf", re.IGNORECASE)
+_UNLESS_A_RECORD = "Remove it, or give --header if it is a record"
+
+
+def check_no_rule(rows: Sequence[Row]) -> None:
+    """The line under the header of a Markdown table, or of one that a database's shell prints."""
+    for line, cells in rows[1:2]:
+        is_framed = len(cells) > 2 and not cells[0] and not cells[-1]
+        if _RULE.fullmatch(text := " ".join(cells)) and re.search("-" if is_framed else "[-=:]{3}", text):
+            raise Invalid(
+                f"line {line}: {shown(cells)} is a rule under the header, as in Markdown. Remove it, or save "
+                "the table as CSV"
+            )
+
+
+def check_not_repeated(header: list[str], body: Sequence[Row]) -> None:
+    """In any order or case, as the header of a second file may be."""
+    names = _as_names(header)
+    longest = max(map(len, names), default=0)
+    for line, cells in body:
+        if len(cells[-1].strip()) <= longest + 3 and _as_names(cells) == names and names:
+            advice = "Remove it" if len(names) > 1 else _UNLESS_A_RECORD
+            raise Invalid(f"line {line}: the header {shown(cells)} is repeated. {advice}")
+
+
+def check_no_second_file(rows: Sequence[Row]) -> None:
+    """Its start shows by a byte-order mark, or by a row of names of which some are the header's."""
+    header, *body = rows
+    for line, cells in body:
+        if cells[0].startswith(_BYTE_ORDER_MARK):
+            raise Invalid(
+                f"line {line}: {shown(cells)} starts with a byte-order mark, so another file seems to begin "
+                "there. Submit each file by itself, or give --header if the mark is part of the cell"
+            )
+    names = set(_as_names(header.cells))
+    suspects = (row for row in body if any(cell.casefold() in names for cell in row.cells))
+    for suspect in islice((row for row in suspects if all(map(is_name, row.cells))), SUSPECTS_WEIGHED):
+        others = [row.cells for row in body[:ROWS_WEIGHED] if row is not suspect]
+        if len(others) > 1 and weight(suspect.cells, others) > ENOUGH:
+            raise Invalid(
+                f"line {suspect.line}: {shown(suspect.cells)} seems to be the header of another table. "
+                + _UNLESS_A_RECORD
+            )
+
+
+def _as_names(cells: list[str]) -> list[str]:
+    """A byte-order mark before a quoted cell leaves its quotes in."""
+    return sorted(filter(None, (cell.strip().strip(_BYTE_ORDER_MARK + '"').casefold() for cell in cells)))
+
+
+def check_one_header_row(rows: Sequence[Row]) -> None:
+    """Refuse units below the names, and the further rows that pandas writes for columns with levels."""
+    if len(rows) < 3 or len(rows[0].cells) < 2:
+        return
+    header, second, *below = ([cell.strip() for cell in row.cells] for row in rows[:ROWS_WEIGHED])
+    words = [at for at, cell in enumerate(second) if not _MISSING.fullmatch(cell)]
+    if not words:
+        return
+    above_numbers = [_has_only_numbers(below, at) and not is_number(second[at]) for at in words]
+    lacks_index = not second[0] and all(row[0] for row in below)
+    names_index = len(header) > 2 and is_name(below[0][0]) and not any(below[0][1:])
+    if (
+        all(above_numbers)
+        or (lacks_index and any(above_numbers) and all(is_name(second[at]) for at in words))
+        or (not header[0] and (lacks_index or (names_index and is_name(second[0]) and any(above_numbers))))
+    ):
+        raise Invalid(
+            f"line {rows[1].line}, {shown(rows[1].cells)}, seems to give the columns' units, or to be a "
+            "second row of the header. Leave one row of names, or give --header if the records start there"
+        )
+
+
+def _has_only_numbers(rows: list[list[str]], at: int) -> bool:
+    column = [row[at] for row in rows if at < len(row) and not _MISSING.fullmatch(row[at])]
+    return bool(column) and all(map(is_number, column))
+
+
+def check_no_totals(body: Sequence[Row]) -> None:
+    if len(body) < 2:
+        return
+    line, cells = body[-1]
+    label, *figures = [cell.strip() for cell in cells if cell.strip()] or [""]
+    if _TOTAL.fullmatch(label) and figures and all(map(is_number, figures)):
+        raise Invalid(
+            f"line {line}: {shown(cells)} seems to be a row of totals. Remove it or, if it is a record, "
+            "move it up from the last line"
+        )
