@@ -56,6 +56,7 @@ REFUSED = [
     ("a.csv", ",essay,score\n,first,mean\nid,,\n1,It rained.,2\n2,It did not.,2\n", "line 2, "),
     ("a.csv", "id,essay,score\n,first,mean\n1,It rained.,2\n2,It did not.,2\n", "line 2, "),
     ("a.csv", "id,question,score\n-,-,points\n1,Why not?,2\n2,How so?,\n", "line 2, .* units"),
+    ("a.csv", "id,question,score\n,,-\n1,Why not?,2\n2,How so?,3\n", "line 2, .* units"),
     ("a.md", "| id | essay |\n|---|:-:|\n| 1 | It rained. |\n| 2 | It did not. |\n", "line 2: .* Markdown"),
     ("a.csv", "prompt\nName a fruit.\nDear Sir,\n", "line 3: the ',' after 'Dear Sir'.*--delimiter tab"),
     ("a.csv", "id,prompt\n1,Name a fruit.\n2,Dear Sir,\n", "line 3: the ',' after 'Dear Sir'"),

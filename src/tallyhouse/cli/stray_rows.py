@@ -70,7 +70,7 @@ def check_one_header_row(rows: Sequence[Row]) -> None:
         return
     header, second, *below = ([cell.strip() for cell in row.cells] for row in rows[:ROWS_WEIGHED])
     words = [at for at, cell in enumerate(second) if not _MISSING.fullmatch(cell)]
-    if not words:
+    if not words and "".join(second).strip("-"):  # dashes alone say that no column has a unit
         return
     above_numbers = [_has_only_numbers(below, at) and not is_number(second[at]) for at in words]
     lacks_index = not second[0] and all(row[0] for row in below)
