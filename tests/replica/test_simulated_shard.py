@@ -12,8 +12,9 @@ import pytest
 
 from tallyhouse import Sum, values
 from tallyhouse.consensus.ballot import epoch
-from tallyhouse.errors import NotFound, NotLeader, Unavailable
+from tallyhouse.errors import Conflict, NotFound, NotLeader, Unavailable
 from tallyhouse.model.job import JobSpec
+from tallyhouse.wire.backup import ExportHistory
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
@@ -166,6 +167,8 @@ def test_replicas_drop_the_seals_that_a_recovery_gave_up(loses_log):
         assert story.seal("new-0").round == 2
         story.settle()
         assert_one_history(story, "new-0", "lost-")
+        with pytest.raises(Conflict, match="during the backup"):
+            story.call(ExportHistory(shard=1, after=0, epoch=0))
 
 
 def test_a_forced_winners_last_entry_replaces_what_the_others_sealed_in_its_place():

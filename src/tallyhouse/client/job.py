@@ -24,7 +24,7 @@ from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.progress import Progress
-from tallyhouse.model.question import hash_of_input, other_judges
+from tallyhouse.model.question import hash_of_input, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
@@ -92,7 +92,7 @@ class Job:
         call.input_hash, call.retry, call.replace = hash_of_input(data), check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
-        return Round(self, await self._caller.submit(call, self._in_time()), key, named)
+        return Round(self, await self._caller.submit(call, self._in_time()), key, call.input_hash, named)
 
     async def map(
         self,
@@ -143,7 +143,10 @@ class Job:
         """
         if key is not None and round is None:
             namings = [named.filled_from(self._named) for named in self._namings]
-            return _checked(await self.seal(await self._find(key), timeout), namings)
+            seal = await self.seal(await self._find(key), timeout)
+            if seal.key != key:
+                raise Conflict(lost_round(seal.record))
+            return _checked(seal, namings)
         if key is not None or round is None:
             raise Invalid("give either a round's number or key=")
         if round < 1:
@@ -366,16 +369,21 @@ def _checked(seal: "Seal", namings: list[Named]) -> "Seal":
 class Round:
     """A submitted round. It runs whether or not anyone waits for it."""
 
-    def __init__(self, job: Job, round: int, key: str | None, named: Named) -> None:
-        self.round, self.key = round, key
+    def __init__(self, job: Job, round: int, key: str | None, input_hash: bytes, named: Named) -> None:
+        self.round, self.key, self._input_hash = round, key, input_hash
         self._job, self._named, self._namings_before = job, named, len(job._namings)
 
     def __repr__(self) -> str:
         return f"<Round {self.round} of {self._job.name!r}>"
 
     async def result(self, timeout: float | None = None) -> "Seal":
-        """Conflict if another driver changed the job's judges while the input was queued."""
+        """Conflict if another driver changed the job's judges while the input was queued.
+
+        Also if a forced recovery lost the round.
+        """
         seal = await self._job.seal(self.round, timeout)
+        if not is_seal_of(seal.record, self.key, self._input_hash):
+            raise Conflict(lost_round(seal.record))
         return _checked(seal, [self._named, *self._job._namings[self._namings_before :]])
 
 

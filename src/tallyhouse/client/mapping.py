@@ -20,7 +20,7 @@ from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window
 from tallyhouse.errors import Cancelled, Expired, Invalid, JobClosed, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED
-from tallyhouse.model.question import is_of_unknown_version
+from tallyhouse.model.question import is_of_unknown_version, is_seal_of
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import (
@@ -184,6 +184,8 @@ class Mapper:
             self._retries.saw_outage()
         self._retries.note_pace(is_slowed=bool(taken.slowdown))
         refusal = self._record(batch, taken)
+        for number in [number for number in self._awaited if number > taken.submitted]:
+            self._retries.put_back(self._awaited.pop(number))  # a forced recovery lost it
         if self._judges.version == UNDECIDED:
             refusal = taken.lacks_workers
         has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
@@ -273,9 +275,11 @@ class Mapper:
             return
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
-                if seal.cancelled:
+                if not is_seal_of(seal, item.key, item.input_hash):  # a forced recovery lost its round
+                    self._retries.put_back([item])
+                elif seal.cancelled:
                     raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
-                if not self._is_judged(item, seal):  # they were chosen or changed while it was queued
+                elif not self._is_judged(item, seal):  # they were chosen or changed while it was queued
                     self._retries.put_back([item])
                 elif self._retries.enabled and not item.asks and _was_interrupted(seal):
                     item.seal, item.asks = seal, 1

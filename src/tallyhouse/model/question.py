@@ -36,6 +36,19 @@ def is_of_unknown_version(version: str | None, question: bytes, input_hash: byte
     return version == ANY_VERSION and question != question_of(input_hash, key, version)
 
 
+def is_seal_of(seal: SealRecord, key: str | None, input_hash: bytes) -> bool:
+    """A forced recovery may give a round's number to another input. One with no key is known by its hash."""
+    questions = (question_of(input_hash, None, version) for version in (seal.version, UNDECIDED))
+    return seal.key == key and (key is not None or seal.question in questions)
+
+
+def lost_round(seal: SealRecord) -> str:
+    return (
+        f"round {seal.round} of {seal.job!r} was lost in a forced recovery, and its number went to another "
+        "input; submit it again"
+    )
+
+
 def other_judges(seal: SealRecord) -> str:
     return (
         f"round {seal.round} of {seal.job!r} ran under {describe_version(seal.version)} and needs "

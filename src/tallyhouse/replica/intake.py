@@ -69,7 +69,8 @@ class Intake:
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
         slowdown = self._leader().fleet.throttles.slowdown(job)
-        return Taken(answers, job.opened, job.sealed, self._lack_of_workers(job, call), slowdown)
+        submitted, lack = job.opened + len(job.queue), self._lack_of_workers(job, call)
+        return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown)
 
     async def find(self, call: FindKey) -> int:
         await self._commit([None])

@@ -14,7 +14,7 @@ from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
 from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.model.progress import Progress
-from tallyhouse.model.question import has_judges, other_judges
+from tallyhouse.model.question import has_judges, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
 from tallyhouse.web.batches import as_submit
@@ -27,11 +27,11 @@ from tallyhouse.wire.calls import (
     DescribeRound,
     FindKey,
     FindShort,
-    Insisting,
     ReadDetail,
     ReadPage,
     ReadSeals,
     Seals,
+    Submit,
     new_request,
 )
 from tallyhouse.wire.link import decoder
@@ -162,7 +162,9 @@ def _json(seal: SealRecord, job: JobInfo) -> bytes:
     return large.MARK if seal.is_stored_apart else encode(summary(seal, job.spec.aggregate))
 
 
-def _json_if_judged(seal: SealRecord, job: JobInfo, call: Insisting) -> bytes:
+def _json_if_judged(seal: SealRecord, job: JobInfo, call: Submit | FindKey) -> bytes:
+    if seal.key != call.key:
+        raise Conflict(lost_round(seal))
     if not has_judges(seal, call.version, call.needs):
         raise Conflict(other_judges(seal))
     return _json(seal, job)

@@ -102,6 +102,7 @@ class Taken(Struct, array_like=True):
     answers: list[int | Refusal]
     opened: int
     sealed: int
+    submitted: int  # the job's highest round so far
     lacks_workers: str  # how the job's live workers fall short of its floor, or ""
     slowdown: str = ""  # how its tasks' trouble holds it back
 
