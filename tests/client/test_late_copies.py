@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import pytest
 
@@ -138,6 +139,18 @@ def test_changes_that_wait_their_turn_keep_to_the_timeout(shared, job, wire):
     assert set(map(type, asyncio.run(main()))) == {TimeoutError}
 
 
+def test_a_replace_that_timed_out_does_not_undo_one_that_found_its_input_in_place(shared, job, wire):
+    job.submit(1, key="k")
+    with th.connect(shared.profile(), timeout=2) as other:
+        wire.delay_all()
+        with pytest.raises(TimeoutError):
+            other.job(job.name).submit(2, key="k", replace=True)
+    copies, wire.fault = wire.take(), None
+    job.submit(1, key="k", replace=True)
+    wire.deliver(copies)
+    assert outcome(job) == [1]
+
+
 def test_a_copy_of_a_refused_submit_is_refused_too(job, wire):
     wire.delay_next()
     with pytest.raises(th.Conflict):
@@ -216,3 +229,36 @@ def test_cancels_that_wait_together_go_together(shared, job, wire):
     asyncio.run(main())
     assert len(wire.take()) < 20
     assert sorted(outcome(job), key=str) == [0] + [None] * 199
+
+
+def test_keys_follow_their_callers_whatever_becomes_of_the_copies(client, job, wire):
+    """Two drivers take turns. A key's inputs are listed as it was given them, with their rounds."""
+    random, drivers = Random(0), [job, client.job(job.name)]
+    given, copies, submitted, sealed = {"a": [], "b": []}, [], 0, 0
+    for _ in range(150):
+        driver, key, value = random.choice(drivers), random.choice("ab"), random.randrange(4)
+        random.choice([wire.delay_next, lambda: wire.lose_next_reply(lambda: None), lambda: None])()
+        if (choice := random.random()) < 0.2:
+            driver.cancel([key])
+            given[key] = [each for each in given[key] if each[1] <= sealed]
+        elif choice < 0.25:
+            driver.resume()
+            sealed = submitted and driver.seal(submitted).round
+            driver.pause()
+        else:
+            replace, number = choice < 0.8, dict(given[key]).get(value)
+            if number is None and given[key] and not replace:
+                with pytest.raises(th.Conflict):
+                    driver.submit(value, key=key)
+            else:
+                submitted += number is None
+                assert driver.submit(value, key=key, replace=replace).round == (number or submitted)
+                if replace or number is None:
+                    given[key].append((value, number or submitted))
+        copies, wire.fault = copies + wire.take(), None
+        wire.deliver(random.sample(copies, min(3, len(copies))))
+        wire.take()
+        assert job.info().submitted == submitted
+        if given[key]:
+            number = given[key][-1][1]
+            assert (job.seal(key=key) if number <= sealed else job.progress(key=key)).round == number

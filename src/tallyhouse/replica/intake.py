@@ -171,20 +171,21 @@ class Intake:
         requests = [request_label(call.request) for call in calls if call.resent and call.key is not None]
         found = await keys.latest(machine, self._archive, job, [*map(label_of, calls), *requests])
         steps: list[Step] = []
-        resent = []
+        stamping = []
         for call in calls:
             step = stale.get(stem_of(call.request)) or await self._step(job, call, found, checked)
             steps.append(step)
             if isinstance(step, Stale):
                 stale[stem_of(call.request)] = step
-            elif call.resent and call.seen is not None and not isinstance(step, Unavailable):
-                resent.append((label_of(call), call.request, call.seen))
-        if not resent and all(isinstance(step, Overloaded | Stale) for step in steps):
+            elif call.seen is not None and _must_stamp(call, step):
+                stamping.append((label_of(call), call.request, call.seen))
+        if not stamping and all(isinstance(step, Overloaded | Stale) for step in steps):
             return [step for step in steps if isinstance(step, TallyhouseError)]
         if self._leader() is not leader:
             raise NotLeader("the shard's leader changed")
         commands = [step for step in steps if isinstance(step, CheckedSubmit | Reuse)]
-        answers = iter(await self._commit([*commands, *([Answered(job_id, resent)] if resent else []), None]))
+        last = [Answered(job_id, stamping), None] if stamping else [None]
+        answers = iter(await self._commit([*commands, *last]))
         return [
             _outcome(next(answers)) if isinstance(step, CheckedSubmit | Reuse) else step for step in steps
         ]
@@ -311,6 +312,11 @@ def _are_alike(first: Submit, call: Submit) -> bool:
     """A call that is resent may have an outcome of its own already."""
     shares_fate = not call.resent or stem_of(call.request) == stem_of(first.request)
     return shares_fate and replace(call, request=first.request) == first
+
+
+def _must_stamp(call: Submit, step: Step) -> bool:
+    """Whatever its outcome. A `replace` that finds its input in place still outdoes any earlier one."""
+    return (call.resent and not isinstance(step, Unavailable)) or (call.replace and isinstance(step, int))
 
 
 def _repeated(call: Submit, last: Asked) -> Outcome:

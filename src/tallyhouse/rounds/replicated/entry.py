@@ -50,7 +50,7 @@ class Reuse(Struct, tag=True):
 
 
 class Answered(Struct, tag=True):
-    """Stamps what resent calls name, unless they are stale. Each has a label, a request and `seen`."""
+    """Stamps what calls name even if they change nothing. Each has a label, a request and `seen`."""
 
     job: int
     calls: list[tuple[bytes, bytes, int]]

@@ -118,8 +118,7 @@ class Jobs(dict[int, Job]):
     def answered(self, command: Answered) -> int:
         stamps = self.find(command.job).stamps
         for label, request, seen in command.calls:
-            if not stamps.is_stale(seen, [label], request):
-                stamps.stamp(label, request)
+            stamps.stamp_answered(label, request, seen)
         return stamps.count
 
     def check_submit(self, job: Job, call: Submit) -> None:

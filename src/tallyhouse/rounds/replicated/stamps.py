@@ -53,6 +53,12 @@ class Stamps(Struct, array_like=True):
         if len(self.latest) > MOST_STAMPS:
             self._drop(MOST_STAMPS // 4)
 
+    def stamp_answered(self, label: bytes, request: bytes, seen: int) -> None:
+        """A stale call clears no way for the rest of its batch."""
+        is_stamped = (request and self._of(label)[1] == request) or self.is_passed(label, request)
+        if not is_stamped:
+            self.stamp(label, b"" if self.is_stale(seen, [label], request) else request)
+
     def sweep(self) -> None:
         if self.latest:
             self._drop(sum(count <= self.swept for count, _ in self.latest.values()))
