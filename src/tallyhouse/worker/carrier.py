@@ -1,8 +1,6 @@
 """Hands the connections of one hub's workers to the process in `stand_in`, which it keeps running."""
 
 import asyncio
-import mmap
-import os
 import socket
 import ssl
 import subprocess
@@ -22,8 +20,9 @@ LEAST_COVER_S = 5.0  # for which the stand-in speaks for a worker whose tasks ar
 START_S = 20.0
 RETRY_S = 60.0  # after a start that failed
 STUCK_S = 3.0  # with no connection taken up, after which another stand-in is started
+_AHEAD_S = 1.0  # so that the next tasks need no message
 _ROOM_S = 0.005
-_PROGRAM = "import runpy, sys; sys.path[:] = sys.argv[5:]; runpy.run_path(sys.argv[4], run_name='__main__')"
+_PROGRAM = "import runpy, sys; sys.path[:] = sys.argv[4:]; runpy.run_path(sys.argv[3], run_name='__main__')"
 _answers = msgspec.json.Decoder(stand_in.Failure | None)
 
 
@@ -33,14 +32,21 @@ class Carrier:
     def __init__(self, warn: Callable[..., None]) -> None:
         self._warn = warn
         self._control: socket.socket | None = None
-        self._cover = memoryview(bytearray(8)).cast("d")
+        self._covered_until = 0.0
         self._starting = asyncio.Lock()
         self._ignored_since = inf
         self._failed_at = -inf
 
-    def cover(self, until: float, at_least: bool = False) -> None:
+    def cover(self, until: float) -> None:
         """Have heartbeats sent until then, if this process should be too busy to send them."""
-        self._cover[0] = max(until, self._cover[0] if at_least else monotonic() + LEAST_COVER_S)
+        self._covered_until = max(until, monotonic() + LEAST_COVER_S)
+        if self._control:
+            with suppress(OSError):  # it is said again at the next tick
+                self._control.send(stand_in.COVER.pack(self._covered_until))
+
+    def extend_cover(self, until: float) -> None:
+        if until > self._covered_until:
+            self.cover(until + _AHEAD_S)
 
     async def is_ready(self) -> bool:
         """Starts a stand-in if none is at work. Where none can run, workers hold their own connections."""
@@ -86,9 +92,10 @@ class Carrier:
                 await asyncio.wait_for(asyncio.get_running_loop().sock_recv(control, 1), stand_in.CLOSE_S)
 
     async def _hand_over(self, descriptors: list[int]) -> None:
+        self.cover(self._covered_until)
         while self._control:
             with suppress(BlockingIOError):
-                socket.send_fds(self._control, [stand_in.READY], descriptors)
+                socket.send_fds(self._control, [stand_in.COVER.pack(self._covered_until)], descriptors)
                 return
             await asyncio.sleep(_ROOM_S)
 
@@ -98,15 +105,8 @@ class Carrier:
         with ExitStack() as unless_started:
             ours, theirs = map(private, socket.socketpair(type=socket.SOCK_SEQPACKET))
             unless_started.enter_context(ours).setblocking(False)
-            with (
-                theirs,
-                open("/proc/self/stat", "rb", 0) as status,
-                open(os.memfd_create("cover"), "r+b", 0) as cover,
-            ):
-                cover.truncate(8)
-                before, self._cover = self._cover[0], memoryview(mmap.mmap(cover.fileno(), 8)).cast("d")
-                self.cover(before)
-                given = [each.fileno() for each in (theirs, status, cover)]
+            with theirs, open("/proc/self/stat", "rb", 0) as status:
+                given = [theirs.fileno(), status.fileno()]
                 paths = [stand_in.__file__, *map(str, sys.path), str(Path(stand_in.__file__).parents[2])]
                 first = subprocess.Popen(
                     [sys.executable, "-S", "-P", "-c", _PROGRAM, *map(str, given), *paths],

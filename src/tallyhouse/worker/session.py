@@ -232,7 +232,7 @@ class Session:
             return
         started, ended = self._core.receive(data, monotonic())
         for task in started:
-            self._hub.carrier.cover(task.deadline, at_least=True)  # before its handler can take the GIL
+            self._hub.carrier.extend_cover(task.deadline)  # before its handler can take the GIL
             self._slots.add(task)
         if ended:
             self._ended(ended)

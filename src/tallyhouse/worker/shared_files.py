@@ -26,6 +26,14 @@ ADVICE = "open it in the handler, or in an @worker.on_start(per_process=True) ho
 Writer = BufferedWriter | BufferedRandom | TextIOWrapper
 
 _COMPRESSED = (GzipFile, BZ2File, LZMAFile)
+_DEPTHS = (
+    (FileIO, 0),
+    (BufferedWriter | BufferedRandom, 1),
+    (_COMPRESSED, 3),
+    (TextIOWrapper, 4),
+    (_IOBase, 2),
+    (object, 5),
+)
 
 
 def flush_before_fork() -> None:
@@ -115,8 +123,7 @@ def _closes_when_dropped(kind: type) -> bool:
 
 def _depth(stream: object) -> int:
     """A layer writes to those below it."""
-    layers = FileIO, BufferedWriter | BufferedRandom, GzipFile | BZ2File | LZMAFile, TextIOWrapper, object
-    return next(depth for depth, kind in enumerate(layers) if issubclass(type(stream), kind))
+    return next(depth for kind, depth in _DEPTHS if issubclass(type(stream), kind))
 
 
 def _is_compressed(stream: object) -> bool:

@@ -6,12 +6,12 @@ has set. `carrier` is the other side. This is run by its path, since the package
 """
 
 import asyncio
-import mmap
 import os
 import resource
 import signal
 import socket
 import ssl
+import struct
 import sys
 from contextlib import suppress
 from time import monotonic
@@ -26,6 +26,7 @@ from tallyhouse.wire.worker import BEAT
 
 LATE_S = 0.02  # past its time, when a heartbeat is missed
 CLOSE_S = 0.2  # for what a worker sent last
+COVER = struct.Struct("d")  # on the control socket: the time up to which the worker may be spoken for
 READY = b"+"  # on the control socket at the start, and on each stream once it has been taken up
 
 
@@ -42,16 +43,16 @@ class Failure(msgspec.Struct):
 
 
 class Worker:
-    """`status` is its /proc/self/stat, and `cover` the time up to which it may be spoken for."""
+    """`status` is its /proc/self/stat."""
 
-    def __init__(self, status: int, cover: int) -> None:
+    def __init__(self, status: int) -> None:
         self._status = status
-        self._cover = memoryview(mmap.mmap(cover, 8)).cast("d")
+        self.covered_until = 0.0
 
     def is_busy(self) -> bool:
         with suppress(OSError):
             state = os.pread(self._status, 4096, 0).rpartition(b")")[2].split()[0]
-            return state in b"RSD" and monotonic() < self._cover[0]
+            return state in b"RSD" and monotonic() < self.covered_until
         return False
 
 
@@ -148,20 +149,22 @@ class Line(asyncio.Protocol):
 
 
 async def _serve(control: socket.socket, owner: Worker) -> None:
-    """Each message brings a stream to the worker and a socket that is connected to a node."""
+    """A message may also bring a stream to the worker, and a socket that is connected to a node."""
     loop, ended = asyncio.get_running_loop(), asyncio.Event()
     lines: set[asyncio.Task[None]] = set()
 
     def take() -> None:
         message, descriptors = b"", list[int]()
         with suppress(ConnectionError):
-            message, descriptors, _, _ = socket.recv_fds(control, 1, 2)
+            message, descriptors, _, _ = socket.recv_fds(control, COVER.size, 2)
         if message:
+            (owner.covered_until,) = COVER.unpack(message)
+        if descriptors:
             lines.add(
                 line := loop.create_task(Line(owner).carry(*(socket.socket(fileno=d) for d in descriptors)))
             )
             line.add_done_callback(lines.discard)
-        else:
+        elif not message:
             loop.remove_reader(control)
             ended.set()
 
@@ -172,16 +175,16 @@ async def _serve(control: socket.socket, owner: Worker) -> None:
         await asyncio.wait(lines, timeout=2 * CLOSE_S)
 
 
-def main(control: int, status: int, cover: int) -> None:
+def main(control: int, status: int) -> None:
     """It leaves the worker's family, whose children are the program's own to count, signal and wait for."""
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # it ends with the worker, which needs it to drain
     if not os.fork():
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         with suppress(ValueError):
             resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        asyncio.run(_serve(socket.socket(fileno=control), Worker(status, cover)))
+        asyncio.run(_serve(socket.socket(fileno=control), Worker(status)))
     os._exit(0)
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:4]))
+    main(*map(int, sys.argv[1:3]))

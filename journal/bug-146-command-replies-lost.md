@@ -1,0 +1,16 @@
+# Bug 146: a command's value was dropped, and a program that exited after its reply failed the next task
+
+**Found by** an independent model tester who followed other testers' leads.
+
+**How it showed.** `{"value": 7, "error": ""}`, as Go writes it, failed its seat. A program that exited after every ten tasks made about 5 of 100 inputs short.
+
+**Cause.** Each field had its own idea of being unset. And a process that had just answered got the next task before its exit could be seen.
+
+**Fix.** Beside a value, a field that is empty, false or 0 is not set. One that is set but makes no sense fails the task, where `"retry": "soon"` used to
+let the value count. When a process that has answered before ends with its request still in the pipe, the task goes to a new process.
+So it does when a command exits with status 0, since many programs read ahead. A new process has answered nothing, so this cannot repeat.
+
+**Tests.** `test_an_empty_field_beside_a_value_is_not_set` and `test_a_program_that_ends_after_its_reply_does_not_fail_the_next_task`, in
+`tests/worker/test_staying_useful.py`.
+
+**Cost.** An input that makes a command exit with status 0 and no reply may run twice before it fails.

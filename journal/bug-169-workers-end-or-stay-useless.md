@@ -1,0 +1,20 @@
+# Bug 169: one input ended every worker that got it, or left a worker live and useless
+
+**Found by** three independent model testers: of workers, of public reports, and of what the product assumes of its platform.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `sys.exit` under `gather` ended four workers of four, with status 0. | asyncio stops its loop for an exit in any task. | In a task that a handler starts, it becomes an error. `run()` also survives one in a handler's callback. |
+| An exception that could not be formatted cost a slot for good. | Making the result could itself raise. | It falls back to the frames and the type's name. |
+| With its forker killed, a worker failed every task. | Each task met the dead socket alone. | The worker gives up its seats, kills the children, and raises `Unavailable`. |
+| A command's exit went unseen while its helper lived. | Only the end of the pipe was watched. | The forker reports each exit. |
+| As PID 1, a worker filled with zombies. | Nobody waited for orphans. | The forker adopts its children's. The worker clears others that have lain dead for 2 s, through their `Popen` if they have one. |
+
+A new forker was not an option. It would be forked from a worker whose threads hold locks, and whose state is no longer that after `on_start`.
+
+**What is left.** Under `serve()`, an exit in a bare callback such as `call_soon(sys.exit)` still stops the program's own loop. As PID 1, a program that calls `os.fork`
+and leaves the dead child for over 2 s finds it gone.
+
+**Tests.** `tests/worker/test_staying_useful.py` has one for each row.
+
+**Cost.** A command that exits with no reply fails its task 0.05 s later, or 0.5 s with status 0, in case SIGTERM is on its way. A helper that holds its pipe adds 0.2 s.
