@@ -9,7 +9,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse import limits
-from tallyhouse.backup.restore import survey
+from tallyhouse.backup.survey import survey
 from tallyhouse.node.local import LocalCluster
 from tests.operations.helpers import run
 from tests.worker.hosts import eventually

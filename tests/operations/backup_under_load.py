@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 import tallyhouse as th
-from tallyhouse.backup.restore import survey
+from tallyhouse.backup.survey import survey
 from tallyhouse.drill import scenario, workload
 from tallyhouse.drill.collect import collect
 from tallyhouse.drill.records import JobHistory, load_history

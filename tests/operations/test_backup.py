@@ -14,7 +14,7 @@ from msgspec.structs import replace
 import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.backup import file, take
-from tallyhouse.backup.restore import survey
+from tallyhouse.backup.survey import survey
 from tallyhouse.config.profile import load_profile
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire.backup import ExportHistory, HistoryPage

@@ -12,7 +12,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.backup import file, take
-from tallyhouse.backup.restore import survey
+from tallyhouse.backup.survey import survey
 from tallyhouse.model.job import JobSpec
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.rounds.replicated import snapshot

@@ -17,11 +17,11 @@ from xxhash import xxh3_64_intdigest
 
 from tallyhouse import limits
 from tallyhouse.config.private import ignore_in_checkout
-from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.storage.folder import DiskFolder
-from tallyhouse.wire.backup import HistoryPage, InputPage, JobPage
+from tallyhouse.wire.backup import HistoryPage, InputPage, JobIds, JobPage
 
-VERSION = 3  # 1 has no InputPage. The first checksum of 1 and 2 is seeded with 0.
+VERSION = 3  # 1 has no InputPage. 1 and 2 have no JobIds, and their first checksum is seeded with 0.
 MAGIC = b"tallyhouse backup "
 _FRAME = struct.Struct("<IQ")  # the part's length and checksum
 
@@ -30,13 +30,15 @@ class Head(Struct, tag=True):
     cluster: str
     shards: int
     taken: str  # when it began, in ISO 8601
+    fixed_shards: bool = False  # adding a node brings no more
+    ends_with_ids: bool = False  # and every HistoryPage is there, and says what it follows
 
 
 class End(Struct, tag=True):
     pass
 
 
-Part = Head | InputPage | JobPage | HistoryPage
+Part = Head | InputPage | JobPage | HistoryPage | JobIds
 _decoder: Decoder[Part | End] = Decoder(Part | End)
 
 
@@ -54,6 +56,8 @@ def write(path: Path, parts: Iterable[Part]) -> None:
         finally:
             Path(draft).unlink(missing_ok=True)
         DiskFolder(path.parent).sync()
+    except TimeoutError as error:  # of a call to the cluster, though it is an OSError too
+        raise Unavailable(f"{path} was not written: {error}") from None
     except OSError as error:
         raise Invalid(f"cannot write {path}: {error.strerror}") from None
 

@@ -1,15 +1,19 @@
 """Writes the folders of a new cluster whose replicas start from a backup instead of from nothing."""
 
+import fcntl
+import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
-from dataclasses import dataclass, field
+from contextlib import closing, contextmanager
+from itertools import chain, groupby
+from operator import attrgetter
 from pathlib import Path
 
-from msgspec.msgpack import decode, encode
+from msgspec.msgpack import encode
 
 from tallyhouse.backup import file
+from tallyhouse.backup.survey import Contents, survey
 from tallyhouse.catalog import commands
 from tallyhouse.catalog.state import Stored, weight_of
 from tallyhouse.config.node import NodeConfig, load_node
@@ -20,63 +24,31 @@ from tallyhouse.consensus.messages import Position
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import CATALOG
 from tallyhouse.rounds.replicated import snapshot
+from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import as_restored, put_back
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.rewind import as_restored
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.record import owner_of
 from tallyhouse.storage.store import Store
-from tallyhouse.wire.backup import HistoryPage, InputPage, JobPage
+from tallyhouse.wire.backup import HistoryPage
 from tallyhouse.wire.history import Record
 
 FLUSH_BYTES = 4 << 20
 
 
-@dataclass
-class Contents:
-    """All of a backup but its history."""
-
-    head: file.Head
-    machines: dict[int, Machine] = field(default_factory=dict)  # by shard
-
-    @property
-    def jobs(self) -> list[tuple[int, Job]]:
-        return [(shard, job) for shard, machine in self.machines.items() for job in machine.jobs.values()]
-
-
-def survey(path: Path) -> Contents:
-    """Reads the whole file, and so checks it."""
-    inputs: dict[int, bytes] = {}
-    for part in file.read(path):
-        if isinstance(part, file.Head):
-            contents = Contents(part, {shard: Machine() for shard in range(1, part.shards + 1)})
-        elif isinstance(part, InputPage):
-            inputs |= part.inputs
-        elif isinstance(part, JobPage):
-            snapshot.check_format(part.format)
-            machine = contents.machines[part.shard]
-            machine.clock, machine.names.keep = part.clock, part.keep_names
-            machine.stood_still = part.stood_still
-            for job in (decode(data, type=Job) for data in part.jobs):
-                machine.jobs[job.id] = job
-                if part.inputs_apart:
-                    put_back(job, inputs)
-    newest = {job.name: job for _, job in sorted(contents.jobs, key=lambda pair: pair[1].id)}
-    for shard, job in contents.jobs:
-        if newest[job.name] is not job:  # deleted and made again while the backup ran
-            del contents.machines[shard].jobs[job.id]
-    return contents
-
-
-def restore(path: Path, root: Path, init: Callable[[Path, int], None], paused: bool = False) -> Contents:
-    """`init` writes a new cluster with that many shards into a folder."""
+def restore(
+    path: Path, root: Path, init: Callable[[Path, file.Head], None], paused: bool = False
+) -> Contents:
+    """`init` writes a new cluster with the head's shards into a folder."""
     with _drafting(root) as draft:
         contents = survey(path)
         for _, job in contents.jobs:
-            job.state = "paused" if paused and job.takes_inputs else job.state
             job.awaits_workers = not job.ended
-        init(draft, contents.head.shards)
+            job.held |= paused and not job.ended
+        for machine in contents.machines.values():
+            excuse_excess(machine.jobs.values())
+        init(draft, contents.head)
         nodes = {name: load_node(draft / name) for name in load_profile(draft / "admin.toml").nodes}
         groups = [[nodes[name] for name in names] for names in next(iter(nodes.values())).settings.groups]
         _write_history(path, contents.machines, groups)
@@ -91,9 +63,7 @@ def _drafting(root: Path) -> Iterator[Path]:
     """A node's folder appears only when whole, or it could be started and found an empty cluster."""
     try:
         root.mkdir(parents=True, exist_ok=True)
-        if any(root.iterdir()):
-            raise Conflict(f"{root} is not empty, and is never overwritten; choose another folder")
-        with tempfile.TemporaryDirectory(".partial", ".", root) as draft:
+        with _emptied(root), tempfile.TemporaryDirectory(".partial", ".restore.", root) as draft:
             yield Path(draft)
             for path in list(Path(draft).iterdir()):
                 path.rename(root / path.name)
@@ -102,19 +72,40 @@ def _drafting(root: Path) -> Iterator[Path]:
         raise Invalid(f"cannot write under {root}: {error.strerror or error}") from None
 
 
+@contextmanager
+def _emptied(root: Path) -> Iterator[None]:
+    """Locks the folder, and removes the draft of a restore that was killed."""
+    folder = os.open(root, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Conflict(f"{root} is in use by another process; choose another folder") from None
+        drafts = set(root.glob(".restore.*.partial"))
+        if others := set(root.iterdir()) - drafts:
+            raise Conflict(
+                f"{root} is not empty, as it has {min(others).name}, and is never overwritten; "
+                "choose another folder"
+            )
+        for draft in drafts:
+            shutil.rmtree(draft)
+        yield
+    finally:
+        os.close(folder)
+
+
 def _write_history(path: Path, machines: dict[int, Machine], groups: list[list[NodeConfig]]) -> None:
-    """Records are numbered afresh, so that those left out are not taken for gaps."""
-    with ExitStack() as stack:
-        histories = {
-            shard: stack.enter_context(closing(_new_history(groups[shard][0], shard))) for shard in machines
-        }
-        for page in file.read(path):
-            if isinstance(page, HistoryPage):
-                history = histories[page.shard]
-                history.add(list(_kept(machines[page.shard], page.records)))
+    """Records are numbered afresh, so that those left out are not taken for gaps.
+
+    One history is open at a time, since a process may have fewer files than there are shards.
+    """
+    pages = (part for part in file.read(path) if isinstance(part, HistoryPage))
+    for shard, run in chain([(shard, ()) for shard in machines], groupby(pages, attrgetter("shard"))):
+        with closing(_new_history(groups[shard][0], shard)) as history:
+            for page in run:
+                history.add(list(_kept(machines[shard], page.records)))
                 if history.pending_bytes > FLUSH_BYTES:
                     history.flush()
-        for history in histories.values():
             history.flush()
     for shard in machines:
         first, *others = (node.history(shard) for node in groups[shard])

@@ -1,5 +1,6 @@
 """Reads a running cluster into the parts of a backup."""
 
+import math
 import time
 from collections.abc import Callable, Generator, Iterator
 from datetime import UTC, datetime
@@ -10,14 +11,17 @@ from msgspec.msgpack import decode
 from msgspec.structs import replace
 
 from tallyhouse.backup.file import Head, Part
+from tallyhouse.errors import Overloaded
 from tallyhouse.model.view import View
 from tallyhouse.wire.api import ClusterInfo, DescribeCluster, ReadView
 from tallyhouse.wire.backup import (
     ExportHistory,
+    ExportIds,
     ExportInputs,
     ExportJobs,
     HistoryPage,
     InputPage,
+    JobIds,
     JobPage,
     Place,
     ReadIndex,
@@ -27,19 +31,23 @@ from tallyhouse.wire.calls import Call
 
 Ask = Callable[[Call, Any], Any]
 
+LOSING_S = 300.0  # for which a backup may fail to gain on a shard's replacements
+
 
 def parts(ask: Ask) -> Iterator[Part]:
-    """Every shard's jobs are read last, close together, and then the history that they have added since.
+    """Every shard's jobs are read late, close together, and then the history that they had added by then.
 
-    So the backup is as of its end, and each job has all its seals. Inputs can be large, and are read before
-    the jobs, so they lack only rounds that were submitted after the backup began.
+    So the backup is as of that read, and each job has all its seals, unless it is missing from the last part.
+    Inputs can be large, and are read before the jobs, so they lack only rounds that were submitted after the
+    backup began.
     """
     info: ClusterInfo = ask(DescribeCluster(), ClusterInfo)
     view: View = ask(ReadView(), View)
     shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]  # they are empty
-    yield Head(info.id, len(view.groups) - 1, datetime.now(UTC).isoformat(timespec="seconds"))
+    taken = datetime.now(UTC).isoformat(timespec="seconds")
+    yield Head(info.id, len(view.groups) - 1, taken, fixed_shards=view.shards is not None, ends_with_ids=True)
     ask = _in_one_epoch(ask)
-    copied, index = {}, {}
+    copied, read = {}, {}
     for shard in shards:
         copied[shard] = yield from _history(ask, shard, 0, ask(ReadIndex(shard=shard), int))
     for shard in shards:
@@ -47,9 +55,11 @@ def parts(ask: Ask) -> Iterator[Part]:
     for shard in shards:
         copied[shard] = yield from _history(ask, shard, copied[shard], 0)
     for shard in shards:
-        index[shard] = yield from _jobs(ask, shard)
-    for shard in shards:
-        yield from _history(ask, shard, copied[shard], index[shard])
+        read[shard] = yield from _jobs(ask, shard)
+    for shard, page in read.items():
+        last = yield from _history(ask, shard, copied[shard], page.index, page.seq)
+        yield from _replacements(ask, shard, last, page.index)
+        yield ask(ExportIds(shard=shard, index=ask(ReadIndex(shard=shard), int)), JobIds)
 
 
 def paced(ask: Ask, bytes_per_s: float) -> Ask:
@@ -79,15 +89,30 @@ def _in_one_epoch(ask: Ask) -> Ask:
     return held
 
 
-def _history(ask: Ask, shard: int, after: int, index: int) -> Generator[Part, None, int]:
-    """Goes on to the very end, since a record that it has passed may be replaced by a later one."""
+def _history(ask: Ask, shard: int, after: int, index: int, until: int = 0) -> Generator[Part, None, int]:
+    """By default, as far as the shard has come by now. It may write faster than the backup reads."""
     while True:
         page: HistoryPage = ask(ExportHistory(shard=shard, after=after, index=index), HistoryPage)
-        if page.records:
-            yield page
-        after = page.last
-        if page.done:
+        yield page
+        after, until = page.last, until or page.head
+        if after >= until:
             return after
+
+
+def _replacements(ask: Ask, shard: int, after: int, index: int) -> Iterator[Part]:
+    """Goes on to the very end, since a record that was replaced before it was read has moved there."""
+    least_behind, gained_at = math.inf, time.monotonic()
+    while True:
+        call = ExportHistory(shard=shard, after=after, index=index, only_replacements=True)
+        page: HistoryPage = ask(call, HistoryPage)
+        yield page
+        if page.done:
+            return
+        after = page.last
+        if page.head - after < least_behind:
+            least_behind, gained_at = page.head - after, time.monotonic()
+        elif time.monotonic() - gained_at > LOSING_S:
+            raise Overloaded(f"shard {shard} writes faster than the backup reads; give it a higher --rate")
 
 
 def _inputs(ask: Ask, shard: int) -> Iterator[Part]:
@@ -101,11 +126,12 @@ def _inputs(ask: Ask, shard: int) -> Iterator[Part]:
             return
 
 
-def _jobs(ask: Ask, shard: int) -> Generator[Part, None, int]:
+def _jobs(ask: Ask, shard: int) -> Generator[Part, None, JobPage]:
+    """Returns the last page."""
     after, index = 0, ask(ReadIndex(shard=shard), int)
     while True:
         page: JobPage = ask(ExportJobs(shard=shard, after=after, index=index), JobPage)
         yield page
         after, index = page.last, page.index
         if page.done:
-            return page.index
+            return page

@@ -8,10 +8,12 @@ import click
 from tallyhouse import limits
 from tallyhouse.backup import file, take
 from tallyhouse.backup import restore as restoring
+from tallyhouse.backup.survey import Contents, survey
 from tallyhouse.cli.common import profile_option
 from tallyhouse.cli.connect import connected
-from tallyhouse.cli.nodes import gateways_option, layout_options, parse_nodes, say_how_to_run
+from tallyhouse.cli.nodes import gateways_option, layout_options, parse_nodes, replicas_option, say_how_to_run
 from tallyhouse.config.init import init_cluster
+from tallyhouse.errors import Invalid
 from tallyhouse.text import counted
 
 file_argument = click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
@@ -28,10 +30,14 @@ def backup(path: Path, rate: float, check: bool, profile: str | None) -> None:
     It needs an admin token. The file holds inputs and results in the clear, and no tokens or secrets.
     """
     if not check:
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        _clean_up_at_signals()
         with connected(profile) as client:
             file.write(path, take.parts(take.paced(client.call, rate * limits.MIB)))
-    click.echo(f"{path} is whole: {_describe(restoring.survey(path))}, in {path.stat().st_size:,} bytes.")
+    contents = survey(path)
+    if contents.holes and not contents.head.ends_with_ids:
+        raise Invalid(f"{path} is not whole: {'; '.join(contents.holes)}. `restore` gives all the rest.")
+    _tell_holes(contents)
+    click.echo(f"{path} is whole: {_describe(contents)}, in {path.stat().st_size:,} bytes.")
 
 
 @click.command()
@@ -39,6 +45,7 @@ def backup(path: Path, rate: float, check: bool, profile: str | None) -> None:
 @click.argument("dir", type=click.Path(file_okay=False, path_type=Path))
 @layout_options
 @gateways_option
+@replicas_option
 @click.option("--paused", is_flag=True, help="Open no round until each job is resumed.")
 def restore(
     path: Path,
@@ -47,6 +54,7 @@ def restore(
     gateway_only: tuple[str, ...],
     tls: bool | None,
     gateways: int | None,
+    replicas: int | None,
     paused: bool,
 ) -> None:
     """Like `init`, but the new cluster in DIR starts with the jobs and seals in FILE.
@@ -55,17 +63,39 @@ def restore(
     """
     nodes = parse_nodes(pairs)
 
-    def init(folder: Path, shards: int) -> None:
+    def init(folder: Path, head: file.Head) -> None:
         init_cluster(
-            folder, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only, may_grow=True
+            folder,
+            nodes,
+            tls=tls,
+            shards=head.shards,
+            gateways=gateways,
+            gateway_only=gateway_only,
+            replicas=replicas,
+            may_grow=not head.fixed_shards,
         )
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    click.echo(f"Restored {_describe(restoring.restore(path, dir, init, paused))}.")
+    _clean_up_at_signals()
+    contents = restoring.restore(path, dir, init, paused)
+    _tell_holes(contents)
+    click.echo(f"Restored {_describe(contents)}.")
     say_how_to_run(dir, nodes)
 
 
-def _describe(contents: restoring.Contents) -> str:
+def _clean_up_at_signals() -> None:
+    """As at Ctrl-C, so that no draft is left."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
+        signal.signal(signal.SIGHUP, signal.default_int_handler)
+
+
+def _tell_holes(contents: Contents) -> None:
+    cause = ", which its cluster no longer had" if contents.head.ends_with_ids else ""
+    for hole in contents.holes:
+        click.echo(f"Note: {hole}{cause}.", err=True)
+
+
+def _describe(contents: Contents) -> str:
     jobs, head = [job for _, job in contents.jobs], contents.head
     sizes = counted(len(jobs), "job"), counted(sum(job.sealed for job in jobs), "sealed round")
     return f"{' and '.join(sizes)} of cluster {head.cluster}, from a backup begun at {head.taken}"

@@ -21,6 +21,9 @@ shards_option = click.option(
 gateways_option = click.option(
     "--gateways", type=int, help="Gateway processes on each node. Default: 1 to 4, by its cores."
 )
+replicas_option = click.option(
+    "--replicas", type=int, help="Of each shard: 3 or 5. Default: 5 if that many nodes hold them."
+)
 
 
 def layout_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -40,7 +43,7 @@ def layout_options(command: Callable[..., None]) -> Callable[..., None]:
 @layout_options
 @shards_option
 @gateways_option
-@click.option("--replicas", type=int, help="Of each shard: 3 or 5. Default: 5 if that many nodes hold them.")
+@replicas_option
 def init(
     dir: Path,
     pairs: tuple[str, ...],

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import force_setattr, replace
 
 from tallyhouse import limits, values
-from tallyhouse.aggregates import Aggregate
+from tallyhouse.aggregates import Aggregate, Sum
 from tallyhouse.errors import Invalid
 
 DAY = 86_400.0
@@ -109,6 +109,11 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
             tag: replace(self, fanout=seats, needs=(*self.needs, tag), panel=None)
             for tag, seats in (self.panel or {}).items()
         }
+
+    @property
+    def bare(self) -> "JobSpec":
+        """With a stand-in for its aggregate, which can be large, and slow to copy."""
+        return replace(self, aggregate=Sum())
 
     @cached_property
     def need(self) -> Need:

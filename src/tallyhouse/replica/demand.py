@@ -117,7 +117,7 @@ class Demand:
 
         A driver holds its inputs back while too few workers are live. It counts for one round.
         """
-        if job.state != "running" or spec.every is not None:
+        if not job.runs or spec.every is not None:
             return 0, clock
         if self.leader.fleet.throttles.explain(job):  # more workers would not help
             return 0, clock
@@ -168,7 +168,9 @@ class Demand:
         )
 
     def _why_queued(self, job: Job) -> str:
-        if job.state == "paused":
+        if job.restored_wait and job.may_open:
+            return job.restored_wait
+        if job.held or job.state == "paused":
             return "the job is paused"
         if job.spec.every is not None:
             return f"the job starts a round every {job.spec.every:g} s"

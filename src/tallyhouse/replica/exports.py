@@ -9,11 +9,20 @@ from tallyhouse import limits
 from tallyhouse.errors import Conflict, Unavailable
 from tallyhouse.replica.archive import Archive
 from tallyhouse.rounds.replicated.entry import FORMAT
-from tallyhouse.rounds.replicated.records import input_key, is_input, job_of
+from tallyhouse.rounds.replicated.records import input_key, is_input, job_of, may_replace
 from tallyhouse.rounds.replicated.rewind import rewound, unsealed
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_work import LAST_SEQ
-from tallyhouse.wire.backup import ExportHistory, ExportInputs, ExportJobs, HistoryPage, InputPage, JobPage
+from tallyhouse.wire.backup import (
+    ExportHistory,
+    ExportIds,
+    ExportInputs,
+    ExportJobs,
+    HistoryPage,
+    InputPage,
+    JobIds,
+    JobPage,
+)
 from tallyhouse.wire.history import Copy, Record
 from tallyhouse.wire.mesh import round_key
 
@@ -29,8 +38,8 @@ class Exports:
         self._shard, self._archive, self._applied = shard, archive, applied
 
     async def answer(
-        self, call: ExportInputs | ExportJobs | ExportHistory
-    ) -> InputPage | JobPage | HistoryPage:
+        self, call: ExportInputs | ExportJobs | ExportHistory | ExportIds
+    ) -> InputPage | JobPage | HistoryPage | JobIds:
         if self._applied() < call.index:
             await asyncio.sleep(BEHIND_S)
         if self._shard.machine.epoch != call.epoch:
@@ -39,6 +48,8 @@ class Exports:
             raise Unavailable("this replica is behind")
         if isinstance(call, ExportHistory):
             return await self._history(call)
+        if isinstance(call, ExportIds):
+            return JobIds(shard=call.shard, ids=self._ids_above(0))
         return self._jobs(call) if isinstance(call, ExportJobs) else await self._inputs(call)
 
     async def _inputs(self, call: ExportInputs) -> InputPage:
@@ -67,9 +78,13 @@ class Exports:
                         return InputPage(shard=call.shard, inputs=inputs, last=key, until=until, done=False)
         return InputPage(shard=call.shard, inputs=inputs, last=call.after, until=call.until, done=True)
 
+    def _ids_above(self, after: int) -> list[int]:
+        jobs = self._shard.machine.jobs
+        return sorted(id for id, job in jobs.items() if id > after and job.state != "deleted")
+
     def _jobs(self, call: ExportJobs) -> JobPage:
         machine = self._shard.machine
-        ids = sorted(id for id, job in machine.jobs.items() if id > call.after and job.state != "deleted")
+        ids = self._ids_above(call.after)
         jobs, size, last = [], 0, call.after
         for last in ids[:PAGE_JOBS]:
             jobs.append(encode(rewound(machine, machine.jobs[last])))
@@ -87,18 +102,24 @@ class Exports:
             last=last,
             done=len(jobs) == len(ids),
             inputs_apart=True,
+            seq=machine.seq,
         )
 
     async def _history(self, call: ExportHistory) -> HistoryPage:
         seq, first = self._shard.machine.seq, call.after + 1
         reply = await self._archive.answer(Copy(((first, LAST_SEQ),)), READ_PATIENCE_S)
         last = reply.held[0][1] - 1 if reply.held and reply.held[0][0] == first else call.after
-        done = last >= max(seq, reply.head)
+        head = max(seq, reply.head)
+        done = last >= head
         if last == call.after and not done:
             raise Unavailable(f"this replica of shard {call.shard} lacks part of its history")
         rows = [row for row in reply.rows if row.seq <= last and not self._is_deleted(row)]
         records = [Record(row.seq, row.key, row.body, row.expires) for row in rows if not is_input(row.key)]
-        return HistoryPage(shard=call.shard, records=records, last=last, done=done)
+        if call.only_replacements:
+            records = list(filter(may_replace, records))
+        return HistoryPage(
+            shard=call.shard, records=records, last=last, done=done, after=call.after, head=head
+        )
 
     def _is_deleted(self, record: Record) -> bool:
         """A deleted job's records stay in the history for a few minutes, and a backup lasts for longer."""

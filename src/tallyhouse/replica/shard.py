@@ -37,7 +37,15 @@ from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.record import owner_of
-from tallyhouse.wire.backup import BackupCall, ExportHistory, ExportInputs, ExportJobs, Place, ReadIndex
+from tallyhouse.wire.backup import (
+    BackupCall,
+    ExportHistory,
+    ExportIds,
+    ExportInputs,
+    ExportJobs,
+    Place,
+    ReadIndex,
+)
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
@@ -217,7 +225,7 @@ class ShardApp(App):
             case ReadIndex():
                 await self._barrier()
                 return Place(self.service.machine.epoch, self.replica.host.status().applied)
-            case ExportInputs() | ExportJobs() | ExportHistory():
+            case ExportInputs() | ExportJobs() | ExportHistory() | ExportIds():
                 return await self._exports.answer(call)
             case AbandonGaps():
                 is_late = self.replica.host.status().term > call.term
@@ -324,9 +332,7 @@ class ShardApp(App):
         blocked = (leader.why_blocked(job) if leader else "") or jobs.standing_refusal(job)
         if not blocked and leader and job.state == "running":
             blocked = leader.fleet.throttles.explain(job)
-        if not blocked and job.awaits_workers and job.has_input:
-            blocked = "it was restored, and waits for enough workers to reach its floor"
-        return job.info(self.replica.group, blocked)
+        return job.info(self.replica.group, job.restored_wait if job.held else blocked or job.restored_wait)
 
     def _disk_refusal(self) -> str:
         free = self.archive.free_bytes

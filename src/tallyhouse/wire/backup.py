@@ -38,6 +38,11 @@ class ExportHistory(ShardRead, kw_only=True):
     """HistoryPage: the first records numbered above `after`."""
 
     after: int
+    only_replacements: bool = False  # leave out records that cannot have taken the place of another
+
+
+class ExportIds(ShardRead, kw_only=True):
+    """JobIds."""
 
 
 class JobPage(Struct, tag=True, kw_only=True):
@@ -51,6 +56,14 @@ class JobPage(Struct, tag=True, kw_only=True):
     done: bool
     stood_still: float = 0.0
     inputs_apart: bool = False  # the jobs' queues have empty inputs, which InputPages give
+    seq: int = 0  # the last record of history that they had written
+
+
+class JobIds(Struct, tag=True, kw_only=True):
+    """The jobs that a shard has. A deleted job's records may be missing from any page that came before."""
+
+    shard: int
+    ids: list[int]
 
 
 class InputPage(Struct, tag=True, kw_only=True):
@@ -66,6 +79,8 @@ class HistoryPage(Struct, tag=True, kw_only=True):
     records: list[Record]
     last: int
     done: bool  # the replica had nothing newer
+    after: int = 0  # as it was asked for
+    head: int = 0  # the newest record that the replica knew of
 
 
-BackupCall = ReadIndex | ExportInputs | ExportJobs | ExportHistory
+BackupCall = ReadIndex | ExportInputs | ExportJobs | ExportHistory | ExportIds

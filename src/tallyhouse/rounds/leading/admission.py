@@ -185,7 +185,7 @@ class Admission:
     def open_at_once(self, job: Job, clock: float) -> Open | None:
         """For a round that can open in the entry that submits it."""
         spec = job.spec
-        if spec.every is not None or job.state != "running" or spec.need.untimed in self._lines:
+        if spec.every is not None or not job.runs or spec.need.untimed in self._lines:
             return None
         if job.id in self._aside or job.id in self._cancelled or self._stands_aside(job, clock):
             return None
@@ -309,7 +309,7 @@ class Admission:
         line.started = self._started + (spec.fanout + ROUND_SEATS) / spec.weight
         del self._places[job.id]
         self._opened_by_job[job.id] += 1
-        if self._opened_by_job[job.id] < min(len(job.queue), job.room):
+        if self._opened_by_job[job.id] < min(len(job.queue), job.may_open):
             self._join(line, job)
 
     def _pass(self, job: Job, saved: list[Need], clock: float) -> Open | None:

@@ -83,8 +83,12 @@ class Fleet:
         return self._sessions.outlook.outage or self._sessions.outlook.taking_over
 
     def lacks_floor(self, job: Job) -> bool:
-        """Whether it is a restored job whose workers have yet to come."""
-        return job.awaits_workers and self.eligible(job.spec) < job.spec.floor_count
+        """Whether it is a restored job whose workers have yet to come, of the version that it needs next."""
+        if not job.awaits_workers:
+            return False
+        bound = _bound_version(job, 0)
+        live = self.eligible(job.spec) if bound == UNDECIDED else self.live_by_version(job.spec).get(bound, 0)
+        return live < job.spec.floor_count
 
     def is_uncounted(self, spec: JobSpec) -> bool:
         """Whether some gateway has yet to say how many workers it has for a new job."""

@@ -52,13 +52,13 @@ class Schedule:
 
 
 def may_start(job: Job) -> bool:
-    return job.state != "paused" and job.has_input
+    return job.has_input and not job.held and (job.state != "paused" or job.to_reopen > 0)
 
 
 def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[float]]:
     """The starts to pass over, then the scheduled start of each round to open now."""
     spec = job.spec
-    room = 0 if blocked else job.room
+    room = 0 if blocked else job.may_open
     if job.input is None:
         room = min(room, len(job.queue))
     assert spec.every

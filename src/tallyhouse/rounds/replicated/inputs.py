@@ -8,12 +8,14 @@ what is still free. So backlogs are refused while there is still room for a job 
 
 Rounds seal in order, so answered rounds can pile up behind a slow one. Only a backup still needs their
 inputs. A job that is short of room **shelves** those: they move to history, and no longer count.
+A restore brings them back to the queue, so it **excuses** whatever it finds past the bounds.
 """
 
 from collections import Counter
+from collections.abc import Iterable
 
 from tallyhouse import limits
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.state import Job, Queued
 
 RECORD_BYTES = 512  # besides the input and its label, of what is kept for each
 LABEL_COPIES = 3
@@ -25,6 +27,20 @@ SHELF_S = 60.0  # for which history keeps an input, past the time by which its r
 
 def cost_of(data: bytes | None, label: bytes = b"") -> int:
     return 0 if data is None else len(data) + LABEL_COPIES * len(label) + RECORD_BYTES
+
+
+def cost_of_asked(asked: Queued) -> int:
+    return cost_of(b"" if asked.is_excused else asked.input, asked.label)
+
+
+def excuse_excess(jobs: Iterable[Job]) -> None:
+    """Leaves a shard no fuller than submits could have made it. A job's oldest inputs go first."""
+    held = HeldInputs()
+    for job in jobs:
+        held.add(job.id, cost_of(job.input))
+        for asked in reversed(job.queue):
+            asked.is_excused = bool(held.refusal(job, cost_of(asked.input, asked.label)))
+            held.add(job.id, cost_of_asked(asked))
 
 
 class HeldInputs:

@@ -18,7 +18,7 @@ from tallyhouse.model.job import UNDECIDED, JobSpec, check_name
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
-from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of
+from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of, cost_of_asked
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round, labels_for
@@ -148,16 +148,16 @@ class Jobs(dict[int, Job]):
         return Queued(standing, None, b"", input_hash=job.input_hash)
 
     def release(self, job_id: int, asked: Queued) -> None:
-        self.held.add(job_id, -cost_of(asked.input, asked.label))
+        self.held.add(job_id, -cost_of_asked(asked))
 
     def recount(self, open_rounds: Iterable[Round]) -> None:
         """Count the inputs of jobs that were read from a snapshot."""
         for job in self.values():
             self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
-            self.held.add(job.id, cost_of(job.input) + sum(cost_of(q.input, q.label) for q in job.queue))
+            self.held.add(job.id, cost_of(job.input) + sum(map(cost_of_asked, job.queue)))
         for round_ in open_rounds:
             _with_hash(round_.asked)
-            self.held.add(job_of(round_.key), cost_of(round_.asked.input, round_.asked.label))
+            self.held.add(job_of(round_.key), cost_of_asked(round_.asked))
 
     def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
         """`rounds` are those in memory."""
@@ -166,7 +166,8 @@ class Jobs(dict[int, Job]):
             return job
         job.stamps.check(call.seen, labels_of(call))
         revives = call.input is not None or call.spec or call.state in ("running", "paused")
-        if revives and not job.takes_inputs:
+        only_releases = job.held and call.state == "running" and call.input is None and not call.spec
+        if revives and not job.takes_inputs and not only_releases:
             raise JobClosed(f"job {job.name!r} is closed")
         limits.check_size("the client id", len(call.client), 64)
         spec = changed_spec(job.spec, call)
@@ -192,11 +193,15 @@ class Jobs(dict[int, Job]):
         job.spec = spec
         if call.cancel:
             self._withdraw(job, call, clock, rounds)
+        if call.state == "closed" and job.state == "paused" and job.to_reopen:
+            self._drop_inputs(job, rounds, job.to_reopen)
+            job.state = "running"
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
             self._set_standing(job, None)
         else:
             job.state = call.state or job.state
+        job.held &= call.state != "running" and not job.ended
         if call.until is None:
             job.serials.pop(call.client, None)
             job.serials[call.client] = call.serial
@@ -215,13 +220,13 @@ class Jobs(dict[int, Job]):
         count = len(job.queue) if call.until is None else max(0, call.until - job.opened)
         freed = set()
         for place, queued in enumerate(job.queue[:count]):
-            if queued.is_withdrawn or (keys is not None and queued.key not in keys):
+            if place < job.to_reopen or queued.is_withdrawn or (keys is not None and queued.key not in keys):
                 continue
             if call.owner and queued.owners != (call.owner,):
                 job.queue[place] = replace(queued, owners=tuple(o for o in queued.owners if o != call.owner))
                 continue
             label = queued.label if queued.key is None else b""
-            cost = cost_of(b"", label) - cost_of(queued.input, queued.label)
+            cost = cost_of(b"", label) - cost_of_asked(queued)
             self._hold(job, -len(queued.input), cost)
             job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
             if not label:
@@ -261,14 +266,15 @@ class Jobs(dict[int, Job]):
             return False  # as it was when the entry was written
         return bool(job.queue) and job.state == "running"
 
-    def _drop_inputs(self, job: Job, rounds: Mapping[int, Round]) -> None:
+    def _drop_inputs(self, job: Job, rounds: Mapping[int, Round], spared: int = 0) -> None:
         self._set_standing(job, None)
-        for queued in job.queue:
-            self._hold(job, -len(queued.input), -cost_of(queued.input, queued.label))
+        job.queue, dropped = job.queue[:spared], job.queue[spared:]
+        job.had_opened = min(job.had_opened, job.opened + spared)
+        for queued in dropped:
+            self._hold(job, -len(queued.input), -cost_of_asked(queued))
             job.labels.pop(queued.label, None)  # a restored standing input has none
-        freed, job.queue = {queued.label for queued in job.queue}, []
         if self.format > 3:
-            self._relabel(job, freed, rounds)
+            self._relabel(job, {queued.label for queued in dropped}, rounds)
 
     def _set_standing(self, job: Job, data: bytes | None) -> None:
         self._hold(job, len(data or b"") - len(job.input or b""), cost_of(data) - cost_of(job.input))
@@ -323,12 +329,12 @@ def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
         raise Invalid(f"a job's {min(fixed)} cannot be changed; create another job")
     follows_panel = {"fanout": 0} if call.spec.get("panel") else {}
     try:
-        changed = msgspec.convert(msgspec.to_builtins(spec) | follows_panel | call.spec, JobSpec)
+        changed = msgspec.convert(msgspec.to_builtins(spec.bare) | follows_panel | call.spec, JobSpec)
     except msgspec.ValidationError as error:
         raise Invalid(str(error)) from None
     if changed.need.panel != spec.need.panel:  # its keys' grades would pass for those of the new judges
         raise Invalid("a panel's seats can be changed, but not which tags it has; create another job")
-    return changed
+    return replace(changed, aggregate=spec.aggregate)
 
 
 def is_repeat(job: Job, call: ChangeJob) -> bool:
@@ -388,7 +394,7 @@ def another_input(call: Submit, number: int) -> Conflict:
 
 def _wake(job: Job, clock: float, had_input: bool) -> None:
     """Starts that passed while a job was paused or had no input were not missed. It keeps its phase."""
-    if job.spec.every and job.next_start < clock and not (job.state == "running" and had_input):
+    if job.spec.every and job.next_start < clock and not (job.runs and had_input):
         job.next_start = clock + (job.next_start - clock) % job.spec.every
 
 

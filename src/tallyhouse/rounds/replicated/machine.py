@@ -214,7 +214,7 @@ class Machine:
             round_, job_id = self.open[key], job_of(key)
             data = round_.asked.input
             self._store(records.input_key(job_id, round_.number), data, dues[job_id] + SHELF_S)
-            self.jobs.held.add(job_id, -len(data))
+            self.jobs.held.add(job_id, 0 if round_.asked.is_excused else -len(data))
             round_.asked, round_.shelved_bytes = replace(round_.asked, input=b""), len(data)
 
     def _pass_outage(self, seconds: float) -> None:
@@ -266,7 +266,8 @@ class Machine:
             question = question_of(asked.input_hash, asked.key, version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
-        round_.version, round_.stood_still, job.awaits_workers = version, self.stood_still, False
+        round_.version, round_.stood_still = version, self.stood_still
+        job.awaits_workers &= self.jobs.format > 3 and asked.is_withdrawn  # which needs no workers
         previous = self.open.get(key - 1) if self.jobs.format > 3 else None
         if previous and previous.deadline > round_.deadline and previous.due > round_.due:
             round_.stretched = previous.due - round_.started  # it cannot seal before that one does

@@ -127,6 +127,13 @@ def is_input(key: bytes) -> bool:
     return key[4:5] == b"i" and job_of(key) is not None
 
 
+def may_replace(record: Record) -> bool:
+    """Whether history may have let go of an earlier record for this one."""
+    if is_key(record.key):
+        return bool(label_decoder.decode(record.body).earlier)
+    return is_name(record.key) or is_order(record.key)
+
+
 def round_of(record: Record) -> int | None:
     """The sealed round that a job's record describes. A ledger is about deliveries, and describes none."""
     match record.key[4:5]:

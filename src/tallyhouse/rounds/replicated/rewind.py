@@ -24,9 +24,10 @@ def unsealed(machine: Machine, job: Job) -> list[Queued]:
 
 def rewound(machine: Machine, job: Job) -> Job:
     """Its open rounds go back to the head of its queue, so that each key keeps its round's number."""
+    had_opened = max(job.had_opened, job.opened)
     queue = [replace(asked, input=b"", owners=()) for asked in unsealed(machine, job)]
     job = replace(job, queue=queue, serials={}, stamps=Stamps(), opened=job.sealed, retired=job.sealed)
-    job.labels = labels_for(enumerate(queue, job.sealed + 1))
+    job.labels, job.had_opened = labels_for(enumerate(queue, job.sealed + 1)), had_opened
     return replace(job, state="running", closing=True) if job.ended and queue else job
 
 
@@ -41,6 +42,7 @@ def put_back(job: Job, inputs: dict[int, bytes]) -> None:
     if count < len(job.queue) and job.spec.every is None:
         job.closing = False  # the close came later still
     del job.queue[count:]
+    job.had_opened = min(job.had_opened, job.sealed + count)
     job.labels = labels_for(enumerate(job.queue, job.sealed + 1))
     if job.closing and not job.queue:
         job.state = "closed"

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from tallyhouse import limits
-from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
+from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec, describe_version
 from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated.stamps import Stamps
@@ -29,6 +29,7 @@ class Queued(Struct, array_like=True):
     earlier: Earlier = []
     is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
     owners: tuple[bytes, ...] = ()  # the runs that were given it, unless any other caller was
+    is_excused: bool = False  # it was restored past the limits on inputs, and its bytes do not count
 
     @property
     def bound_version(self) -> str | None:
@@ -66,6 +67,8 @@ class Job(Struct, array_like=True):
     stamps: Stamps = field(default_factory=Stamps)
     kept_until: float = math.inf  # when its longest-kept seal expires; unknown if it began before format 4
     has_chosen_start: bool = False  # a driver gave `next_start`, so another period does not move it
+    held: bool = False  # by `restore --paused`. Only a resume ends that, and a close abandons nothing for it.
+    had_opened: int = 0  # before a restore, which put such rounds back in the queue
 
     @property
     def ended(self) -> bool:
@@ -74,6 +77,32 @@ class Job(Struct, array_like=True):
     @property
     def takes_inputs(self) -> bool:
         return not self.ended and not self.closing
+
+    @property
+    def runs(self) -> bool:
+        return self.state == "running" and not self.held
+
+    @property
+    def to_reopen(self) -> int:
+        """Inputs at the head of its queue that stand for open rounds, which no pause or cancel stops."""
+        return max(0, self.had_opened - self.opened)
+
+    @property
+    def may_open(self) -> int:
+        """How many more rounds its state and its room let it open."""
+        if self.held:
+            return 0
+        return min(self.room, self.to_reopen) if self.state == "paused" else self.room
+
+    @property
+    def restored_wait(self) -> str:
+        if self.held:
+            return "it was restored with --paused, and waits to be resumed"
+        if not self.awaits_workers or not self.has_input:
+            return ""
+        bound = self.queue[0].bound_version if self.queue and self.spec.version is None else UNDECIDED
+        version = "" if bound == UNDECIDED else f" of {describe_version(bound)}"
+        return f"it was restored, and waits for enough workers{version} to reach its floor"
 
     @property
     def has_input(self) -> bool:
@@ -102,12 +131,13 @@ class Job(Struct, array_like=True):
             self.last_labels[label[0]] = label
 
     def info(self, shard: int, blocked: str = "") -> JobInfo:
+        state = "paused" if self.held else self.state
         return JobInfo(
             name=self.name,
             id=self.id,
             shard=shard,
             spec=self.spec,
-            state="closed" if self.state == "deleted" or self.closing else self.state,
+            state="closed" if state == "deleted" or self.closing else state,
             submitted=self.opened + len(self.queue),
             opened=self.opened,
             sealed=self.sealed,

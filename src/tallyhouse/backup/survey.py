@@ -1,0 +1,87 @@
+"""Reads a whole backup file, to check it and to find the jobs that it holds."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec.msgpack import decode
+
+from tallyhouse.backup import file
+from tallyhouse.errors import Invalid
+from tallyhouse.rounds.replicated import records, snapshot
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.rewind import put_back
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.text import counted
+from tallyhouse.wire.backup import HistoryPage, InputPage, JobIds, JobPage
+
+
+@dataclass
+class Contents:
+    """All of a backup but its history."""
+
+    head: file.Head
+    machines: dict[int, Machine] = field(default_factory=dict)  # by shard
+    seals: Counter[int] = field(default_factory=Counter)  # of each job, in the history
+
+    @property
+    def jobs(self) -> list[tuple[int, Job]]:
+        return [(shard, job) for shard, machine in self.machines.items() for job in machine.jobs.values()]
+
+    @property
+    def holes(self) -> list[str]:
+        """Of jobs with no `keep`. One that they had for a time, or a forced recovery, can explain them."""
+        return [
+            f"job {job.name!r} lacks {job.sealed - self.seals[job.id]:,} of its {counted(job.sealed, 'seal')}"
+            for _, job in self.jobs
+            if job.spec.keep is None and job.first_spec.keep is None and self.seals[job.id] < job.sealed
+        ]
+
+
+def survey(path: Path) -> Contents:
+    inputs: dict[int, bytes] = {}
+    copied: Counter[int] = Counter()  # by shard: its history is there this far
+    wanted: dict[int, int] = {}  # and its jobs need it this far. A shard is here until its ids come.
+    for part in file.read(path):
+        if isinstance(part, file.Head):
+            contents = Contents(part, {shard: Machine() for shard in range(1, part.shards + 1)})
+        elif isinstance(part, InputPage):
+            inputs |= part.inputs
+        elif isinstance(part, JobPage):
+            _take_jobs(contents.machines[part.shard], part, inputs)
+            wanted[part.shard] = part.seq
+        elif isinstance(part, HistoryPage):
+            _count_seals(contents, part)
+            if part.after == copied[part.shard]:
+                copied[part.shard] = part.last
+        elif isinstance(part, JobIds) and copied[part.shard] >= wanted.get(part.shard, 0):
+            jobs = contents.machines[part.shard].jobs
+            for deleted in jobs.keys() - set(part.ids):
+                del jobs[deleted]
+            wanted.pop(part.shard, None)
+    if wanted and contents.head.ends_with_ids:
+        raise Invalid(f"{path} lacks part of the history of shard {min(wanted)}")
+    newest = {job.name: job for _, job in sorted(contents.jobs, key=lambda pair: pair[1].id)}
+    for shard, job in contents.jobs:
+        if newest[job.name] is not job:  # deleted and made again while the backup ran
+            del contents.machines[shard].jobs[job.id]
+    return contents
+
+
+def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes]) -> None:
+    snapshot.check_format(page.format)
+    machine.clock, machine.names.keep, machine.stood_still = page.clock, page.keep_names, page.stood_still
+    for job in (decode(data, type=Job) for data in page.jobs):
+        machine.jobs[job.id] = job
+        if page.inputs_apart:
+            put_back(job, inputs)
+
+
+def _count_seals(contents: Contents, page: HistoryPage) -> None:
+    """Only a page that comes after a job's can have a seal that the job does not count."""
+    jobs = contents.machines[page.shard].jobs
+    for record in page.records:
+        if records.is_seal(record.key):
+            job_id = records.job_of(record.key) or 0
+            is_later = job_id in jobs and (records.round_of(record) or 0) > jobs[job_id].sealed
+            contents.seals[job_id] += not is_later
