@@ -175,7 +175,8 @@ function onOutcome(outcome) {
 
 function onWelcome(welcome) {
   identity = Buffer.from(welcome.identity);
-  nodes = { ...welcome.nodes, ...listed };
+  const stillListed = Object.entries(listed).filter(([name, address]) => !welcome.former?.[name]?.includes(address));
+  nodes = { ...listed, ...welcome.nodes, ...Object.fromEntries(stillListed) };
   refusers.clear();
   failures = 0;
   if (welcomed) return;

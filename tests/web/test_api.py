@@ -152,6 +152,8 @@ def test_a_name_follows_a_recreated_job_and_an_id_does_not(shared, api):
     api("DELETE", JOB, expect=404, job="again", id=old)
     api("GET", EVENTS, expect=404, job="again", headers={"Last-Event-ID": f"{old}-1"})
     api("GET", EVENTS, expect=400, job="again", headers={"Last-Event-ID": "1"})
+    api("GET", EVENTS, expect=404, job="again", headers={"Last-Event-ID": "4000000000-4000000000"})
+    api("GET", EVENTS, expect=400, job="again", headers={"Last-Event-ID": "1-5000000000"})
 
 
 def test_a_revoked_token_ends_its_stream_and_is_refused(shared, client):

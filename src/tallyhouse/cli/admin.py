@@ -21,7 +21,13 @@ from tallyhouse.cli import recovery
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import connected
 from tallyhouse.cli.nodes import gateways_option
-from tallyhouse.config.profile import PROFILES, Profile, ProfileSource, load_profile, write_profile
+from tallyhouse.config.profile import (
+    Profile,
+    ProfileSource,
+    load_profile,
+    profiles_in,
+    write_profile,
+)
 from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.text import counted, printable
@@ -231,6 +237,12 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     _edit_profiles(dir, lambda nodes: nodes | {name: address})
     click.echo(f"Added {name}. Move its folder to its machine, and run it there:")
     click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}")
+    if set(view.former.get(name, ())) - {address}:
+        click.echo(
+            f"Note: an earlier {name} had another address. Workers and relays of earlier releases go on "
+            "dialling that one until they are given a new profile.",
+            err=True,
+        )
 
 
 @node.command()
@@ -299,7 +311,5 @@ def _hindrance(name: str, view: View, seen: api.Status) -> str:
 
 
 def _edit_profiles(dir: Path, edit: Callable[[dict[str, str]], dict[str, str]]) -> None:
-    for path in (dir / f"{name}.toml" for name in PROFILES):
-        if path.exists():
-            profile = load_profile(path)
-            write_profile(path, replace(profile, nodes=edit(profile.nodes) or profile.nodes))
+    for path, profile in profiles_in(dir, load_profile(dir / "admin.toml").cluster).items():
+        write_profile(path, replace(profile, nodes=edit(profile.nodes) or profile.nodes))

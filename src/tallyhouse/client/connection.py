@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from tallyhouse.config.profile import Profile
 from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
-from tallyhouse.model.view import FRONT_PORT, endpoint
+from tallyhouse.model.view import FRONT_PORT, endpoint, still_listed
 from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster, Forward
 from tallyhouse.wire.calls import Call
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
@@ -273,6 +273,7 @@ class Connection:
             with contextlib.suppress(TallyhouseError, TimeoutError):
                 info: ClusterInfo = await self.call(DescribeCluster(), ClusterInfo)
                 self._leaders = info.leaders
+                self._given = set(still_listed(self._profile.nodes, info.former))
                 for node in info.nodes.keys() - self._addresses.keys():
                     self._order.insert(random.randint(0, len(self._order)), node)
                 for node in info.nodes.keys() - self._given:

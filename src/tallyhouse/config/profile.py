@@ -89,6 +89,21 @@ def write_profile(path: str | os.PathLike[str], profile: Profile) -> None:
         raise Invalid(f"cannot write {error.filename or path}: {error.strerror}") from None
 
 
+def profiles_in(root: Path, cluster: str) -> dict[Path, Profile]:
+    """This cluster's profiles in the folder, such as those of `token issue --out`. The admin's is last."""
+    found = {}
+    for path in sorted(root.glob("*.toml"), key=lambda path: path.stem == "admin"):
+        try:
+            profile = load_profile(path)
+        except Invalid:  # some other file
+            if path.stem in PROFILES:
+                raise
+            continue
+        if profile.cluster == cluster:
+            found[path] = profile
+    return found
+
+
 def up_link() -> Path:
     """While `tallyhouse up` runs, this links to its admin profile."""
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "tallyhouse/up.toml"

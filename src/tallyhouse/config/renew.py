@@ -10,7 +10,7 @@ from tallyhouse.config.certs import Pair, make_node_cert, renew_ca
 from tallyhouse.config.files import read_text, write_file
 from tallyhouse.config.init import CA_CERT, CA_KEY, SHARED_NAMES, shared_names
 from tallyhouse.config.private import ignore_folder
-from tallyhouse.config.profile import PROFILES, load_profile, write_profile
+from tallyhouse.config.profile import load_profile, profiles_in, write_profile
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import endpoint
 
@@ -32,8 +32,8 @@ def renew_certificates(root: Path, new_names: Sequence[str] = ()) -> list[Path]:
             ignore_folder(root / name)
             for file, text in (CA_CERT, ca.cert), ("node.key", pair.key), ("node.pem", pair.cert):
                 write_file(root / name / file, text)
-        for path in filter(Path.exists, (root / f"{name}.toml" for name in reversed(PROFILES))):
-            write_profile(path, replace(load_profile(path), ca=ca.cert))
+        for path, profile in profiles_in(root, admin.cluster).items():
+            write_profile(path, replace(profile, ca=ca.cert))
         write_file(root / CA_CERT, ca.cert)
     except OSError as error:
         raise Invalid(f"cannot write under {root}: {error.strerror}") from None

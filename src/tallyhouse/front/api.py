@@ -104,7 +104,12 @@ class Front:
                 links = filter(None, map(self.mesh.leader, range(len(view.groups))))
                 leaders = {link.greeting.group: link.greeting.to for link in links}
                 return api.ClusterInfo(
-                    id=config.cluster, node=config.name, nodes=view.nodes, groups=view.groups, leaders=leaders
+                    id=config.cluster,
+                    node=config.name,
+                    nodes=view.nodes,
+                    groups=view.groups,
+                    leaders=leaders,
+                    former=view.replaced,
                 )
             case api.ReadView():
                 return await self.router.view()

@@ -58,6 +58,7 @@ class Connections:
         self._node, self._roster, self._outbox, self._tickets = node, roster, outbox, tickets
         self._leases, self._relays, self._authorize = leases, relays, authorize
         self._nodes: dict[str, str] = {}
+        self._former: dict[str, list[str]] = {}
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._came: dict[int, float] = {}  # and the earliest at which it may have reached this machine
         self._identities: dict[int, bytes] = {}
@@ -128,8 +129,9 @@ class Connections:
         if self._relays.is_relayed[connection]:
             self._relays.detach(connection)
 
-    def set_nodes(self, nodes: dict[str, str]) -> None:
+    def set_nodes(self, nodes: dict[str, str], former: dict[str, list[str]] | None = None) -> None:
         """Also drops workers and relays whose tokens are no longer good."""
+        self._former = former or {}
         if nodes != self._nodes:
             self._nodes, self._unwelcomed = nodes, list(self._identities)
             for connection in self._relays.hellos:
@@ -259,13 +261,15 @@ class Connections:
         self._outbox.discard(connection)
 
     def _welcome_link(self, connection: int) -> None:
-        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes)
+        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
         self._relays.tell(connection, frame(WELCOME, encode(welcome)))
 
     def _welcome(self, connections: list[int], now: float) -> None:
         frames = {}
         for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
             identity = self._identities[connection]
-            welcome = Welcome(identity=identity, worker=worker, node=self._node, nodes=self._nodes)
+            welcome = Welcome(
+                identity=identity, worker=worker, node=self._node, nodes=self._nodes, former=self._former
+            )
             frames[connection] = frame(WELCOME, encode(welcome))
         self._outbox.send(frames, now)

@@ -158,7 +158,7 @@ class Server:
     def _view(self, view: View) -> None:
         self.core.rebalancer.slowness = view.slowness
         self.core.connections.set_nodes(
-            {name: node.address for name, node in view.nodes.items() if not node.leaving}
+            {name: node.address for name, node in view.nodes.items() if not node.leaving}, view.replaced
         )
 
     def _notice(self, group: int, link: Link, notice: Any) -> None:

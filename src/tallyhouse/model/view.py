@@ -1,5 +1,7 @@
 """The cluster's shape as the catalog knows it, and where each service listens."""
 
+from collections.abc import Mapping
+
 from msgspec import Struct
 
 CATALOG = 0  # the catalog's group number; shards count from 1
@@ -33,9 +35,19 @@ class View(Struct, frozen=True):
     born: dict[int, int] = {}  # by added shard: the version that laid it out. A number can be used again.
     former: dict[str, list[str]] = {}  # by name: the addresses of nodes that have left
 
+    @property
+    def replaced(self) -> dict[str, list[str]]:
+        """`former`, for the names that are in use again."""
+        return {name: addresses for name, addresses in self.former.items() if name in self.nodes}
+
     def holders(self, group: int) -> list[str]:
         """The nodes that run a replica of this group."""
         return [*self.groups[group], *self.retiring.get(group, ())]
+
+
+def still_listed(listed: Mapping[str, str], former: Mapping[str, list[str]]) -> dict[str, str]:
+    """A profile's nodes, without those whose addresses were an earlier node's of the same name."""
+    return {name: address for name, address in listed.items() if address not in former.get(name, ())}
 
 
 def endpoint(address: str, offset: int) -> tuple[str, int]:

@@ -130,7 +130,8 @@ async def stream_seals(x: Exchange) -> None:
     After an `error` event or a lost connection, send the last `id` to any node as `Last-Event-ID`.
     """
     if last := x.request.headers.get("Last-Event-ID"):
-        if not (match := re.fullmatch("([0-9]{1,9})-([0-9]{1,9})", last)):
+        match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})", last)
+        if not match or max(map(int, match.groups())) >= 2**32:
             raise Invalid("Last-Event-ID must be the id of an event of this stream, such as 7-120")
         x.query.id, x.query.after = map(int, match.groups())
     job, after, wait = await find(x), x.query.after, 0.0

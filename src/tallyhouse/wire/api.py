@@ -158,6 +158,7 @@ class ClusterInfo(Struct, kw_only=True):
     nodes: dict[str, NodeInfo]
     groups: list[list[str]] = []  # by group number: the nodes that should hold its replicas
     leaders: dict[int, str] = {}  # by group number, as far as that node knows
+    former: dict[str, list[str]] = {}  # by name: addresses of earlier nodes, for which a profile does not win
 
 
 class ReadStatus(Call, kw_only=True):

@@ -67,6 +67,7 @@ class Welcome(Struct, kw_only=True):
     node: str
     nodes: dict[str, str]  # name to HOST:PORT; workers connect at PORT + WORKER_PORT
     retrying: bool = True  # the node and its relays take RETRYING rows. One that leaves this out does not.
+    former: dict[str, list[str]] = {}  # by name: addresses of earlier nodes, for which a profile does not win
 
 
 class Reject(Struct, kw_only=True):

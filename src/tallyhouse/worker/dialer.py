@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from tallyhouse.config.addresses import relay_endpoint
 from tallyhouse.errors import Overloaded, TallyhouseError, Unavailable
-from tallyhouse.model.view import WORKER_PORT, endpoint
+from tallyhouse.model.view import WORKER_PORT, endpoint, still_listed
 from tallyhouse.timers import (
     FIRST_PATIENCE_S,
     FIRST_PAUSE_S,
@@ -74,7 +74,7 @@ class Dialer:
     """`dial` is the attempt to make, or the one in use."""
 
     __slots__ = (
-        "_failures", "_is_welcomed", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at",
+        "_failures", "_former", "_is_welcomed", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at",
         "_relay_has_failed", "_relay_pause_s", "_returning", "_tried", "avoid", "dial", "probe_at", "profile",
         "relay",
     )  # fmt: skip
@@ -89,6 +89,7 @@ class Dialer:
         self.avoid = ""  # a node to dial only when it is asked for by name, or is the only one
         self._random = random
         self._nodes: Mapping[str, str] = {}
+        self._former: Mapping[str, list[str]] = {}
         self.relay = Dial(RELAY, *relay_endpoint(relay), now, FIRST_PATIENCE_S) if relay else None
         self.probe_at = inf  # when to send PROBE to the relay, and hand its reply to `probed`
         self._relay_at = now  # from then the relay is worth another try
@@ -101,7 +102,7 @@ class Dialer:
         self.dial = self.relay or self._plan([], now)
 
     def welcomed(self, welcome: Welcome) -> None:
-        self._nodes, self._is_welcomed = welcome.nodes, True
+        self._nodes, self._former, self._is_welcomed = welcome.nodes, welcome.former, True
         self._forgive()
         if self.dial.node == RELAY:
             self._returning = False
@@ -144,7 +145,7 @@ class Dialer:
 
     @property
     def _addresses(self) -> dict[str, str]:
-        return {**self._nodes, **self.profile}
+        return {**self.profile, **self._nodes, **still_listed(self.profile, self._former)}
 
     @property
     def _bad_nodes(self) -> int:
