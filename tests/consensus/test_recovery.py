@@ -250,7 +250,7 @@ def test_a_second_recovery_outranks_a_first_that_its_disk_never_heard_of():
             group.start(name).run(1)
             force(group, name, "abc", least_epoch_at(unix_s))
             group.until(lambda group=group: group.leader)
-        assert group.terms[-1] > group.terms[-2]
+        assert epoch(group.terms[-1]) > epoch(group.terms[-2]) >= 10_000
 
 
 def test_one_full_disk_raises_an_alarm_and_heals():

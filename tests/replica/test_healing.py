@@ -15,7 +15,7 @@ from tallyhouse.storage import history
 from tallyhouse.storage.history_work import STEP_BYTES
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
-from tallyhouse.wire.history import DROP, Copy, HistoryReply, Lookup, Record
+from tallyhouse.wire.history import DROP, Copy, HistoryReply, ListKeys, Lookup, Record
 from tests.replica.archives import everything, in_loop, key, pairs, records
 
 FIRST = with_cut(NO_CUTS, 1, 0)
@@ -48,6 +48,8 @@ def test_deleting_large_rows_takes_small_steps(tmp_path, is_dropped):
     stored.add([Record(65, DROP + b"\1", b"", 5)] * is_dropped)
     stored.flush()
     stored.close()
+    assert stored.write(6)
+    assert len(stored.answer(ListKeys(b"", DROP, 99)).keys) == 64 - (STEP_BYTES >> 20)
     for _ in range(200):
         more_due = stored.write(6)
         assert (folder / "history.sqlite-wal").stat().st_size < 3 * STEP_BYTES

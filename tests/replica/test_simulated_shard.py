@@ -248,10 +248,10 @@ def test_a_replica_that_missed_a_deletion_serves_nothing_of_the_job(is_leader):
 def starve(story, nodes, seconds):
     """Returns each leader in turn."""
     leaders = [story.leader]
-    for _ in range(int(seconds / 0.15)):
+    for _ in range(int(seconds / 0.1)):
         for node in nodes():
-            node.hold_up(REPLICA, 0.13)
-        story.world.clock.run(0.15)
+            node.hold_up(REPLICA, 0.085)
+        story.world.clock.run(0.1)
         if story.leader not in (None, leaders[-1]):
             leaders.append(story.leader)
     return leaders

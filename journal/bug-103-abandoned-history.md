@@ -1,0 +1,22 @@
+# Bug 103: after a forced recovery, replicas served abandoned seals (history and drivers)
+
+**Found by** two independent model testers, of storage and of recovery. Tickets have their own entry.
+
+**How it showed.** Nodes gave different seals for one round, and a key got another's grade. Returning replicas copied abandoned rows from each other. A running `map` gave other keys' grades.
+
+**Cause.** History was erased only when a snapshot replaced a log. Nothing in a file or a reply said which log had made it, and drivers matched seals by number alone.
+
+**Fix.** The first entry of every term makes a cut (`wire/cuts.py`). The state, the history file and each reply carry the cuts. A file that passes the place where it parts from
+the log deletes the rows above it, and doubts the rest until a peer gives them or none has better. A peer that passes it is ignored. An epoch's first leader logs its cut
+before it serves. A backup is held to one epoch. `map` asks again for a round that was lost, and `Round.result` raises `Conflict`.
+
+**Wrong guess.** The reviewed remedy had one cut for each epoch. But a forced winner commits its last entry, which the others may have replaced in a later term. Those records
+come before the epoch's cut, and differ. Hence a cut for each term, of which the last 32 and those beside a change of epoch are kept.
+
+A file from before cuts cannot be compared, so `disown` still erases that one kind. A driver does not compare the job's name, since a recovery may rename a job, and ids are no longer used again.
+
+**Test.** `tests/wire/test_cuts.py`, `tests/replica/test_healing.py`, `tests/replica/test_simulated_shard.py` and `tests/faults/test_lost_rounds.py`.
+
+**Cost.** History's format is 2. A replica that passed a cut copies its whole history, as before, and is not ready while the only peers that might have better are down.
+
+**Left.** A waiting driver compares only the key of a keyed round. It would take the seal if, after the recovery, the same key with another input got the same number.
