@@ -56,3 +56,18 @@ def test_a_round_that_no_seat_can_add_to_says_so_and_when(shared, crew):
     assert "once no seat could add to it" in str(job.submit(0).result(30).explain())
     line = exported(shared, job)
     assert line["closed_by"] == "exhausted" and began <= line["sealed_at"] <= time.time()
+
+
+def test_a_rate_limit_is_named_and_not_taken_for_slow_workers(crew):
+    calls = []
+
+    def answer(task, number):
+        calls.append(number)
+        if len(calls) == 1:
+            raise th.Retry("429: the quota is used up", after=0.01)
+        return asyncio.sleep(60)
+
+    crew.hire(answer, 1)
+    told = crew.job(th.Sum(), fanout=1, deadline=3).submit(0).result(20).explain()
+    assert "after asking to retry" in told.causes[0] and "slower" not in str(told)
+    assert told.errors[0].endswith("429: the quota is used up")

@@ -7,10 +7,11 @@ A shard's leader checks and combines values on the loop that also keeps every ot
   parts when its step has run long enough. Where the parts are cut has no effect on the result.
 """
 
+import hashlib
 import math
 import sys
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Generator, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -20,12 +21,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates._encoded import is_value
-from tallyhouse.aggregates.encoded import scalar
+from tallyhouse.aggregates.encoded import batches, scalar
 from tallyhouse.aggregates.quoting import Quote, quote_for
 from tallyhouse.limits import RESULT_BYTES, ROUND_BYTES, VALUE_BYTES
-from tallyhouse.values import decode, to_json
+from tallyhouse.values import BLOB, decode, to_json
 
 LARGEST = sys.float_info.max
+DIGEST_BYTES = 16
 FINITE = (-LARGEST, LARGEST)
 ENTRY_BYTES = 40  # The most that surrounds one value in a result: its worker, origin, seat and a number.
 
@@ -43,6 +45,14 @@ class Values:
     origin: NDArray[np.integer[Any]]
     seat: NDArray[np.integer[Any]]
     blobs: list[bytes]
+
+    def hashing(self) -> Generator[bytes, None, bytes]:
+        """Their hash, a piece at a time. Seals hold it, so it must not change."""
+        running = hashlib.sha256(self.kind.tobytes() + self.word[self.kind != BLOB].tobytes())
+        for rows in batches(self.blobs):
+            running.update(b"".join(self.blobs[rows]))
+            yield b""
+        return running.digest()
 
 
 class Footprint(NamedTuple):
@@ -74,6 +84,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def grows(self) -> bool:
         """Whether each value may add to the result, which can then pass RESULT_BYTES."""
         return self.footprint.entries > 0
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Of its kind and parameters. Seals hold it, so a later parameter must be left out if unused."""
+        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()[:DIGEST_BYTES]
 
     @cached_property
     def max_value_bytes(self) -> int:

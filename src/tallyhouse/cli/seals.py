@@ -134,17 +134,18 @@ def verify(file: Path, as_json: bool) -> None:
     It checks each digest and contributor hash, and recomputes the result where values were kept.
     """
     passed: Counter[str] = Counter()
-    failures = []
+    failures, old = [], 0
     for number, line in json_lines(file):
         try:
             passed.update(exports.verify(line))
+            old += exports.is_of_old_seal(line)
         except Invalid as error:
             failures.append({"line": number, "error": str(error)})
     if not passed and not failures:
         raise Invalid(f"{file} has no rounds; make it with `tallyhouse job export`")
     if as_json:
         checks = {check: passed[check] for check in ("digest", "contributors", "result")}
-        echo_json({"ok": not failures, "passed": checks, "failures": failures})
+        echo_json({"ok": not failures, "passed": checks, "old_seals": old, "failures": failures})
     else:
         for failure in failures:
             click.echo(printable(f"FAILED line {failure['line']}: {failure['error']}"))
@@ -152,5 +153,10 @@ def verify(file: Path, as_json: bool) -> None:
             f"{counted(passed['digest'], 'round')} verified and {len(failures):,} failed. Contributors were "
             f"checked in {passed['contributors']:,}, and the result recomputed in {passed['result']:,}."
         )
+        if old:
+            click.echo(
+                f"The seals of {counted(old, 'round')} are of an earlier release, and hold no hash of the "
+                "aggregate or the values. Compare `aggregate` with `tallyhouse job show`."
+            )
     if failures:
         raise SystemExit(1)

@@ -134,17 +134,20 @@ def _suspect_input(seal: SealRecord) -> Iterator[str]:
 def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
     """Only a running seat says anything about the handler."""
     running, deadline = _running(seal), f"the deadline of {seal.deadline:g} s"
+    unneeded = "no attempt was left." if seal.closed_by == "exhausted" else "the round did not need to wait."
     if seal.closed_by != "deadline":
-        unneeded = "the round did not need to wait."
         yield running, f"still running: {unneeded}"
         yield seal.waiting, f"still waiting for a free slot: {unneeded}"
         yield seal.unknown, f"unknown, as the cluster could not judge the workers: {unneeded}"
         return
-    if seal.waiting or seal.unknown or seal.retried:
+    limited = "as at a rate limit or an outage of what the handler calls"
+    yield seal.retrying, f"still running at {deadline} after asking to retry, {limited}."
+    running -= seal.retrying
+    if seal.waiting or seal.unknown or seal.retried or seal.retrying:
         yield running, f"still running at {deadline}, perhaps after a late start."
     else:
         advice = "Raise the deadline, or speed up the handler."
-        yield running, f"still running: the workers were slower than {deadline}. {advice}"
+        yield running, f"still running: the workers were slower than {deadline}, or began late. {advice}"
     busy = "the matching workers were busy with other rounds. Add workers or slots, or raise the priority."
     yield seal.waiting, f"still waiting for a free slot: {busy}"
     unjudged = "a node or link lagged, the leader was new, or workers were reconnecting"

@@ -42,7 +42,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     key: str | None
     question: bytes  # a hash of the input, key and handler version
     status: Status
-    closed_by: ClosedBy  # "exhausted": every seat had answered or failed for good
+    closed_by: ClosedBy  # "exhausted": each seat had answered, or had failed or been lost for good
     fanout: int
     floor: int  # if a panel's tag fell short, the fresh results and those that its tags lacked
     quorum: int
@@ -75,6 +75,10 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     needs: tuple[str, ...] | None = None  # the tags that its workers had to have, sorted
     panel: dict[str, TagSeats] | None = None
     cancelled: bool = False  # its input was withdrawn before it started, so no seat was offered
+    # A seal of format 3 ends here.
+    aggregate_hash: bytes | None = None  # of the definition, without which the result cannot be read
+    values_hash: bytes | None = None  # of its contributors' values, if the job keeps them
+    retrying: int = 0  # the running seats whose tasks had asked to retry
 
     @property
     def short_tags(self) -> list[str]:
@@ -99,7 +103,9 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
 
 _DIGEST_AT = SealRecord.__struct_fields__.index("digest")
 _NEEDS_AT = SealRecord.__struct_fields__.index("needs") - 1  # with the digest left out
+_FORMAT_3_END = SealRecord.__struct_fields__.index("aggregate_hash") - 1  # likewise
 _FORMAT_1_DEFAULTS = SealRecord.__struct_defaults__[1:]
+_FORMAT_3_DEFAULTS = _FORMAT_1_DEFAULTS[_FORMAT_3_END - _DIGEST_AT :]
 
 
 def reference_to(result_hash: bytes) -> bytes:
@@ -116,10 +122,12 @@ def digest_of(seal: SealRecord) -> bytes:
     stored = before + after
     if after == _FORMAT_1_DEFAULTS:
         stored = before
-    elif seal.panel is None and not seal.cancelled:
-        stored = stored[: _NEEDS_AT if seal.needs is None else _NEEDS_AT + 1]
-    elif not seal.cancelled:
-        stored = stored[:-1]
+    elif stored[_FORMAT_3_END:] == _FORMAT_3_DEFAULTS:
+        stored = stored[:_FORMAT_3_END]
+        if seal.panel is None and not seal.cancelled:
+            stored = stored[: _NEEDS_AT if seal.needs is None else _NEEDS_AT + 1]
+        elif not seal.cancelled:
+            stored = stored[:-1]
     return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
 
 

@@ -163,6 +163,7 @@ class Export(Seal, kw_only=True):
     aggregate: Aggregate
     record: bytes
     contributors: list[Contribution] | UnsetType = UNSET
+    kept: bytes | UnsetType = UNSET
 
 
 class Submitted(Struct):

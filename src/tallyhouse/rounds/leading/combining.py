@@ -43,12 +43,15 @@ def _combine(
     draft: SealRecord, errors: Errors, recorded_runs: memoryview, machine: Machine, entry: Entry
 ) -> Generator[bytes, None, Combined]:
     key = round_key(draft.job_id, draft.round)
-    aggregate = machine.open[key].spec.aggregate
+    spec = machine.open[key].spec
+    aggregate = spec.aggregate
     people, values, arrivals = yield from gathering(key, recorded_runs, entry.runs)
     assert draft.fresh == sum(arrivals)
     late, contributors = len(values.kind) - draft.fresh, hashlib.sha256(people).digest()
     seal = replace(draft, late=late, arrivals=arrivals, contributors=contributors)
-    seal = replace(seal, errors=(yield from errors))
+    seal = replace(seal, errors=(yield from errors), aggregate_hash=aggregate.digest)
+    if spec.keep_values:
+        seal = replace(seal, values_hash=(yield from values.hashing()))
     if people:
         result = yield from _stored_form(aggregate.pieces(values, draft.fanout - draft.fresh))
         seal = replace(seal, result=result, names={})

@@ -39,6 +39,11 @@ class Samples:
                 raw[code, blob] = None
                 self._bytes[job_of(key)] += len(blob)
 
+    def add_retry(self, key: int, error: bytes) -> None:
+        """Why a task that is still running asked to retry, less what its worker adds in case it cannot."""
+        if reason := error.partition(b"The deadline left no time for a retry")[0].rstrip():
+            self.add([(key, Code.HANDLER_ERROR, reason)])
+
     def quote(self, entry: Entry) -> None:
         """Adds to the entry those that this step has time for."""
         stopwatch = self._surroundings.stopwatch

@@ -132,6 +132,7 @@ def draft_seal(
         waiting=labels.waiting.bit_count(),
         unknown=labels.unknown.bit_count(),
         retried=seats.retried.bit_count(),
+        retrying=(open_round.retrying & labels.running).bit_count(),
         needs=spec.need.tags,
         cancelled=round_.asked.is_withdrawn,
     )
