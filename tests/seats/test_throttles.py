@@ -146,3 +146,19 @@ def test_an_outage_slows_a_job_that_has_two_versions_and_no_grade():
     bench.submit(200)
     bench.run(5)
     assert len(bench.seals) < 70 and "probes" in why(bench)
+
+
+def test_old_trouble_is_not_given_as_the_reason_while_nothing_is_held_back():
+    bench = Bench(deadline=20)
+    workers = bench.hire("abc", work_s=0.02, value=FAIL, slots=2)
+    bench.submit(100)
+    bench.run(5)
+    assert "it went wrong" in why(bench)
+    bench.shards[1].leader.command(ChangeJob(job=1, client=b"c", serial=1, cancel=True), id)
+    bench.run(5)
+    for worker in workers:
+        worker.value, worker.work_s = 1, 12
+    bench.submit()
+    bench.run(5)
+    job = bench.shards[1].machine.jobs[1]
+    assert job.opened == job.sealed + 1 and why(bench) == ""

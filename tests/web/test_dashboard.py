@@ -150,3 +150,61 @@ def test_without_a_majority_the_jobs_are_unknown_and_the_notice_stays_in_sight(c
     assert "0 jobs" not in tab.text("#tiles") and "No round" not in tab.text("#round")
     tab.run("document.body.style.height = '3000px'; scrollTo(0, 1000)")
     assert tab.run(f"scrollY > 0 && {BOX % '#state'}.top >= 0") and "no leader" in tab.text("#state")
+
+
+def test_withdrawn_inputs_a_new_deadline_and_a_deleted_job_mislead_no_panel(shared, crew, tab):
+    def answer(task, _):
+        raise ValueError('the provider said {\n  "code": 429\n}')
+
+    crew.hire(answer, count=1)
+    job, other = (crew.job(th.Sum(), fanout=1, attempts=1, deadline=5) for _ in range(2))
+    job.submit(0).result(10)
+    job.pause()
+    for number in range(9):
+        job.submit(number)
+    job.cancel()
+    job.update(deadline=1)
+    job.resume()
+    until(lambda: job.info().sealed == 10)
+    other.submit(0, key="of the other job").result(10)
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: tab.text("#jobs"))
+    tab.type("#filter", crew.handler)
+    until(lambda: tab.text("#picked") == job.name)
+    row = tab.text("#jobs tbody tr").split()
+    assert row[1:4] == ["running", "1", "100%"] and row[-3:] == ["of", "5", "s"]
+
+    tab.click("#earlier")
+    until(lambda: "Round 9." in tab.text("#round"))
+    job.delete()
+    until(lambda: "of the other job" in tab.text("#round"))
+    assert tab.text("#round .message") == 'ValueError: the provider said { "code": 429 }'
+
+    tab.click("#number")
+    other.submit(1).result(10)
+    until(lambda: "Round 2." in tab.text("#round"))
+    assert tab.run("document.getElementById('number').value") == "2"
+
+
+TREND = """import("./trend.js").then(({ Trend }) => {
+    const trend = new Trend();
+    const job = (id, sealed, took) => ({
+        id, sealed, withdrawn: 0, short: 0, partial: 0,
+        recent: Array(8).fill(["complete", took]), recent_deadlines: Array(8).fill(5),
+    });
+    for (const time of %s) {
+        const jobs = [job(1, 280 * time, 0.03), job(2, 2 * time, 0.2), job(3, time, 3)];
+        trend.add({ time, status: { live: { count: 23 } }, jobs });
+    }
+    return { ...trend.lately(), live: trend.points.map((point) => point.live) };
+})"""
+
+
+def test_figures_weigh_each_round_alike_and_leave_out_time_that_was_not_seen(shared, tab):
+    sign_in(tab, Api(shared, "reader"))
+    steady = tab.run(TREND % [*range(100, 112)])
+    assert (steady["p99"], steady["rate"]) == (0.2, 283)
+    broken = tab.run(TREND % [100, 101, 127, 128])
+    assert (broken["live"], broken["seals"]) == ([23, 23, None, 23, 23], 283)
+    shares = tab.run("import('./draw.js').then(({ percent }) => [0, 1e-5, 0.996, 0.9999, 1].map(percent))")
+    assert shares == ["0%", "<0.1%", "99.6%", ">99.9%", "100%"]

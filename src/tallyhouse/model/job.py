@@ -224,3 +224,5 @@ class JobInfo(Struct, kw_only=True):
     partial: int
     recent: list[tuple[str, float]]  # status and seconds from start to seal, of the last few rounds
     blocked: str  # why its rounds cannot open, or open slowly; or ""
+    withdrawn: int = 0  # sealed rounds whose inputs were cancelled before they started
+    recent_deadlines: list[float] = []  # of the last rounds in `recent`

@@ -181,7 +181,10 @@ class Page(Struct):
 
 
 class JobBrief(Struct):
-    """`recent` has the status and seconds of the last few rounds, oldest first."""
+    """`recent` has the status and seconds of the last few rounds, oldest first.
+
+    `recent_deadlines` are those of its last rounds. `withdrawn` counts the sealed rounds that never ran.
+    """
 
     name: str
     id: int
@@ -192,6 +195,8 @@ class JobBrief(Struct):
     partial: int
     recent: list[tuple[str, float]]
     blocked: str
+    withdrawn: int
+    recent_deadlines: list[float]
 
 
 class Overview(Struct):

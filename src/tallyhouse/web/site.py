@@ -74,4 +74,5 @@ class Site:
 
 def _brief(job: JobInfo) -> JobBrief:
     counts = job.sealed, job.short, job.partial
-    return JobBrief(job.name, job.id, job.state, job.spec.deadline, *counts, job.recent, job.blocked)
+    rest = job.recent, job.blocked, job.withdrawn, job.recent_deadlines
+    return JobBrief(job.name, job.id, job.state, job.spec.deadline, *counts, *rest)

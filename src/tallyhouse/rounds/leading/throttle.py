@@ -101,6 +101,9 @@ class Throttle:
     def is_free(self) -> bool:
         return self.rate == math.inf
 
+    def had_trouble(self, number: int) -> bool:
+        return number in self._troubled
+
     def holds(self, clock: float) -> bool:
         """Whether the job's next round must wait."""
         if self.probing_since is not None:

@@ -78,7 +78,10 @@ class Throttles:
         """Why its inputs wait, if that is for its throttle or its rate. Otherwise ""."""
         rate, clock = job.spec.rate, self._machine.clock
         is_at_rate = rate and job.queue and self._pace(job.id, rate, clock).next_at > clock
-        return self.slowdown(job) or (f"its rate is {job.spec.rate:g} tasks a second" if is_at_rate else "")
+        throttle, open_rounds = self._by_job.get(job.id), range(job.sealed + 1, job.opened + 1)
+        is_felt = throttle and (job.queue or any(map(throttle.had_trouble, open_rounds)))
+        slowdown = self.slowdown(job) if is_felt else ""
+        return slowdown or (f"its rate is {job.spec.rate:g} tasks a second" if is_at_rate else "")
 
     def tidy(self, clock: float) -> None:
         if clock >= self._tidied_at + FORGET_S:

@@ -197,12 +197,15 @@ class Machine:
         round_.asked, round_.seats = Queued(b"", seal.key, label, input_hash=round_.asked.input_hash), b""
         job.sealed = seal.round
         if seal.cancelled:
+            job.withdrawn += self.jobs.format > 3
             return
         job.short += seal.status == "short"
         if self.jobs.format > 2 and seal.status != "short":
             job.last_version = seal.version
         job.partial += seal.status == "partial"
         job.recent = [*job.recent[1 - RECENT_ROUNDS :], (seal.status, seal.elapsed)]
+        if self.jobs.format > 3:
+            job.recent_deadlines = [*job.recent_deadlines[1 - RECENT_ROUNDS :], seal.deadline]
 
     def _shelve(self, keys: list[int]) -> None:
         """A round seals by the latest deadline of its job's open rounds."""

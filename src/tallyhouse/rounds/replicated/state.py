@@ -69,6 +69,8 @@ class Job(Struct, array_like=True):
     has_chosen_start: bool = False  # a driver gave `next_start`, so another period does not move it
     held: bool = False  # by `restore --paused`. Only a resume ends that, and a close abandons nothing for it.
     had_opened: int = 0  # before a restore, which put such rounds back in the queue
+    withdrawn: int = 0  # sealed rounds whose inputs were cancelled, counted from format 4
+    recent_deadlines: list[float] = []  # of the last of `recent`, likewise
 
     @property
     def ended(self) -> bool:
@@ -145,6 +147,8 @@ class Job(Struct, array_like=True):
             short=self.short,
             partial=self.partial,
             recent=self.recent,
+            withdrawn=self.withdrawn,
+            recent_deadlines=self.recent_deadlines,
             blocked=blocked,
         )
 

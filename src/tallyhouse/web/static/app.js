@@ -9,7 +9,7 @@ const PATIENCE_MS = 4000;
 
 const trend = new Trend();
 // Null follows the worst job, and its latest round. A round of "short" follows its latest short one.
-const pick = { job: null, round: null, shown: "", drawn: "" };
+const pick = { job: null, round: null, shown: "", drawn: "", id: null, isTyping: false };
 let jobs = null; // as last listed
 
 async function get(path) {
@@ -49,7 +49,7 @@ async function refresh() {
   $("board").hidden = $("leave").hidden = false;
   $("where").textContent = `cluster ${status.cluster}, seen from node ${status.node}`;
   say(...health(overview));
-  $("jobs").classList.toggle("stale", !overview.jobs);
+  for (const panel of ["jobs", "round"]) $(panel).classList.toggle("stale", !overview.jobs);
   showTiles(status, overview.jobs, trend);
   showTimes(trend);
   showWorkers(status.live, trend);
@@ -60,7 +60,9 @@ async function refresh() {
 
 async function follow() {
   const ranked = jobs && rank(jobs, $("filter").value);
-  const job = jobs?.find((each) => each.name === pick.job) ?? ranked?.[0];
+  const picked = jobs?.find((each) => each.name === pick.job);
+  if (picked?.id !== pick.id) pick.round = null; // a round's number means nothing in another job
+  const job = picked ?? ranked?.[0];
   showJobs(ranked, job?.name);
   $("latest").ariaPressed = pick.round === null;
   $("last-short").ariaPressed = pick.round === "short";
@@ -69,13 +71,15 @@ async function follow() {
 
   const number = pick.round ?? job?.sealed;
   const resource = number === "short" ? "latest-short" : `rounds/${number}/explanation`;
-  const path = job && number ? `v1/jobs/${encodeURIComponent(job.name)}/${resource}?id=${job.id}` : "";
+  const isDots = [".", ".."].includes(job?.name); // which a browser takes out of a path
+  const path = job && number && !isDots ? `v1/jobs/${encodeURIComponent(job.name)}/${resource}?id=${job.id}` : "";
   const wanted = `${path} ${number === "short" ? job?.short : ""}`;
   if (path && wanted === pick.shown) return;
   pick.shown = wanted;
   const choice = `${job?.id} ${pick.round}`;
   if (pick.drawn !== choice) draw("Loading…", number, choice); // never one round under another's name
-  const none = jobs ? "No round has sealed yet." : "Unknown.";
+  const unasked = "A browser cannot ask for a job of this name. Use `tallyhouse explain`.";
+  const none = !jobs ? "Unknown." : isDots ? unasked : "No round has sealed yet.";
   const round = path ? await get(path).catch((error) => error.message) : none;
   if (wanted !== pick.shown) return;
   if (typeof round === "string") pick.shown = "";
@@ -84,12 +88,12 @@ async function follow() {
 
 function draw(round, number, choice) {
   pick.drawn = choice;
-  if (document.activeElement !== $("number")) $("number").value = +number || "";
+  if (!pick.isTyping) $("number").value = +number || "";
   showRound(round);
 }
 
 function choose(job, round) {
-  Object.assign(pick, { job, round });
+  Object.assign(pick, { job, round, id: jobs?.find((each) => each.name === job)?.id, isTyping: false });
   follow();
 }
 
@@ -97,6 +101,8 @@ const step = (by) => choose($("picked").textContent, Math.max(1, Math.round(+$("
 $("earlier").onclick = () => step(-1);
 $("later").onclick = () => step(1);
 $("number").onchange = () => step(0);
+$("number").oninput = () => (pick.isTyping = true);
+$("number").onblur = () => (pick.isTyping = false);
 $("latest").onclick = () => choose(pick.job, null);
 $("filter").oninput = follow;
 $("last-short").onclick = () => choose($("picked").textContent, "short");

@@ -2,8 +2,14 @@
 
 export const $ = (id) => document.getElementById(id);
 export const count = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
-export const percent = (share) => `${(100 * share).toFixed(share > 0 && share < 0.1 ? 1 : 0)}%`;
 export const seconds = (s) => (s < 1 ? `${count(1000 * s)} ms` : `${+s.toFixed(2)} s`);
+
+/** Only none is 0%, and only all is 100%. */
+export function percent(share) {
+  if (share > 0 && share < 0.001) return "<0.1%";
+  if (share > 0.999 && share < 1) return ">99.9%";
+  return `${(100 * share).toFixed((share > 0 && share < 0.1) || (share > 0.99 && share < 1) ? 1 : 0)}%`;
+}
 
 export function el(tag, classes, ...children) {
   const node = document.createElement(tag);

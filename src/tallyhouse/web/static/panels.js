@@ -1,8 +1,10 @@
 // Each panel, drawn afresh from what it is given.
 
 import { $, arrivals, bar, ceiling, count, el, legend, percent, seconds, table, timeline } from "./draw.js";
+import { lastRounds, roundsRun } from "./trend.js";
 
 const ROWS = 50;
+const MESSAGE_CHARS = 300;
 const CLOSED = {
   quorum: "on its quorum",
   deadline: "at its deadline",
@@ -14,7 +16,7 @@ const pill = (text, kind = text) => el("span", `pill ${kind}`, text);
 const note = (text) => el("p", "dim", text);
 const more = (items, what) => (items.length > ROWS ? [note(`and ${count(items.length - ROWS)} more${what}`)] : []);
 const zoneName = (zone) => el("span", "name", zone || "(none)");
-const shareOf = (job, status) => job[status] / (job.sealed || 1);
+const shareOf = (job, status) => job[status] / (roundsRun(job) || 1);
 
 const known = (value, format = count) => (value === null ? "unknown" : format(value));
 
@@ -25,12 +27,13 @@ export function showTiles(status, jobs, trend) {
   const share = (part) => (lately.seals ? percent(part / lately.seals) : "–");
   const running = jobs?.filter((job) => job.state === "running").length;
   const ofRounds = (name, ...rest) => (jobs ? [name, ...rest] : [name, "unknown", "a shard has no leader"]);
+  const seen = lately.span ? `in the last ${count(lately.span)} s` : "not seen yet";
   const tiles = [
     ["Live workers", known(live), live === null ? "no majority or no gateway is heard" : `counted ${seconds(status.live.age)} ago`],
     ["Suspect workers", known(suspect), "connected, but silent", suspect ? "suspect" : ""],
     ofRounds("Seals a second", lately.rate === null ? "–" : `${+lately.rate.toPrecision(3)}`, `${count(running)} of ${count(jobs?.length)} jobs running`),
-    ofRounds("Answer time, p99", lately.p99 === undefined ? "–" : seconds(lately.p99), "in the last 10 s"),
-    ofRounds("Short rounds", share(lately.short), lately.seals ? `and ${share(lately.partial)} partial` : "in the last 10 s", lately.short ? "short" : ""),
+    ofRounds("Answer time, p99", lately.p99 === undefined ? "–" : seconds(lately.p99), seen + (lately.isSample ? ", from a sample" : "")),
+    ofRounds("Short rounds", share(lately.short), lately.seals ? `and ${share(lately.partial)} partial` : seen, lately.short ? "short" : ""),
     ["Nodes serving", `${serving} of ${status.nodes.length}`, `${status.leaders.filter(Boolean).length} of ${status.leaders.length} groups have a leader`, serving < status.nodes.length ? "short" : ""],
   ];
   const tile = ([name, value, under, kind]) => el("div", "card", el("span", "dim", name), el("b", kind, value), el("span", "dim", under));
@@ -84,15 +87,15 @@ export function showJobs(ranked, picked) {
     const name = el("button", "name", job.name);
     name.dataset.job = name.title = job.name;
     name.ariaPressed = job.name === picked;
-    const state = job.blocked
-      ? el("span", "", pill("blocked", "short"), el("span", "dim why", job.blocked)) : el("span", "dim", job.state);
+    const held = job.state === "running" ? pill("blocked", "short") : el("span", "dim", job.state);
+    const state = job.blocked ? el("span", "", held, el("span", "dim why", job.blocked)) : el("span", "dim", job.state);
     state.title = job.blocked;
-    const elapsed = job.recent.at(-1)?.[1];
+    const { elapsed, deadline } = lastRounds(job).at(-1) ?? job;
     return [
-      name, state, count(job.sealed), job.short ? lastShort(job) : percent(0),
-      bar([["short", job.short], ["partial", job.partial]], job.sealed),
+      name, state, count(roundsRun(job)), job.short ? lastShort(job) : percent(0),
+      bar([["short", job.short], ["partial", job.partial]], roundsRun(job)),
       el("span", "dots", ...job.recent.map(([status]) => Object.assign(el("i", status), { title: status }))),
-      el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", ` of ${seconds(job.deadline)}`)),
+      el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", deadline ? ` of ${seconds(deadline)}` : "")),
     ];
   });
   const headings = ["Job", "State", ">Rounds", ">Short", "Short and partial", "Last rounds", ">Answer time"];
@@ -102,15 +105,21 @@ export function showJobs(ranked, picked) {
 }
 
 function lastShort(job) {
-  const share = shareOf(job, "short");
-  const button = el("button", "link short", share < 0.001 ? "<0.1%" : percent(share));
+  const button = el("button", "link short", percent(shareOf(job, "short")));
   Object.assign(button.dataset, { job: job.name, round: "short" });
   button.title = `Show the last of its ${count(job.short)} short rounds`;
   return button;
 }
 
-/** A traceback ends with its message. */
-const messageOf = (error) => error.trimEnd().split("\n").at(-1);
+/** A traceback's message follows its last frame, and may take many lines. Other errors are all message. */
+function messageOf(error) {
+  const lines = error.trimEnd().split("\n");
+  const frame = lines.findLastIndex((line) => /^ +File "/.test(line));
+  const message = lines.slice(frame + 1);
+  const start = frame < 0 ? 0 : Math.max(0, message.findIndex((line) => /^\S/.test(line)));
+  const text = message.slice(start).map((line) => line.trim()).join(" ");
+  return text.length > MESSAGE_CHARS ? `${text.slice(0, MESSAGE_CHARS)}…` : text;
+}
 
 /** `round` is an explanation, or the reason why there is none. */
 export function showRound(round) {
@@ -127,7 +136,7 @@ export function showRound(round) {
     round.key !== null && `Key: ${round.key}`,
   ];
   $("round").replaceChildren(
-    el("p", "", pill(round.status), ` Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
+    el("p", "", pill(round.status), ` Round ${round.round}. Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
       el("span", "dim", facts.filter(Boolean).join(" "))),
     ...[...new Set(round.errors.map(messageOf))].map((message) => el("p", "message failed", message)),
     bar(seats, round.fanout),
