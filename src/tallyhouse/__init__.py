@@ -6,9 +6,7 @@ The names load on first use, so that a node's processes import neither the clien
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from tallyhouse.streams import fill_closed_descriptors
-
-fill_closed_descriptors()
+import_module("tallyhouse.streams").fill_closed_descriptors()
 
 _HOMES = ("errors", "values", "aggregates", "client.sync", "worker")
 
