@@ -73,6 +73,5 @@ class Site:
 
 
 def _brief(job: JobInfo) -> JobBrief:
-    counts = job.sealed, job.short, job.partial
-    rest = job.recent, job.blocked, job.withdrawn, job.recent_deadlines
-    return JobBrief(job.name, job.id, job.state, job.spec.deadline, *counts, *rest)
+    copied = {name: getattr(job, name) for name in JobBrief.__struct_fields__ if name != "deadline"}
+    return JobBrief(deadline=job.spec.deadline, **copied)
