@@ -166,3 +166,14 @@ def test_a_round_that_is_overdue_by_the_time_its_opening_commits_seals_at_once()
         shard.apply(entry, bench.now)
     bench.run(0.01)
     assert [seal.closed_by for seal in bench.seals] == ["deadline"]
+
+
+def test_a_grace_runs_from_the_quorum_even_behind_an_earlier_round():
+    bench = Bench(grace=1, deadline=30)
+    for number in 1, 2, 3:
+        bench.submit()
+        bench.send(number, range(9))
+    bench.run(0.7)
+    assert not bench.seals
+    bench.run(0.4)
+    assert [seal.closed_by for seal in bench.seals] == ["quorum"] * 3

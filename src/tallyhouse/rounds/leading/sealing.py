@@ -27,6 +27,12 @@ def seats_that_may_vote(open_round: OpenRound, labels: Labels) -> int | None:
     return None
 
 
+def note_quorum(open_round: OpenRound, labels: Labels, clock: float) -> None:
+    """Its grace runs from its first quorum, even while it waits for an earlier round."""
+    if open_round.grace_ends == math.inf and labels.fresh.bit_count() >= quorum_of(open_round, labels):
+        open_round.grace_ends = clock + open_round.round.spec.grace
+
+
 def why_close(
     open_round: OpenRound, labels: Labels, forfeited: bitmaps.Bitmap, clock: float, is_decided: bool
 ) -> ClosedBy | None:
@@ -46,10 +52,8 @@ def why_close(
         return "exhausted" if labels.fresh | labels.failed | forfeited == open_round.seats.seats else None
     if spec.close == "decided":
         return None if awaited else "quorum"
-    if open_round.quorum_at is None:
-        open_round.quorum_at = clock
     may_turn = spec.waits_for_winner and not is_decided
-    waits = may_turn or clock < open_round.quorum_at + spec.grace
+    waits = may_turn or clock < open_round.grace_ends
     return None if waits and awaited else "quorum"
 
 
@@ -83,8 +87,7 @@ def fresh_to_close(open_round: OpenRound, labels: Labels) -> int:
 
 def closes_by(open_round: OpenRound, clock: float) -> float:
     """The next moment at which time alone may close it."""
-    round_ = open_round.round
-    graced = math.inf if open_round.quorum_at is None else open_round.quorum_at + round_.spec.grace
+    round_, graced = open_round.round, open_round.grace_ends
     return min(round_.due if round_.due > clock else math.inf, graced if graced > clock else math.inf)
 
 
