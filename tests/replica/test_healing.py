@@ -65,6 +65,7 @@ async def test_records_that_every_replica_shed_are_replayed_and_never_given_up(s
     monkeypatch.setattr(history, "MAX_PENDING_BYTES", 10_000)
     monkeypatch.setattr(archive, "MAX_PENDING_BYTES", 10_000)
     monkeypatch.setattr(archive, "STALL_S", -1)
+    monkeypatch.setattr(healing, "REPLAY_AFTER_S", (999, 999))
     a, _, _ = (shard.start(name, added) for name in "abc")
     assert a.is_backed_up
     monkeypatch.setattr(archive, "STALL_S", 30)
@@ -88,6 +89,7 @@ async def test_a_peer_that_is_slow_behind_or_not_gone_keeps_a_gap_from_being_giv
     c = shard.start("c", added)
     with monkeypatch.context() as patch:
         patch.setattr(c, "answer", lambda call: asyncio.sleep(0, HistoryReply()))
+        await shard.run_until(lambda: not a.alarm)
         await run_a_while(shard)
         assert not a.whole and not a.alarm
     await shard.run_until(lambda: a.whole)
@@ -150,8 +152,9 @@ async def test_a_damaged_file_on_a_tight_disk_is_kept_until_a_peer_has_it_all(sh
     monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
     a = shard.start("a")
     a.skip_to(600)
+    await shard.run_until(lambda: "make room" in a.alarm)
     await run_a_while(shard)
-    assert aside.exists() and "make room" in a.alarm
+    assert aside.exists()
     shard.start("b", added)
     await shard.run_until(lambda: a.whole and not aside.exists())
 

@@ -190,11 +190,12 @@ class History:
 
         The file is deleted only when it has nothing that is wanted, since a disk's errors can pass.
         """
-        self.lacks_room = False
         if not self._aside.exists():
+            self.lacks_room = False
             return False
-        if self.gaps() and _bytes_in(self._aside) - _bytes_in(self._folder) > _free_bytes(self._aside):
-            self.lacks_room = True
+        wanted_bytes = _bytes_in(self._aside) - _bytes_in(self._folder)
+        self.lacks_room = bool(self.gaps()) and wanted_bytes > _free_bytes(self._aside)
+        if self.lacks_room:
             return False
         try:
             with closing(HistoryFile(self._aside, self._owner)) as old:
