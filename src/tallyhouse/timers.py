@@ -23,6 +23,7 @@ GREETING_S = 0.2  # for a healthy node to be reached
 LONGEST_GRACE_S = 3.0
 ANSWER_S = 2.0  # of a round's deadline, that a grace leaves for the answer,
 LEAST_GRACE_SHARE = 0.1  # unless that would leave the grace less than this share of it
+OLD_GRACE_S = 10.0  # while a node may be frozen, for workers of 0.1.0, which wait 8 s for its welcome
 RECONNECT_S = 0.75  # the grace of a worker whose own connection has closed
 PAUSE_GRACE_SHARE = 0.02  # of a round's deadline, for a worker that has just been judged silent,
 MOST_PAUSE_GRACE_S = 0.5  # and at most

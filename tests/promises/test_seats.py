@@ -22,9 +22,14 @@ SETTLE_S = 0.7  # for a leader to hear from every gateway
 
 def until(condition, what):
     limit = time.monotonic() + WAIT_S
-    while not condition():
+    while not (found := condition()):
         assert time.monotonic() < limit, f"waited in vain for {what}"
         time.sleep(0.02)
+    return found
+
+
+def leader_of(client, group):
+    return until(lambda: client.status().leaders[group], "a leader")
 
 
 class Busy(ByHand):
@@ -102,7 +107,7 @@ def lose_leaders(cluster, client):
         time.sleep(SETTLE_S)
         for _ in range(count):
             until(is_whole, "every replica")
-            os.kill(cluster.pids(client.status().leaders[1])["replica-1"], signal.SIGKILL)
+            os.kill(cluster.pids(leader_of(client, 1))["replica-1"], signal.SIGKILL)
             time.sleep(SETTLE_S)
 
     return lose
@@ -140,7 +145,7 @@ def test_a_seat_is_owed_by_its_second_worker_that_moved_to_the_gateway_of_its_fi
 
 
 def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, client, hire):
-    leader = client.status().leaders[1]
+    leader = leader_of(client, 1)
     stopping = next(node for node in cluster.names if node != leader)
     *quick, mover = workers = [hire(node) for node in [leader] * 9 + [stopping]]
     job = seat_ten(client, workers)
@@ -159,7 +164,7 @@ def test_a_seat_is_owed_by_a_worker_that_a_stopping_node_sends_away(cluster, cli
 def test_a_worker_that_froze_just_before_its_node_stopped_leaves_the_count_in_time(cluster, client, hire):
     """The node has yet to suspect it, and so sends it away with the rest."""
     until(lambda: all(client.status().leaders), "leaders")
-    leader = client.status().leaders[0]
+    leader = leader_of(client, 0)
     stopping, staying = (node for node in cluster.names if node != leader)
     supervisor = cluster.pids(stopping)["supervisor"]
     frozen, movers = [hire(stopping) for _ in range(3)], [hire(stopping) for _ in range(12)]

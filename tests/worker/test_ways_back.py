@@ -159,3 +159,28 @@ def test_a_move_to_a_node_that_refuses_costs_no_pause(size):
         target = trip.random.choice(sorted(trip.nodes.keys() - {trip.dialer.dial.node}))
         trip.faults[target] = "refusing"
         trip.assert_back_in_time(Moved([target]), trip.now, MOVE_PAUSE_S + GREETING_S)
+
+
+def with_removed_nodes(seed):
+    trip = Trip(seed, 3, None)
+    removed = {name: f"{name}:7000" for name in "uvwxyz"}
+    trip.dialer.profile = trip.nodes | removed
+    trip.faults |= dict.fromkeys(removed, "off")
+    trip.work_on_a_node()
+    return trip
+
+
+def test_past_the_removed_nodes_that_its_profile_still_lists():
+    for seed in SEEDS:
+        trip = with_removed_nodes(seed)
+        trip.spoil_a_minority(trip.dialer.dial.node)
+        trip.wait(GATEWAY_SILENT_S)
+        trip.assert_back_in_time(Lost(), trip.now - GATEWAY_SILENT_S)
+
+
+def test_to_a_cluster_that_has_moved_to_a_node_which_only_its_profile_lists():
+    trip = with_removed_nodes(0)
+    trip.faults |= dict.fromkeys(trip.nodes, "off")
+    del trip.faults["z"]
+    trip.assert_back_in_time(Lost(), trip.now, grace_s=60)
+    assert trip.dialer.dial.node == "z"

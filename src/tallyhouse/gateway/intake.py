@@ -121,6 +121,7 @@ class Intake:
         came = min(inventories.oldest, now)
         if shard and note == HELD:
             self._session(shard).assignments.adopt(rows, attempt, came, now)
+            self._session(shard).cancel_unwanted(rows)
         elif shard and note:
             self._session(shard).assignments.release(rows, attempt, now)
         elif shard:

@@ -39,6 +39,9 @@ class Cause(Enum):
     EXCUSED = auto()  # a gateway or relay sent it away, stalled or was lost
 
 
+GRACED = Cause.OWN, Cause.EXCUSED
+
+
 @dataclass(slots=True)
 class Closing:
     cause: Cause
@@ -75,7 +78,7 @@ class Leases:
             size, math.inf
         )  # by connection; finite where the roster's `unsure` is set
         self.closings: dict[int, Closing] = {}  # by lease
-        self.absent: dict[Cause, Counter[Kind]] = {Cause.OWN: Counter(), Cause.EXCUSED: Counter()}
+        self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.excused_since = -math.inf  # the latest start of a grace
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
         self._roster = roster
@@ -150,7 +153,7 @@ class Leases:
             return None
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         self.live[top], self._able[top] = live, able
-        in_grace = {lease for lease in closed if self.closings[lease].cause in self.absent}
+        in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
         draining = changed[roster.leaving[changed] & ~roster.moving[changed]]
         lost = (were_live - are_live | closed | set(live[draining].tolist()) - {-1}) - in_grace
         regained = are_live - were_live | missed_anew
@@ -187,7 +190,8 @@ class Leases:
             closing.since, closing.cause = min(closing.since, now), self._cause(lease, now)
             if closing.cause is Cause.EXCUSED:
                 self.excused_since = max(self.excused_since, closing.since)
-            if closing.cause in self.absent:
+            is_long_silent = closing.cause is Cause.SILENCE and mover.due < now - KEPT_S
+            if closing.cause in self.absent and not is_long_silent:
                 until = now + (RECONNECT_S if closing.cause is Cause.OWN else KEPT_S)
                 self._absentees[closing.cause].append(_Absentee(until, kind, mover))
                 self.absent[closing.cause][kind] += 1

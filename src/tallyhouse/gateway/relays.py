@@ -80,6 +80,7 @@ class Relays:
     def __init__(self, numbers: Numbers, roster: Roster, tickets: Tickets) -> None:
         self.hellos: dict[int, wire.LinkHello] = {}  # by the connection of each link
         self.due_at = math.inf  # when a link must next be written to
+        self.congested_since = math.inf  # from then most links have lagged together, with bytes still coming
         self.stalled_s = 0.0  # the owner's measure of its recent stalls
         self._numbers, self._roster, self._tickets = numbers, roster, tickets
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
@@ -123,7 +124,8 @@ class Relays:
         self._link_at[connection] = self._links["connection"][link] = 0
         del self.hellos[connection]
         self._gone_links.append(link)
-        self.due_at = self.due_at if self.hellos else math.inf
+        if not self.hellos:
+            self.due_at = self.congested_since = math.inf
 
     def members(self, connection: int) -> Column:
         """The connections of the workers on a link."""
@@ -188,6 +190,8 @@ class Relays:
         np.copyto(roster.ready[top], flags & wire.READY != 0, where=relayed)
         links = self._links[: self._link_numbers.top]
         is_lagging = _is_lagging(links, now)
+        is_congested = np.count_nonzero(is_lagging) > 1 and _are_congested(self.carriers(was_live), now)
+        self.congested_since = min(self.congested_since, now) if is_congested else math.inf
         if not is_lagging.any():
             return None
         lost_since = np.where(is_lagging, _lost_since(links), math.inf)
@@ -283,6 +287,12 @@ class Relays:
 def _is_lagging(links: Column, now: float) -> Column:
     is_lagging: Column = (links["promised"] + LAG_S < now) & (links["connection"] != 0)
     return is_lagging
+
+
+def _are_congested(links: Column, now: float) -> bool:
+    """Dead machines send nothing, however many they are. Behind a full network, some bytes come late."""
+    most_lag = np.count_nonzero(_is_lagging(links, now)) >= max(2, len(links) / 2)
+    return bool(most_lag and (links["arrived_late"] > now - GATEWAY_SILENT_S).any())
 
 
 def _lost_since(links: Column) -> Column:

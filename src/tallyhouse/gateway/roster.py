@@ -166,10 +166,10 @@ class Roster:
     def pass_turn(self, need: Need, last: int) -> None:
         self._cursors[need] = float(self._place[last])
 
-    def give(self, connections: Column, need: Need, due: float, now: float) -> None:
+    def give(self, connections: Column, need: Need, key: int, due: float, now: float) -> None:
         """Count one more task for each of these workers."""
         are_busy = self.busy_slots(connections) != 0
-        self.benching.note_tasks(need, connections, self.done, due, now)
+        self.benching.note_tasks(need, key, connections, self.done, due, now)
         self.given[connections] += 1
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
 

@@ -19,6 +19,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
 from tallyhouse.patience import STALL_S
 from tallyhouse.periods import EARLY_S, next_multiple
+from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.census import CENSUS_S
 from tallyhouse.wire.link import Link
@@ -168,6 +169,8 @@ class Server:
                 self._links[group] = link
             self._wake.set()
         elif isinstance(notice, WorkerCounts):
+            if self.core.is_steady(monotonic()):  # or this may have lain unread
+                self.core.hearsay.hear((node, monotonic() - GATEWAY_SILENT_S) for node in notice.nodes)
             self.core.rebalancer.balance(notice.nodes)
             self.core.standbys.note_nodes(notice.nodes, monotonic())
 

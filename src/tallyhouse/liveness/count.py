@@ -5,16 +5,18 @@ It then leaves the count, as the worker of a dead or frozen gateway should. But 
 only **behind** keeps its workers. If the count lacks more than a few of those, it is unknown.
 
 A gateway is behind when it has lately come back from a silence, and something on its node is still heard.
+The count is unknown too while a split may be hiding workers: see hearsay.py.
 """
 
 import math
 from collections import Counter
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec import Struct
 
+from tallyhouse.liveness.hearsay import Hearsay
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
 from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
@@ -126,7 +128,9 @@ class LiveCount:
         self._rolls = Rolls()
         self._listings: dict[Hashable, Listing] = {}  # by link
         self._merged: _Merged | None = None
-        self._ticked = now
+        self._hearsay = Hearsay()
+        self._heard_at: dict[str, float] = {}  # by node: its gateways' last census
+        self._ticked = self._began = now
         self._trusted_from = now + SETTLE_S
 
     def hear(
@@ -138,7 +142,10 @@ class LiveCount:
             self._listings[link], self._merged = Listing(gateway, self._rolls, census, min(opened, now)), None
         elif self._merged and self._merged.behind:
             self._merged = None
-        self._listings[link].hear(census, now)
+        listing = self._listings[link]
+        listing.hear(census, now)
+        self._heard_at[gateway[0]] = now
+        self._hearsay.hear((node, listing.looked - age) for node, age in census.heard_of.items())
 
     def disconnected(self, link: Hashable) -> None:
         """Its workers live, and go on counting until they are heard elsewhere or their time is up."""
@@ -154,12 +161,23 @@ class LiveCount:
             self._trusted_from = now + SETTLE_S
         self._ticked = now
 
-    def read(self, query: CountLive, nodes: set[str], running: Collection[str], now: float) -> Count:
+    def read(
+        self,
+        query: CountLive,
+        nodes: set[str],
+        running: Collection[str],
+        now: float,
+        groups: Sequence[Sequence[str]] = (),
+    ) -> Count:
         """`running` are the nodes from which any process has just been heard."""
         if not self._merged or now >= self._merged.until:
             self._merged = self._merge(running, now)
         merged, fresh = self._merged, self._merged.fresh
-        if merged.behind or now < self._trusted_from:  # it can still bear out another's count, or belie it
+        unheard = nodes - {node for node, _ in fresh}
+        missing = {node: self._heard_at.get(node, self._began) for node in unheard}
+        is_split = self._hearsay.may_be_serving(missing, unheard.difference(running), groups, now)
+        if merged.behind or is_split or now < self._trusted_from:
+            # It can still bear out another's count, or belie it.
             return Count(Live(count=None, age=0.0), *merged.gateways())
         live = Live(count=merged.workers, age=now - merged.oldest_look)
         if query.handler is not None or query.version is not None or query.tags:

@@ -4,6 +4,8 @@ A gateway promises when its next frame will come. When the active one is overdue
 and switches only if that answers while the other is still silent. A relay that has stalled, or whose
 machine is cut off, hears neither, and so stays where it is. A switch costs the new gateway a greeting for
 each worker, so switches that come close together make the relay more patient.
+
+A relay with no link does not wait out a node that is slow to welcome it. It dials the next one meanwhile.
 """
 
 import math
@@ -27,6 +29,7 @@ MOST_PATIENCE_S = 0.64  # which still moves the workers before they leave the li
 CALM_S = 3.0  # without a switch, after which patience is back at its least
 PING_S = 0.05  # before a switch is due, and between pings
 ANSWER_S = 0.1  # for which a standby's frame shows that the network works
+HEDGE_S = 0.3  # that a dial has to itself, while there is no link
 
 
 @dataclass(eq=False, slots=True)
@@ -35,6 +38,7 @@ class Link:
     give_up_at: float
     outbox: list[bytes]  # the owner takes them once it has connected
     splitter: Splitter = field(default_factory=lambda: Splitter(limits.LINK_FRAME_BYTES))
+    hedge_at: float = math.inf
     node: str | None = None  # from its welcome
     heard: float = -math.inf
     within: float = IDLE_PULSE_S  # of that, the gateway has promised another frame
@@ -48,6 +52,7 @@ class Links:
     def __init__(self, nodes: Mapping[str, str], hello: LinkHello, rng: Random, now: float) -> None:
         self.active: Link | None = None
         self.standby: Link | None = None  # which may still be connecting
+        self._overtaken: list[Link] = []  # still connecting, and no longer the only hope
         self.to_open: list[Link] = []  # the owner takes them
         self.to_close: list[tuple[Link, TallyhouseError]] = []  # likewise, with the reason
         self.refusal: TallyhouseError | None = None  # most nodes have refused this relay for good
@@ -60,9 +65,15 @@ class Links:
 
     @property
     def wake_at(self) -> float:
+        return min([self._links_wake_at, *(link.give_up_at for link in self._overtaken)])
+
+    @property
+    def _links_wake_at(self) -> float:
         active, standby = self.active, self.standby
         if standby is None:
             return min(self.dialer.dial.at, active.give_up_at if active else math.inf)
+        if active is None and standby.node is None:
+            return min(standby.give_up_at, standby.hedge_at)
         if active is None or self._moving:
             return -math.inf if standby.node else standby.give_up_at
         wake_at = min(active.give_up_at, standby.give_up_at)
@@ -79,13 +90,20 @@ class Links:
             link.give_up_at = now + GATEWAY_SILENT_S
 
     def welcomed(self, link: Link, welcome: Welcome, now: float) -> None:
+        if link in self._overtaken:
+            self._overtaken.remove(link)
+            self._overtaken += filter(None, [self.standby])
+            self.standby, self.dialer.dial = link, link.dial
+        if link is self.standby:
+            self.to_close += [(other, Moved([welcome.node])) for other in self._overtaken]
+            self._overtaken = []
         link.node = welcome.node
         self.hear(link, now)
         self.dialer.welcomed(welcome)
 
     def excuse(self, now: float) -> None:
         """The relay itself has stalled, so what the gateways sent meanwhile may still be unread."""
-        for link in self.active, self.standby:
+        for link in self.active, self.standby, *self._overtaken:
             if link:
                 link.give_up_at = max(link.give_up_at, now + ANSWER_S)
 
@@ -114,12 +132,16 @@ class Links:
         elif link is self.standby:
             self.standby, self._moving = None, False
             self._redial(why, now)
+        elif link in self._overtaken:
+            self._overtaken.remove(link)
+            if self.dialer.is_refused(link.dial.node, why):
+                self.refusal = why
         else:
             return
         self.to_close.append((link, why))
 
     def step(self, now: float) -> None:
-        for link in self.active, self.standby:
+        for link in self.active, self.standby, *self._overtaken:
             if link and now >= link.give_up_at:
                 self.fail(link, Unavailable("the node went silent") if link.node else NoWelcome(), now)
         active, standby = self.active, self.standby
@@ -132,9 +154,20 @@ class Links:
                 self._promote(standby, now)
             else:
                 self._watch(active, standby, now)
+        elif standby and active is None and now >= standby.hedge_at:
+            self._overtaken.append(standby)
+            self.standby, self._moving = None, False
+            self._redial(NoWelcome(), now)
         if self.standby is None and now >= self.dialer.dial.at:
-            dial = self.dialer.dial
-            self.standby = Link(dial, now + CONNECT_S + dial.patience_s, [self._hello])
+            self._dial(self.dialer.dial, now)
+
+    def _dial(self, dial: Dial, now: float) -> None:
+        if any(link.dial.node == dial.node for link in self._overtaken):  # it has yet to answer the last
+            self._redial(NoWelcome(), now)
+        else:
+            self.standby = Link(
+                dial, now + CONNECT_S + dial.patience_s, [self._hello], hedge_at=now + HEDGE_S
+            )
             self.to_open.append(self.standby)
 
     def _switch_at(self, active: Link, standby: Link) -> float:

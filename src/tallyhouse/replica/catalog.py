@@ -78,8 +78,8 @@ class CatalogApp(App):
 
     async def answer(self, link: Link, call: _Call) -> Any:
         if isinstance(call, CountLive):
-            now = self._tick()
-            count = self._count.read(call, set(self.replica.mesh.view.nodes), self._running(now), now)
+            now, view = self._tick(), self.replica.mesh.view
+            count = self._count.read(call, set(view.nodes), self._running(now), now, view.groups)
             count.alone = self.replica.host.status().members == [self.replica.config.name]
             return count
         if isinstance(call, ListUnsettled):

@@ -53,6 +53,7 @@ class _Route:
     via: Link | None = None  # the gateway's own link, or a follower's
     heard: float = 0.0
     probing: _Probing | None = None
+    is_untried: bool = False  # its gateway was already lost, and gets no session until it answers by this
 
 
 class Routes:
@@ -145,6 +146,8 @@ class Routes:
             return
         if via is route.via and not isinstance(message, IndirectProbe):
             route.heard = now
+            if route.is_untried:
+                self._switch(name, via)
         if isinstance(message, Report):
             if self._shard.report(name, message, now):
                 self._replica.host.poke()
@@ -192,7 +195,10 @@ class Routes:
         """Replace the routes whose links have ended. It takes a majority to say that a gateway has none."""
         for name in dict.fromkeys(itertools.chain(self._routes, *self._reach.values())):
             route, paths = self._routes.get(name), self._paths(name)
-            if paths and (route is None or route.via not in paths):
+            leader = self._shard.leader
+            if route and paths and route.via not in paths and leader and leader.sessions[name].lost:
+                route.via, route.probing, route.is_untried = paths[0], None, True
+            elif paths and (route is None or route.via not in paths):
                 self._switch(name, paths[0])
             elif route and not paths:
                 route.via = None
@@ -204,7 +210,7 @@ class Routes:
     def _switch(self, name: Name, via: Link) -> None:
         """What was on its way by the old route is lost, so the session starts afresh."""
         route = self._routes.setdefault(name, _Route())
-        route.via, route.probing = via, None
+        route.via, route.probing, route.is_untried = via, None, False
         self._shard.attach(name, monotonic())
         self._replica.host.poke()
 

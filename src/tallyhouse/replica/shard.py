@@ -93,7 +93,11 @@ class ShardApp(App):
         owner = owner_of(config.cluster, replica.group)
         self._anchor = Anchor(config.anchor(replica.group), owner, lambda: self.service.machine.stood_still)
         self._surroundings = Surroundings(
-            lambda name: self._routes.is_gone(name), thread_time, config.name, self._silent_s
+            lambda name: self._routes.is_gone(name),
+            thread_time,
+            config.name,
+            self._silent_s,
+            wall_time=time.time,
         )
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
@@ -349,7 +353,9 @@ class ShardApp(App):
         self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
         self._surroundings.blocked = blocked
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
-        self._surroundings.nodes = sum(not node.leaving for node in self.replica.mesh.view.nodes.values())
+        view = self.replica.mesh.view
+        self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())
+        self._surroundings.members, self._surroundings.groups = view.nodes, view.groups
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
 
     def _send_clock(self, leader: Leader) -> None:

@@ -56,3 +56,4 @@ class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
     relays: int = 0  # whose workers are here
     lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
     kinds: list[KindChange] = []
+    heard_of: dict[str, float] = {}  # by node: the age of a leader's word that it is taking workers

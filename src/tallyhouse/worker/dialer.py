@@ -5,6 +5,8 @@ and then on a second connection, so that it gives up a working node only for a r
 
 The nodes are tried in a random order that is then kept, so a frozen one costs its patience once in each pass.
 A connection that only broke is made again to the same node, the one node that was seen to be serving.
+A node that the profile lists and the cluster no longer does is a **spare**. One is dialled only now and then,
+while every other node is failing, in case the cluster has moved back to it.
 timers.py has the budget that the whole way back must fit.
 """
 
@@ -21,6 +23,7 @@ from tallyhouse.model.view import WORKER_PORT, endpoint, still_listed
 from tallyhouse.timers import (
     FIRST_PATIENCE_S,
     FIRST_PAUSE_S,
+    LONGEST_GRACE_S,
     MOST_BAD_NODES,
     MOST_PATIENCE_S,
     MOST_PAUSE_S,
@@ -34,6 +37,8 @@ FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or ta
 MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it takes the worker back and then fails it,
 RELAY_CALM_S = 30.0  # unless it served for this long in between
 RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
+
+SPARE_PAUSE_S = 2 * LONGEST_GRACE_S  # of failures, before each try of a spare
 
 RELAY = "(relay)"  # in place of a node's name
 PROBE = frame(BEAT)  # a relay that is serving answers with the same bytes
@@ -75,12 +80,13 @@ class Dialer:
 
     __slots__ = (
         "_failures", "_former", "_is_welcomed", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at",
-        "_relay_has_failed", "_relay_pause_s", "_returning", "_tried", "avoid", "dial", "probe_at", "profile",
-        "relay",
+        "_relay_has_failed", "_relay_pause_s", "_returning", "_spare_at", "_spares", "_tried", "avoid",
+        "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
 
     dial: Dial
     _patience_s: float
+    _spare_at: float
 
     def __init__(
         self, profile: Mapping[str, str], random: Random, now: float, relay: str | None = None
@@ -90,6 +96,7 @@ class Dialer:
         self._random = random
         self._nodes: Mapping[str, str] = {}
         self._former: Mapping[str, list[str]] = {}
+        self._spares: list[str] = []  # the next to be tried first
         self.relay = Dial(RELAY, *relay_endpoint(relay), now, FIRST_PATIENCE_S) if relay else None
         self.probe_at = inf  # when to send PROBE to the relay, and hand its reply to `probed`
         self._relay_at = now  # from then the relay is worth another try
@@ -103,6 +110,9 @@ class Dialer:
 
     def welcomed(self, welcome: Welcome) -> None:
         self._nodes, self._former, self._is_welcomed = welcome.nodes, welcome.former, True
+        # A profile that shares no name with the cluster has names of its own, perhaps for proxies.
+        is_by_name = not self.profile.keys().isdisjoint(welcome.nodes)
+        self._spares = sorted(self.profile.keys() - {*welcome.nodes, self.dial.node}) if is_by_name else []
         self._forgive()
         if self.dial.node == RELAY:
             self._returning = False
@@ -125,6 +135,9 @@ class Dialer:
         """
         self.probe_at = inf
         was_welcomed, self._is_welcomed = self._is_welcomed, False
+        self._spare_at = min(self._spare_at, now + SPARE_PAUSE_S)
+        if self.dial.node in self._spares:  # its address may have passed to anyone, so it has no say
+            return self._plan([], now)
         if self.dial.node != RELAY:
             if was_welcomed and isinstance(why, Broken):
                 return self._plan([self.dial.node], now + self._random.uniform(0, FIRST_PAUSE_S))
@@ -139,13 +152,23 @@ class Dialer:
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
         if self.dial.node != RELAY and not was_welcomed and self._failures < len(self._addresses):
             return self._plan([], now)  # a crowd has been spread out already, and some node is untried
+        if now >= self._spare_at and (spares := [name for name in self._spares if name in self.profile]):
+            return self._dial_spare(spares[0], now)
         steps = 1 if self.dial.node == RELAY else self._failures
         pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * steps, MOST_PAUSE_S, self._patience_s))
         return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
 
+    def is_refused(self, node: str, why: TallyhouseError) -> bool:
+        """Note why a dial to this node failed. Returns whether that makes most nodes' refusals final."""
+        if isinstance(why, Unavailable | Overloaded) or node in self._spares:
+            return False
+        self._refusers.add(node)
+        return 2 * len(self._refusers) > len(self._addresses)
+
     @property
     def _addresses(self) -> dict[str, str]:
-        return {**self.profile, **self._nodes, **still_listed(self.profile, self._former)}
+        addresses = {**self.profile, **self._nodes, **still_listed(self.profile, self._former)}
+        return {name: address for name, address in addresses.items() if name not in self._spares}
 
     @property
     def _bad_nodes(self) -> int:
@@ -155,10 +178,8 @@ class Dialer:
     def _blame_node(self, why: TallyhouseError) -> None:
         node, count = self.dial.node, len(self._addresses)
         self._tried = [*(name for name in self._tried if name != node and name in self._addresses), node]
-        if not isinstance(why, Unavailable | Overloaded):
-            self._refusers.add(node)
-            if 2 * len(self._refusers) > count:
-                raise why
+        if self.is_refused(node, why):
+            raise why
         self._failures += 1
         if isinstance(why, NoWelcome) and self._failures >= count:
             self._patience_s = MOST_PATIENCE_S / self._bad_nodes
@@ -181,11 +202,19 @@ class Dialer:
         self.dial = replace(self.relay, at=now, patience_s=patience_s)
         return self.dial
 
+    def _dial_spare(self, node: str, now: float) -> Dial:
+        """In place of a pause, so that it adds little to a way back."""
+        self._spares.remove(node)
+        self._spares.append(node)
+        self._spare_at = now + SPARE_PAUSE_S
+        self.dial = Dial(node, *endpoint(self.profile[node], WORKER_PORT), now, FIRST_PATIENCE_S)
+        return self.dial
+
     def _rest_relay(self, now: float) -> None:
         self._relay_at = now + self._relay_pause_s * self._random.uniform(0.5, 1.5)
 
     def _forgive(self) -> None:
-        self._failures = 0
+        self._failures, self._spare_at = 0, inf
         self._patience_s = FIRST_PATIENCE_S
         self._refusers: set[str] = set()
 

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from functools import partial
 from itertools import takewhile
 
-from tests.sim.system.faults import MIXES
+from tests.sim.system.faults import MIXES, OTHER_MIXES
 from tests.sim.system.promises import Broken
 from tests.sim.system.workloads import WORKLOADS
 from tests.sim.system.world import simulate
@@ -62,7 +62,7 @@ def main():
     parser.add_argument("--workload", choices=WORKLOADS, help="in place of each seed's own")
     parser.add_argument("--faults", nargs="+", default=(), metavar="KIND", help="likewise")
     parser.add_argument(
-        "--mix", choices=sorted(set(MIXES)), help="of faults, from which each seed draws its own"
+        "--mix", choices=sorted({*MIXES, *OTHER_MIXES}), help="of faults, from which each seed draws its own"
     )
     parser.add_argument(
         "--trace",

@@ -308,13 +308,22 @@ class SealedRound:
 
     @cached_property
     def _surely_spare(self):
-        """Matching, unbenched workers that the cluster knew and might not call gone, with no seat here."""
-        seated = {one.work.worker for one in self.assignments if one.started or one.declined}
+        """Matching, unbenched workers that the cluster knew and might not call gone, with no seat here.
+
+        One whose seat another worker answered first has counted for nothing, and so has had none.
+        """
+        seated = {one.work.worker for one in self.assignments if one.declined or self._has_seated(one)}
         return [
             worker
             for worker in self._matching()
             if worker not in seated and self._could_be_waited_for(worker) and not self._may_be_gone(worker)
         ]
+
+    def _has_seated(self, task):
+        if task.work in self.fresh or (task.work in self.answers and self.answers[task.work].fault):
+            return True
+        is_outrun = any(work.seat == task.work.seat for work in self.fresh)
+        return task.started and not is_outrun
 
     def _maybe_spare(self):
         seated = {work.worker for work in self.fresh} | {
@@ -369,12 +378,24 @@ class SealedRound:
         return (
             any(start <= self.at and end >= since for start, end in upsets)
             or any(since <= at <= self.at for at in seen.elections)
+            or self._may_have_been_deaf(since)
             or not seen.calm(self.at - MOST_GRACE_S - ELECTION_S, self.at)
             or any(
                 since <= visit.end <= self.at + SETTLE_S or since <= visit.start <= self.at
                 for visit in visits
             )
         )
+
+    def _may_have_been_deaf(self, since):
+        """Two of one node's workers fell silent, which it cannot tell from a fault of its own network."""
+        nodes = Counter(
+            visit.node
+            for worker, spans in self.seen.absences.items()
+            for span in spans
+            for visit in self.seen.visits[worker]
+            if since - LIVE_S <= span.start <= self.at and visit.start <= span.start < visit.end
+        )
+        return any(count > 1 for count in nodes.values())
 
     def _maybe_forfeited(self):
         """Seats that may have lost their job's only attempt to a fault of the coordinator's.

@@ -3,7 +3,8 @@
 import math
 from functools import partial
 
-from tests.sim.system import relay_faults
+from tests.sim.system import hearing_faults, relay_faults
+from tests.sim.system.hearing_faults import HearingFaults
 from tests.sim.system.network import RESEND_S
 from tests.sim.system.relay_faults import RelayFaults
 from tests.sim.system.seen import Span, Trouble
@@ -19,14 +20,15 @@ GENTLE = (
 )  # fmt: skip
 OUTAGES = "no_majority", "half_thaw", "power_cut"
 LOSSES = "kill", "kill_gateway", "reboot", "pause", "freeze", "terminate", "isolate", "worker_deaths"
-MIXES = "any", "any", "gentle", "outages"  # a seed draws one
+MIXES = "any", "any", "gentle", "outages"  # a seed draws one,
+OTHER_MIXES = ("hearing",)  # and these must be asked for
 
 
 def _harm(parts):
     return "replica" if all(role == "replica" for role, _ in parts) else "loss"
 
 
-class Faults(RelayFaults):
+class Faults(RelayFaults, HearingFaults):
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
     def __init__(self, world, only, mix):
@@ -38,12 +40,16 @@ class Faults(RelayFaults):
         self._kinds = [f"fault_{name}" for name in only or self._draw_kinds(mix or self.random.choice(MIXES))]
 
     def _draw_kinds(self, mix):
+        if self.world.workload.groups:
+            return [*hearing_faults.SPLITS * 2, "worker_deaths"]
+        if mix == "hearing":
+            return [*self._some(hearing_faults.KINDS) * 3, self.random.choice(["failover", "worker_deaths"])]
         if mix == "gentle":
             kinds = self._some(GENTLE)
         elif mix == "outages":
             kinds = ["no_majority", *self._some(OUTAGES), *self.random.sample(LOSSES, 2)]
         else:
-            names = [name for name in dir(self) if name.startswith("fault_") and "relay" not in name]
+            names = sorted(name for name in vars(Faults) if name.startswith("fault_"))
             kinds = self.random.sample(names, self.random.randint(2, len(names)))
             kinds = [name.removeprefix("fault_") for name in kinds] + ["mid_seal"] * self.random.randint(0, 2)
             kinds += self.world.workload.faults * (1 + len(kinds) // 8)

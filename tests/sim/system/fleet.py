@@ -7,6 +7,7 @@ from tests.sim.system import intervals
 from tests.sim.system.evidence import SETTLE_S
 
 ANY_VERSION = "*"
+STRIKES = 4
 
 
 class Fleet:
@@ -31,7 +32,10 @@ class Fleet:
         )
 
     def maybe_benched(self, worker, plan):
-        """From each task like this job's that it let down, until its next good result for the same job."""
+        """From a task like this job's that it let down, until its next good result for the same job.
+
+        That is only once it has had four tasks for which it got no receipt.
+        """
         return self._benched(worker, plan.id)
 
     def busy(self, worker):
@@ -79,12 +83,17 @@ class Fleet:
                 struck_at = seen.sealed_at(seal) + SETTLE_S if seal else math.inf
                 pardons = [told for of, sent, told in good if of == task.work.job and sent > struck_at]
                 spans.append((task.issued_at, min(pardons, default=math.inf) + SETTLE_S))
-        return intervals.union(spans)
+        unanswered = sorted(task.issued_at for task, _ in self._tasks(worker) if not self._is_counted(task))
+        since = unanswered[STRIKES - 1] if len(unanswered) >= STRIKES else math.inf
+        return intervals.within(intervals.union(spans), since, math.inf)
+
+    def _is_counted(self, task):
+        return any(told == task.work.origin for _, told in self._seen.outcomes.get(task.work, []))
 
     def _counts_against(self, task, seal, spec):
         """A failure counts against its handler, and a missed deadline where the deadline is no longer."""
         seen, work = self._seen, task.work
-        if any(told == work.origin for _, told in seen.outcomes.get(work, [])):
+        if self._is_counted(task):
             return False
         own_spec = seen.jobs[work.job].spec
         failed = work in seen.sent and seen.sent[work].fault

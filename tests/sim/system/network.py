@@ -4,6 +4,7 @@ from collections import Counter, deque
 
 SYN_RETRY_S = 1.0
 RESEND_S = 0.2  # the most that held bytes wait once their path is open again
+BACKOFF_S = 0.2, 0.6, 1.4, 3.0, 6.2, 12.6  # after bytes are lost, when a real kernel sends them again
 LOCAL_S = 0.00005
 PIECE_BYTES = 4096  # in which a slow uplink sends
 CLOSED = None  # in place of bytes
@@ -21,6 +22,7 @@ class End:
         self.bytes_per_s = None  # of a slow uplink
         self.sent_by = 0.0  # when that will have sent all that has been written
         self.held = deque()  # arrivals behind a partition
+        self.held_since = 0.0
         self.written_at = 0.0  # in true time, of the bytes that are being read
         self.on_arrival = lambda: None  # bytes have reached its machine
         self.on_write = lambda data: None  # whether or not the bytes will arrive
@@ -102,6 +104,7 @@ class End:
         if self.held or network.cut[self.peer.process.machine.name, self.process.machine.name]:
             if not self.held:
                 network.stuck.append(self)
+                self.held_since = network.clock.now
             self.held.append((data, written_at))
         elif not self.closed:
             if data is not CLOSED:
@@ -142,6 +145,14 @@ class Network:
         stuck, self.stuck = self.stuck, []
         for end in stuck:
             self.clock.after(self.random.uniform(0, RESEND_S), end.release)
+
+    def unblock_with_backoff(self, pairs):
+        """Each connection wakes in its own time."""
+        self.cut.subtract(pairs)
+        stuck, self.stuck = self.stuck, []
+        for end in stuck:
+            resends = (end.held_since + wait_s for wait_s in BACKOFF_S)
+            self.clock.at(next((at for at in resends if at >= self.clock.now), self.clock.now), end.release)
 
     def listen(self, process, port, factory, post):
         self._listeners.setdefault((process.machine.name, port), []).append((process, factory, post))

@@ -71,7 +71,7 @@ class Node(Machine):
         super().__init__(world, name)
         self.config = Config(name, world.folder / name, world.view)
         self.config.data.mkdir()
-        groups = {group: nodes for group, nodes in enumerate(world.view.groups) if nodes}
+        groups = {group: nodes for group, nodes in enumerate(world.view.groups) if name in nodes}
         self.hosts = {g: Host(name, g, nodes, world.random, world.tuning) for g, nodes in groups.items()}
         self.parts = [("replica", group) for group in groups] + [("gateway", i) for i in range(gateways)]
         self.config.gateways = gateways

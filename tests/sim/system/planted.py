@@ -16,8 +16,11 @@ from msgspec.structs import replace
 
 from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.gateway import roster
+from tallyhouse.gateway.assignment import Assignment
+from tallyhouse.gateway.benching import Benching
 from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.liveness.detector import Detector
+from tallyhouse.liveness.hearsay import Hearsay
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.replica import anchor
@@ -25,6 +28,7 @@ from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading import verdicts
 from tallyhouse.rounds.leading.ballots import Ballots
+from tallyhouse.rounds.leading.gateways import NO_SUPPLY, Session
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.outages import Outages
@@ -227,6 +231,32 @@ def wall_clock_is_believed(init, self, *arguments):
     init(self, *arguments)
     if self._own_calendar < math.inf:
         self.clock.offset = self._own_calendar
+
+
+@bug(Session, "offers", "duplicates", workload="full")
+def a_gateway_is_taken_to_have_no_workers(offers, session, need):
+    return NO_SUPPLY if session.name[1] == "a" else offers(session, need)
+
+
+@bug(Assignment, "unseat", "gateways_thaw", workload="full")
+def a_seats_second_worker_is_forgotten(unseat, round_, worker, seat):
+    round_.end_hold(worker, seat)
+
+
+@bug(Sessions, "_note_deafness", "cut_from_workers", workload="full")
+def deaf_gateways_are_believed(note_deafness, sessions, session, cut_off_at):
+    session.deaf_at = -math.inf
+
+
+@bug(Hearsay, "may_be_serving", "split", workload="split")
+def splits_go_unnoticed(may_be_serving, *arguments):
+    return False
+
+
+@bug(Benching, "strike_overdue", "duplicates", workload="unlike")
+def one_miss_benches(strike_overdue, benching, need, connections, now, key):
+    for _ in range(4):
+        strike_overdue(benching, need, connections, now)
 
 
 if __name__ == "__main__":

@@ -38,13 +38,18 @@ FINDINGS = {
     "versions_are_mixed": "mixed versions",
     "inputs_wait_for_absent_workers": "waited for no busy slot",
     "wall_clock_is_believed": "early",
+    "a_gateway_is_taken_to_have_no_workers": "the seats that wait for a worker",
+    "a_seats_second_worker_is_forgotten": "the seats that wait for a worker",
+    "deaf_gateways_are_believed": "the seats of the living",
+    "splits_go_unnoticed": "the seats of the living",
+    "one_miss_benches": "the seats that wait for a worker",
 }
 
 # Each once showed a fault. Any change of timing moves what a seed does, so a direct test guards each fix too.
 ONCE_FAILED = [
     953, 961, 1791, 1795, 1956, 4133, 5266, 5862, 6188, 7020, 7075, 8331, 8631, 8879, 9382, 9497, 10107,
     10737, 13097, 13213, 13806, 13975, 14112, 15041, 15224, 15496, 16574, 17458, 18461, 18698, 18785, 18959,
-    19053, 500341, 502603, 550010, 550079, 550113,
+    19053, 500341, 502603, 550010, 550079, 550113, 9604, 9921, 12155, 12252, 820067, 820087,
 ]  # fmt: skip
 
 
@@ -57,9 +62,20 @@ def test_no_promise_breaks(seed):
     simulate(seed)
 
 
-@pytest.mark.parametrize("seed", [*range(3), *slow(*range(3, 100), 953, 961, 102809)])
+@pytest.mark.parametrize("seed", [*range(3), *slow(*range(3, 100), 953, 961, 102809, 302463)])
 def test_no_promise_breaks_through_outages(seed):
     simulate(seed, mix="outages")
+
+
+@pytest.mark.parametrize("workload", [None, "full"])
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 30))])
+def test_no_promise_breaks_while_gateways_hear_badly(seed, workload):
+    simulate(seed, mix="hearing", workload=workload)
+
+
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 20))])
+def test_no_promise_breaks_through_splits_of_more_nodes_than_replicas(seed):
+    simulate(seed, workload="split")
 
 
 @pytest.mark.slow

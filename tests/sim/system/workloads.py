@@ -45,6 +45,7 @@ class Workload(NamedTuple):
     tags: tuple = ()  # that a worker has
     panels: tuple = ()  # that a job has in place of a fan-out
     first_job: tuple = ()  # (field, choices) in which the first job differs from the others
+    groups: tuple = ()  # the nodes of the catalog and of each shard, if not every node has every group
 
 
 LONG = Workload(
@@ -61,6 +62,21 @@ LONG = Workload(
     most_rounds=3,
     slow_minority=0.4,
     fanout_shares=(0.5, 0.8, 1.0, 1.5),
+)
+# Each round needs every worker, and the workers are busy.
+FULL = LONG._replace(
+    share=0,
+    jobs=(1, 2),
+    slots=(1, 2),
+    deadlines_s=(6.0, 10.0, 30.0),
+    quorums=(1.0,),
+    floors=(0.1,),
+    closing_rules=("quorum",),
+    flaws=(0,),
+    bursts=(1, 4),
+    most_rounds=6,
+    slow_minority=0.2,
+    fanout_shares=(1.0,),
 )
 TWO_HANDLERS = (("answer", "review"),) * 4 + (("answer",), ("review",))
 
@@ -118,6 +134,8 @@ WORKLOADS = {
         uplinks_bytes_per_s=(None, 100_000, 100_000),
         faults=("sent_away", "kill_gateway"),
     ),
+    "full": FULL,
+    "split": FULL._replace(groups=("cde", "abc", "cde"), fanout_shares=(0.8, 1.0, 1.0, 1.5), slots=(2, 8)),
 }
 
 

@@ -49,7 +49,9 @@ class World:
         self.network = Network(self.clock, random, self.delay_s)
         names = list(random.choice(["abc"] * 4 + ["abcde"]))
         catalog, shards = names if random.random() < 0.3 else [], random.choice([1] * 7 + [2])
-        self.view = View(1, {name: NodeInfo(f"{name}:0") for name in names}, [catalog] + [names] * shards)
+        groups = list(map(list, self.workload.groups)) or [catalog] + [names] * shards
+        names = sorted(set().union(*groups))
+        self.view = View(1, {name: NodeInfo(f"{name}:0") for name in names}, groups)
         self.seen = Seen(names, self.drift)
         self.seen.tally[f"seeds_{name}"] = 1
         self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
@@ -90,21 +92,26 @@ class World:
             job.audit()
         self._await("the last reads", lambda: all(task.done() for job in jobs for task in job.tasks))
         self._await("the last outcomes", lambda: not any(worker.awaited for worker in self.workers))
-        self._await("the last entries", lambda: all(map(self._is_applied_by_all, self.nodes[0].hosts)))
+        groups = [group for group, nodes in enumerate(self.view.groups) if nodes]
+        self._await("the last entries", lambda: all(map(self._is_applied_by_all, groups)))
 
     def _hand_back(self):
         """In place of the steward: each group's leadership goes back to one node, whenever that is whole."""
         for node in self.nodes:
             for group, host in node.hosts.items():
-                heir = self.nodes[group % len(self.nodes)]
+                holders = self._holders(group)
+                heir = holders[group % len(holders)]
                 if node.leads(group) and heir is not node and heir.whole:
                     node.running["replica", group].feed(host.pass_lead, heir.name, host.now)
         self.clock.after(self.hand_back_s, self._hand_back)
 
+    def _holders(self, group):
+        return [node for node in self.nodes if group in node.hosts]
+
     def _is_applied_by_all(self, group):
         if not all(node.whole for node in self.nodes):
             return False
-        statuses = [node.hosts[group].status() for node in self.nodes]
+        statuses = [node.hosts[group].status() for node in self._holders(group)]
         return min(status.applied for status in statuses) == max(status.commit for status in statuses)
 
     def end(self):

@@ -5,8 +5,8 @@ Each offer of a seat belongs to a numbered **attempt**, which its ticket names. 
     dealt -> sent -> reached -> dropped or handed back
 
     sent         a gateway wrote the task to a worker
-    reached      the worker acknowledged it, or was found dead or silent after it was sent
-    dropped      the worker's own connection closed before it acknowledged the task
+    reached      the worker acknowledged it, or a gateway that could hear found it dead or silent afterwards
+    dropped      the worker's own connection closed, or a deaf gateway found it silent, before it acknowledged
     handed back  the worker could not take it, as it has had another seat in the round
     declined     it was handed back, and the worker says that it never started the task
 

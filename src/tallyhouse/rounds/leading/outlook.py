@@ -34,8 +34,10 @@ class Outlook(NamedTuple):
     outage: bool = False  # any worker may still be on its way back
     taking_over: bool = False  # some gateway has yet to tell this leader of its seats
     has_bystanders: bool = False  # whose workers it hears of late
+    is_split: bool = False  # nodes that it has lost may have kept their workers: see splits.py
 
     def expects_workers(self, deadline: float) -> bool:
         """Whether workers may exist that no gateway is reporting."""
         in_grace = self.greeted < self.lost_at + grace_s(deadline)
-        return in_grace or self.outage or self.taking_over or self.has_bystanders or bool(self.lagging)
+        is_behind = self.taking_over or self.has_bystanders or bool(self.lagging)
+        return in_grace or is_behind or self.outage or self.is_split

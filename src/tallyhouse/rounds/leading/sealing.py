@@ -169,9 +169,11 @@ def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_e
     """Nobody is blamed for a round that nobody could answer, or in a panel nobody with the same tag."""
     round_, sealed = open_round.round, Sealed(open_round.round.key)
     if job_ended or not round_.carries:
-        sealed.cancel = bitmaps.pack(labels.running | labels.unknown | labels.silent)
+        # Gateways may have given out any seat since their last reports, and some have two workers.
+        table = open_round.seats
+        sealed.cancel = bitmaps.pack(table.seats & (~labels.fresh | table.attempts.redealt))
     else:
-        sealed.running = bitmaps.pack(labels.running)
+        sealed.running = bitmaps.pack(labels.owed)
     answerable = open_round.panel.answered(labels.fresh) if open_round.panel else open_round.seats.seats
     if seal.fresh and seal.status != "complete" and seal.closed_by == "deadline":
         sealed.overdue = bitmaps.pack(labels.running & answerable)

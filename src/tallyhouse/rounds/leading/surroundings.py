@@ -1,7 +1,7 @@
 """What a shard's leader must know of its process and cluster. The replica keeps it current."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
 from tallyhouse.rounds.leading.allowance import Stopwatch
@@ -18,6 +18,9 @@ class Surroundings:
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
     nodes: int = 1  # in the cluster, not counting those that are leaving it
+    members: Collection[str] = ()  # the names of all its nodes
+    groups: Sequence[Sequence[str]] = ()  # the replicas' nodes, of the catalog and of each shard
+    wall_time: Callable[[], float] = lambda: 0.0
     place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards
     # Overload control keeps these here, and followers copy their leader's, so they outlast an election.
     start_rate: float = math.inf

@@ -1,0 +1,37 @@
+"""Which nodes a leader lacks, and whether they may be keeping their workers from it.
+
+liveness/hearsay.py has the signs of that. While they may, and for a grace afterwards, the leader
+expects more workers than it can see.
+"""
+
+import math
+from collections.abc import Iterable
+
+from tallyhouse.liveness.hearsay import Hearsay
+from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.leading.outlook import LAG_S
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.wire.mesh import LEAD_SILENT_S
+
+
+class Splits:
+    def __init__(self, surroundings: Surroundings) -> None:
+        self.serving: list[str] = []  # these two are for `Update`
+        self.missing: list[str] = []
+        self.split_at = -math.inf  # when it last may have been
+        self.hearsay = Hearsay()
+        self._surroundings = surroundings
+        self._missing_since: dict[str, float] = {}
+
+    def judge(self, sessions: Iterable[Session], clock: float) -> None:
+        """`sessions` are those that are not lost."""
+        is_serving: dict[str, bool] = {}
+        for session in sessions:
+            node, is_open = session.name[1], session.opened_at is not None
+            is_serving[node] = is_serving.get(node) or (is_open and session.heard > clock - LAG_S)
+        self.serving = [node for node in is_serving if is_serving[node]]
+        self.missing = [node for node in self._surroundings.members if node not in is_serving]
+        self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
+        silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
+        if self.hearsay.may_be_serving(self._missing_since, silent, self._surroundings.groups, clock):
+            self.split_at = clock

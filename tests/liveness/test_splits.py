@@ -1,0 +1,24 @@
+"""The count is unknown while nodes that are not heard may be serving another group's leader."""
+
+from tallyhouse.wire.api import CountLive
+from tests.liveness.test_count import A, B, Replica, census
+
+
+def count_without_b(groups, heard_of):
+    replica = Replica()
+    replica.run(1, {A: census([1, 2]), B: census([3])})
+    replica.running = {"a"}
+    replica.run(4, {A: census([1, 2], heard_of=heard_of)})
+    return replica.count.read(CountLive(), {"a", "b"}, replica.running, replica.now, groups).live.count
+
+
+def test_nodes_that_are_a_shards_majority():
+    assert count_without_b([["a"], ["b"]], {}) is None
+
+
+def test_a_node_that_another_leader_hears():
+    assert count_without_b([["a"], ["a", "b"]], {"b": 1.0}) is None
+
+
+def test_a_node_that_nobody_hears_has_no_workers():
+    assert count_without_b([["a"], ["a", "b"]], {"b": 4.0}) == 2

@@ -1,0 +1,51 @@
+"""No grace ends while a gateway's relays are behind together, and bytes still come from some."""
+
+from random import Random
+
+import pytest
+
+from tallyhouse.relay.core import Relay
+from tests.relay.bench import LINK_HELLO, STEP_S, Machine, Node
+
+
+class Port:
+    """One machine's side of a node that it shares."""
+
+    stalled = True  # so the machine does not turn the node
+
+    def __init__(self, node):
+        self.gateway, self.links, self.hang_up, self._node = node.gateway, node.links, node.hang_up, node
+
+    @property
+    def unread(self):
+        return self._node.unread
+
+
+def run(node, machines, seconds):
+    for _ in range(round(seconds / STEP_S)):
+        for machine in machines:
+            machine.run(STEP_S)
+        for link, data in node.turn(machines[0].now)[0]:
+            next(each for each in machines if link in each._places)._arrived.append((link, data))
+
+
+@pytest.mark.parametrize("trickles", [True, False])
+def test_a_full_network_holds_graces_and_dead_machines_do_not(trickles):
+    node, machines = Node(), [Machine(workers=0) for _ in range(3)]
+    for machine in machines:
+        machine.nodes, machine._places, machine._arrived = {"a": Port(node)}, {}, []
+        machine.relay = Relay({"a": "a:1"}, LINK_HELLO, Random(0), machine.now)
+    run(node, machines, 0.5)
+    for machine in machines:
+        machine.join()
+    run(node, machines, 0.5)
+    began, slow = node.now, machines[0].relay.links.active
+    for machine in machines:
+        machine.cut = True
+    for _ in range(12):
+        run(node, machines, 0.25)
+        if trickles:
+            backlog = b"".join(slow.outbox)
+            node.unread[machines[0]._places[slow]] += backlog[:1]
+            slow.outbox[:] = [backlog[1:]]
+    assert (node.greeted < began + 1.5) == trickles
