@@ -77,9 +77,40 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#y#Oy#O", BYTES(heard), BYTES(sent), blobs, BYTES(rests), faults);
 }
 
-/* Rows with the same shard, attempt and note go together. The shard of a forged ticket is 0. */
-static uint32_t group_of(const Row *row) {
-    return (uint32_t)row->ticket.shard << 16 | (row->kind >= KIND_HELD ? row->kind : 0);
+/* Rows with the same tag, shard, attempt and note go together. */
+static uint64_t group_of(const Row *row) {
+    return row->ticket.mac >> TAG_SHIFT << 32 | (uint32_t)row->ticket.shard << 16 | (row->kind >= KIND_HELD ? row->kind : 0);
+}
+
+/* Leaves each ticket only its tag for a MAC, and a forged one neither tag nor shard. Returns -1 with an exception. */
+static int check_tickets(Sent *sent, size_t count, PyObject *encrypt, const Block *seeds) {
+    BUFFER(blocks); BUFFER(doubted);
+    for (size_t at = 0; at < count; at++) {
+        Ticket untagged = sent[at].row.ticket;
+        untagged.mac = 0;
+        add_block(&blocks, untagged, seeds[sent[at].sender]);
+    }
+    OWNED sealed = encrypted(encrypt, &blocks);
+    if (!sealed) return -1;
+    blocks.size = 0;
+    for (size_t at = 0; at < count; at++) {
+        if (sent[at].row.ticket.mac == mac_at(sealed, at, (Ticket){0})) {
+            sent[at].row.ticket.mac = 0;
+        } else {
+            add_block(&blocks, sent[at].row.ticket, seeds[sent[at].sender]);
+            append(&doubted, &at, sizeof at);
+        }
+    }
+    if (!doubted.size) return 0;
+    OWNED tagged = encrypted(encrypt, &blocks);
+    if (!tagged) return -1;
+    for (size_t at = 0; at < doubted.size / sizeof at; at++) {
+        Sent *row = &sent[((size_t *)doubted.data)[at]];
+        int is_good = row->row.ticket.mac == mac_at(tagged, at, row->row.ticket);
+        row->row.ticket.mac &= is_good ? TAG_BITS : 0;
+        if (!is_good) row->row.ticket.shard = 0;
+    }
+    return 0;
 }
 
 static PyObject *route(PyObject *module, PyObject *args) {
@@ -89,23 +120,17 @@ static PyObject *route(PyObject *module, PyObject *args) {
         return NULL;
     size_t connections = COUNT(workers, uint64_t), count = COUNT(given, Sent);
     REQUIRE(COUNT(seeds, Block) == connections && COUNT(unanswered, int32_t) == connections);
-    BUFFER(copy); BUFFER(blocks);
+    BUFFER(copy);
     append(&copy, given.buf, given.len);
     Sent *sent = (Sent *)copy.data;
-    for (size_t at = 0; at < count; at++) {
-        REQUIRE(sent[at].sender < connections);
-        add_block(&blocks, sent[at].row.ticket, AT(seeds, Block, sent[at].sender));
-    }
-    OWNED sealed = encrypted(encrypt, &blocks);
-    OWNED groups = sealed ? PyList_New(0) : NULL;
+    for (size_t at = 0; at < count; at++) REQUIRE(sent[at].sender < connections);
+    OWNED groups = check_tickets(sent, count, encrypt, seeds.buf) ? NULL : PyList_New(0);
     if (!groups) return NULL;
     size_t left = 0;
-    for (size_t at = 0; at < count; at++) {
-        if (sent[at].row.ticket.mac != mac_at(sealed, at)) sent[at].row.ticket.shard = 0;
+    for (size_t at = 0; at < count; at++)
         if (AT(workers, uint64_t, sent[at].sender)) sent[left++] = sent[at];
-    }
     while ((count = left)) { /* each pass takes the first row's group */
-        uint32_t group = group_of(&sent[0].row);
+        uint64_t group = group_of(&sent[0].row);
         BUFFER(results);
         OWNED blobs = PyList_New(0);
         if (!blobs) return NULL;
@@ -128,7 +153,7 @@ static PyObject *route(PyObject *module, PyObject *args) {
             Result result = {origin, AT(workers, uint64_t, connection), row.word, ticket.seat, row.kind, connection};
             append(&results, &result, sizeof result);
         }
-        OWNED item = Py_BuildValue("IIy#O", group >> 16, group & 0xFFFF, BYTES(results), blobs);
+        OWNED item = Py_BuildValue("IIy#O", (unsigned)(group >> 16), (unsigned)(group & 0xFFFF), BYTES(results), blobs);
         if (!item || PyList_Append(groups, item)) return NULL;
     }
     return Py_NewRef(groups);

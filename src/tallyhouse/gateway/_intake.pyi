@@ -33,6 +33,6 @@ def route(
 ) -> list[tuple[int, int, bytes, list[bytes]]]:
     """Checks tickets and counts `unanswered`. Returns RESULT rows and their blobs in groups.
 
-    A group starts with its tickets' shard and attempt, as one number that is 0 for forged tickets. Then comes
-    HELD, RELEASED, RETRYING or 0 for results.
+    A group starts with its tickets' shard, attempt and tag, as one number that is 0 for forged tickets. Then
+    comes HELD, RELEASED, RETRYING or 0 for results.
     """

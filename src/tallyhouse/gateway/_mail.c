@@ -71,7 +71,7 @@ static PyObject *tasks(PyObject *module, PyObject *args) {
         size_t connection = given[first].connection;
         const Encoded *chosen[MOST_OFFERS];
         for (; last < count && given[last].connection == connection && last - first < MOST_OFFERS; last++) {
-            tickets[last].mac = mac_at(sealed, last);
+            tickets[last].mac = mac_at(sealed, last, tickets[last]);
             chosen[last - first] = &offers[given[last].offer].encoded;
         }
         Box *box = &AT(boxes, Box, connection);

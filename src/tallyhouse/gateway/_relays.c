@@ -249,7 +249,7 @@ static PyObject *offer(PyObject *module, PyObject *args) {
     }
     OWNED sealed = encrypted(encrypt, &blocks);
     if (!sealed) return NULL;
-    for (size_t at = 0; at < relayed; at++) tasks[at].ticket.mac = mac_at(sealed, at);
+    for (size_t at = 0; at < relayed; at++) tasks[at].ticket.mac = mac_at(sealed, at, tasks[at].ticket);
     for (size_t link = 1; link < link_count; link++) {
         size_t first = ends[link - 1];
         if (first == ends[link]) continue;

@@ -8,7 +8,9 @@ from msgspec.msgpack import Decoder
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
+from tallyhouse.gateway.backlog import blob_bytes
 from tallyhouse.gateway.connections import Connections, Greeting
+from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
@@ -17,6 +19,7 @@ from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
+from tallyhouse.wire.batches import Batch, split_results
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import joined
 from tallyhouse.wire.mesh import RESULT, SHARD_BITS
@@ -51,6 +54,8 @@ class Intake:
         self._roster, self._connections, self._outbox = roster, connections, outbox
         self._relays, self._joins, self._tickets, self._session = relays, joins, tickets, session
         self._greet = greet
+        # By shard, with their addresses and notes: rows of an epoch that it has yet to hear of.
+        self._strays: dict[int, list[tuple[int, int, Batch]]] = {}
         self._everyone = np.ones(len(roster.worker), bool)
 
     def receive(self, reads: Spans, now: float) -> None:
@@ -66,6 +71,21 @@ class Intake:
             )
             whole = self._take_from_relays(whole, self._everyone, crowded, now)
             self._take(whole, self._everyone, limits.WORKER_FRAME_BYTES, now)
+
+    def place_strays(self, shard: int, now: float) -> None:
+        """The shard's leader has just been heard, so an epoch that is still unknown is no newer than its."""
+        for address, note, batch in self._strays.pop(shard, ()):
+            self._sift(address, note, self._present(batch), now)
+
+    def tidy_strays(self) -> int:
+        """Forget those whose workers have gone. Returns the bytes of the rest."""
+        for strays in self._strays.values():
+            present = ((address, note, self._present(batch)) for address, note, batch in strays)
+            strays[:] = [stray for stray in present if len(stray[2][0])]
+        return sum(blob_bytes(batch) for strays in self._strays.values() for *_, batch in strays)
+
+    def _present(self, batch: Batch) -> Batch:
+        return split_results(batch, self._roster.worker.take(batch[0]["connection"]) == batch[0]["worker"])[0]
 
     def _take(self, reads: Spans, between_frames: Column, most_bytes: int, now: float) -> Spans:
         """Returns the bytes that are left."""
@@ -106,11 +126,35 @@ class Intake:
             groups = _intake.route(
                 sent, blobs, tickets.encrypt, roster.worker, tickets.seeds, roster.unanswered
             )
-            for address, note, rows, own_blobs in groups:
-                self._hand_on(address, note, np.frombuffer(rows, RESULT), own_blobs, now)
+            for address, note, packed, own_blobs in groups:
+                rows, tag, shard = (
+                    np.frombuffer(packed, RESULT),
+                    address >> TAG_SHIFT,
+                    address % (1 << SHARD_BITS),
+                )
+                if not shard or tag == self._session(shard).epochs.tag:
+                    self._hand_on(address, note, rows, own_blobs, now)
+                elif note == RETRYING:
+                    continue
+                elif self._session(shard).epochs.has_ended(tag):
+                    self._sift(address, note, (rows, own_blobs), now)
+                else:
+                    self._strays.setdefault(shard, []).append((address, note, (rows, own_blobs)))
+
+    def _sift(self, address: int, note: int, batch: Batch, now: float) -> None:
+        """Hand on the rows whose tickets still stand."""
+        tag, epochs = address >> TAG_SHIFT, self._session(address % (1 << SHARD_BITS)).epochs
+        if tag != epochs.tag:
+            (lost, _), batch = split_results(batch, epochs.are_lost(tag, batch[0]))
+            if note:
+                self._connections.inventories.count_rows(lost["connection"], now)
+            if note in (0, HELD):
+                self._outbox.answer(lost, np.full(len(lost), Code.CANCELLED if note else Code.UNKNOWN, "<u4"))
+        if len(batch[0]):
+            self._hand_on(address, note, *batch, now)
 
     def _hand_on(self, address: int, note: int, rows: Column, blobs: list[bytes], now: float) -> None:
-        attempt, shard = divmod(address, 1 << SHARD_BITS)
+        attempt, shard = divmod(address % (1 << TAG_SHIFT), 1 << SHARD_BITS)
         inventories = self._connections.inventories
         if note == RETRYING:
             if shard:

@@ -42,7 +42,8 @@ class Outbox:
     def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes, int]], now: float) -> int:
         """Each GIVEN row names one of the offers. Returns about how many writes that takes.
 
-        An offer is its shard, its round's key, its bytes, and the milliseconds to its deadline.
+        An offer is its shard with its epoch's tag above 16 bits, its round's key, its bytes, and the
+        milliseconds to its deadline.
         """
         given.view("<u8").sort()
         tickets, to_links = self._tickets, 0

@@ -3,6 +3,9 @@
 Only the worker that was offered a seat can answer it, at any gateway. The gateway takes the worker's id from
 the connection, never from the row, and the ticket's MAC binds that id to the seat.
 
+It also binds the shard's epoch, since a forced recovery uses lost rounds' numbers again: see epochs.py. The
+epoch's 16-bit tag takes the place of the MAC's last two bytes, unless it is 0.
+
 Tests hold the C to this module on generated batches, and only tests call it: see journal/rules-in-python.md.
 """
 
@@ -24,13 +27,17 @@ class Ticket(NamedTuple):
     mac: bytes = b""
 
 
-def mac_of(secret: bytes, worker: int, ticket: Ticket) -> bytes:
+def mac_of(secret: bytes, worker: int, ticket: Ticket, tag: int = 0) -> bytes:
     """The first half of an AES CBC-MAC over two blocks: the worker, then the seat."""
     key = hmac.digest(secret, b"tickets", "sha256")
-    message = worker.to_bytes(16) + struct.pack("<IIII", ticket.job, ticket.origin, ticket.seat, ticket.shard)
-    return Cipher(algorithms.AES(key), modes.CBC(bytes(16))).encryptor().update(message)[16:24]
+    message = worker.to_bytes(16) + struct.pack("<IIIHH", *ticket[:-1], tag)
+    mac = Cipher(algorithms.AES(key), modes.CBC(bytes(16))).encryptor().update(message)[16:24]
+    return mac[:6] + tag.to_bytes(2, "little") if tag else mac
 
 
 def shard_for(secret: bytes, worker: int, ticket: Ticket) -> int:
-    """Where a row with this ticket goes, when it comes from this worker."""
-    return ticket.shard if ticket.mac == mac_of(secret, worker, ticket) else NO_SHARD
+    """Where a row with this ticket goes, when it comes from this worker. Its tag is above 16 bits."""
+    for tag in 0, int.from_bytes(ticket.mac[6:], "little"):
+        if ticket.mac == mac_of(secret, worker, ticket, tag):
+            return ticket.shard | tag << 16
+    return NO_SHARD

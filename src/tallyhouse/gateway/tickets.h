@@ -4,10 +4,14 @@
 
 typedef struct PACKED { uint64_t low, high; } Block;
 
-/* The first half of this block, once encrypted, is the ticket's MAC: see ticket_rules.py. */
+/* A MAC's top 16 bits are its epoch's tag, unless that is 0: see ticket_rules.py. */
+#define TAG_SHIFT 48
+#define TAG_BITS (~0ULL << TAG_SHIFT)
+
+/* The first half of this block, once encrypted, is the MAC of a ticket that has only its tag there. */
 static inline Block block_of(Ticket ticket, Block seed) {
     seed.low ^= ticket.job | (uint64_t)ticket.origin << 32;
-    seed.high ^= ticket.seat | (uint64_t)ticket.shard << 32;
+    seed.high ^= ticket.seat | (uint64_t)ticket.shard << 32 | (ticket.mac & TAG_BITS);
     return seed;
 }
 
@@ -23,6 +27,8 @@ static inline PyObject *encrypted(PyObject *encrypt, Buffer *blocks) {
     return Py_NewRef(sealed);
 }
 
-static inline uint64_t mac_at(PyObject *sealed, size_t index) {
-    return ((Block *)PyBytes_AS_STRING(sealed))[index].low;
+/* For the ticket whose block is at this index. */
+static inline uint64_t mac_at(PyObject *sealed, size_t index, Ticket ticket) {
+    uint64_t mac = ((Block *)PyBytes_AS_STRING(sealed))[index].low, tag = ticket.mac & TAG_BITS;
+    return tag ? tag | (mac & ~TAG_BITS) : mac;
 }

@@ -28,6 +28,7 @@ CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
 MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
+RETURN_S = 1.5  # of the 2 s in which returning workers must enter the count
 REUSE_S = 0.1  # for which one merge answers every call
 
 
@@ -128,7 +129,7 @@ class LiveCount:
         self._rolls = Rolls()
         self._listings: dict[Hashable, Listing] = {}  # by link
         self._merged: _Merged | None = None
-        self._hearsay = Hearsay()
+        self._hearsay = Hearsay(RETURN_S)
         self._heard_at: dict[str, float] = {}  # by node: its gateways' last census
         self._ticked = self._began = now
         self._trusted_from = now + SETTLE_S

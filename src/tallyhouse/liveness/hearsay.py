@@ -13,12 +13,13 @@ from collections.abc import Iterable, Mapping, Sequence
 
 REPEATED_S = 2.3  # within which even an idle leader repeats its word,
 STANDS_S = 3.0  # and for which that stands
-RETURN_S = 1.5  # for a node that one leader hears again to reach everyone else
 SLACK_S = 0.7  # by which two processes may differ on when a node fell silent
 
 
 class Hearsay:
-    def __init__(self) -> None:
+    def __init__(self, return_s: float = 0.0) -> None:
+        """`return_s` is the time that a node which one leader hears again is given to reach us too."""
+        self._return_s = return_s
         self.heard_at: dict[str, float] = {}  # by node: when some leader last heard it taking workers
         self._since: dict[str, float] = {}  # and from when such word has come without a break
 
@@ -36,6 +37,6 @@ class Hearsay:
             return True
         return any(
             self.heard_at.get(node, -math.inf) > max(since + SLACK_S, now - STANDS_S)
-            and self._since[node] < now - RETURN_S
+            and self._since[node] <= now - self._return_s
             for node, since in missing.items()
         )

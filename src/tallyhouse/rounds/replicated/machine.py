@@ -42,11 +42,13 @@ from tallyhouse.rounds.replicated.state import (
 from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
-from tallyhouse.wire.mesh import RETELL_S, job_of, round_key
+from tallyhouse.wire.mesh import RETELL_S, Survivors, job_of, round_key
+
 
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
+KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
 
 Answer = int | Job | TallyhouseError
 
@@ -74,6 +76,15 @@ class Machine:
     def seats_held(self) -> int:
         return self.jobs.seats_held
 
+    def survivors(self, term: int) -> Survivors:
+        """For a leader of this term, whether or not its first entry has been applied."""
+        survivors: Survivors = {}
+        for job in self.jobs.values():
+            ending = [(self.epoch, job.opened)] if epoch(term) != self.epoch else []
+            for ended, opened in (*job.opened_by_epoch, *ending):
+                survivors.setdefault(ended, {})[job.id] = opened
+        return survivors
+
     def apply(self, entry: Entry) -> list[Answer]:
         """Returns the answer to each command."""
         if entry.clock // SWEEP_S != self.clock // SWEEP_S:
@@ -81,6 +92,8 @@ class Machine:
                 job.stamps.sweep()
         self.clock, self.jobs.format = entry.clock, entry.format
         if entry.term:
+            for job in self.jobs.values() if epoch(entry.term) != self.epoch else ():
+                job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, job.opened))[-KEPT_EPOCHS:]
             self.cuts = with_cut(self.cuts, entry.term, self.seq)
         if entry.format > 3 and not self._has_whole_labels:
             self._mend_labels()

@@ -71,6 +71,7 @@ class Job(Struct, array_like=True):
     had_opened: int = 0  # before a restore, which put such rounds back in the queue
     withdrawn: int = 0  # sealed rounds whose inputs were cancelled, counted from format 4
     recent_deadlines: list[float] = []  # of the last of `recent`, likewise
+    opened_by_epoch: tuple[tuple[int, int], ...] = ()  # `opened`, as each of the last few epochs ended
 
     @property
     def ended(self) -> bool:
