@@ -15,3 +15,12 @@ keeps those as further rolls, so every count, whole or filtered, is read from on
 
 **Cost.** 8 bytes in a census for each join and each departure, and one more set entry for each worker on a catalog replica.
 The link protocol gains a field.
+
+## The whole count
+
+**In a split,** the count had only the catalog's side, and did not say so. It is now unknown while nodes that are not heard may be serving another leader
+(`hearsay.py`). The first form of that also said unknown while a thawed node's links came back one by one, so such word must now last 1.2 s. The cost: the
+count is unknown while the nodes that are down are a majority of some shard. Test: `tests/liveness/test_splits.py`.
+
+**Behind relays after an outage,** the count read 0 for a second. A relay with no link dialled one node at a time, and spent 1.35 s on a frozen one. It now
+dials a further node every 0.3 s. Test: `tests/relay/test_hedging.py`.

@@ -367,8 +367,12 @@ class SealedRound:
         return offered - {
             one.work.seat
             for one in self.assignments
-            if one.second or min(one.dropped_at, one.expired_at) <= self.at
+            if self._is_second(one) or min(one.dropped_at, one.expired_at) <= self.at
         }
+
+    def _is_second(self, task):
+        """Of a worker's two seats, the one that it had first is refused if it answers the other sooner."""
+        return task.second or any(told == "second_seat" for _, told in self.seen.outcomes.get(task.work, []))
 
     def _has_cause_for_doubt(self):
         """A fault, an election or a reconnection was so recent that its grace had not long run out."""

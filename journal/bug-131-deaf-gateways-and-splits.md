@@ -1,0 +1,30 @@
+# Bug 131: the cluster's own network trouble made live workers silent
+
+**Found by** independent model testers: one of power cuts and packet loss, and one that checked a record of clients' calls.
+
+**How it showed.** Rounds were `complete` without one node's workers after a cut of 1 s, a one-way cut or packet loss. In a split of four nodes, 325 of 326
+rounds left out the other side. Workers that still dialled removed nodes, and those of 0.1.0, came back after their grace.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+| --- | --- |
+| A gateway that heard nobody still called everyone silent after 1 s, and was believed. | It is deaf while it misses updates, hears none of its workers, or hears 30% of them late. Its verdicts then get a lost gateway's grace. |
+| A task sent to such a worker counted as having arrived. | It is dealt again. That costs no attempt if the gateway heard nobody for 0.42 s. |
+| Graces ran while a full network delivered nothing from relays. | None ends while most of a gateway's relays lag together and some bytes still come. |
+| A gateway keeps its workers while it reaches any leader, and other leaders took them for gone. | Seats stay unknown while the silent nodes could have a leader, or another leader hears them (`hearsay.py`). |
+| A broken connection is made again to the same node, where a frozen gateway may take it. | It gets the whole grace while one there is lost. |
+| The dialer never forgot the profile's nodes. | Those that the cluster no longer lists are tried once in 6 s, and only while all others fail. |
+| Workers of 0.1.0 wait 8 s on a frozen node. | While the fleet has any and a node is missing, graces last 10 s. |
+
+**Wrong guesses.** A full grace for every lone silent worker would have broken the documented 1 s. Counting late beats, and not the workers that had them,
+took the storm's muted fifth for a lossy network. Making every deaf gateway's lost tasks free sent one seat of the storm to four workers.
+A split must be followed by a grace, because its nodes return one by one: the simulator's fifth seed with splits showed that.
+
+**Limits.** The cut of a node's only worker cannot be told from that worker's own. Packet loss is noticed only once three workers have been heard late.
+
+**Tests.** `tests/seats/test_hearing.py`, `tests/relay/test_congestion.py`, the last two of `tests/worker/test_ways_back.py`, and the simulator's
+`hearing` mix and `split` workload. Its stricter rule for benching also found that one task could be two strikes, which `benching.py` now prevents.
+
+**Cost.** If all of a gateway's workers freeze, and their node has two or more such, their seats wait one grace. While the nodes that are down are a
+majority of some shard, other shards' rounds with more seats than workers are `partial` at their deadlines. The link protocol gains fields.
