@@ -44,8 +44,10 @@ COMPLAINT_GAP_S = 60.0
 STUCK_S = 0.3  # a dial that has taken this long starts afresh when its node proves to be up
 PROBE_S = 1.0  # each end of a link between nodes that has nothing to say beats this often
 DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
+QUIET_S = 0.5  # and after this much if the kernel has resent in vain
+MOST_RESENDS = 2  # so often, as its next try would be 0.8 s later
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
-_LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4}
+_LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4, "replica": IDLE_BEAT_S}
 _STALL_S = {"front": LEAD_SILENT_S / 2, "gateway": PROBE_S}
 _PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # as protocols 1 and 2 read it
 
@@ -96,6 +98,7 @@ class Mesh(Handler):
                     self.patience.slack_s = slack_s
                     self.patience.look(now)
                 self._mind_leaders(awake, now)
+                self._mind_cuts(now)
                 if now >= next_multiple(PROBE_S, probed) - EARLY_S:
                     probed = now
                     self._probe(awake, now)
@@ -206,6 +209,15 @@ class Mesh(Handler):
             silent_s = now - max(link.heard, awake)
             if link.greeting.group != CATALOG and silent_s > DEAF_S + self.patience.extra_s:
                 link.send(Deaf())
+
+    def _mind_cuts(self, now: float) -> None:
+        """A frozen peer's kernel acknowledges what it is sent, so only a cut link is dialled afresh."""
+        unled = {group for group, _ in self.links if self._role != "replica" and not self.leader(group)}
+        for (group, _), link in list(self.links.items()):
+            if now - link.heard > QUIET_S and link.resends >= MOST_RESENDS:
+                link.close()
+            elif group in unled and now - max(link.heard, link.sent) > IDLE_BEAT_S:
+                link.beat()  # for the kernel to find out with
 
     def _probe(self, awake: float, now: float) -> None:
         for link in list(self.links.values()):

@@ -1,14 +1,15 @@
 """A gateway's process: its worker sockets and its links to replicas, around the pure core."""
 
 import asyncio
+import itertools
 import math
 import random
 from time import monotonic
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
-from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.cluster.mesh import PROBE_S, Mesh
 from tallyhouse.cluster.tasks import linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
@@ -28,6 +29,7 @@ from tallyhouse.wire.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
 ADRIFT_LOOKS = 4  # in a row with no leader, after which workers are sent elsewhere
+RECALL_S = 5.0  # for a follower's answer
 
 
 class Server:
@@ -47,6 +49,7 @@ class Server:
         self._ran_at = math.inf  # as of the last write to workers
         self._census_at = 0.0
         self._census_links: set[Link] = set()  # that had the last one
+        self._turns = itertools.count()  # among a shard's followers
         self._wake = asyncio.Event()
         self._view(self.mesh.view)
 
@@ -146,12 +149,19 @@ class Server:
         if (batch := results.take_retired()) and len(batch[0]):
             outcomes = np.full(len(batch[0]), Code.RETIRED, "<u4")
             try:
-                outcomes = np.frombuffer(
-                    await self.mesh.call(shard, Recall(rows=batch[0].tobytes()), bytes), "<u4"
-                )
-            except TallyhouseError:
+                outcomes = np.frombuffer(await self._ask(shard, Recall(rows=batch[0].tobytes())), "<u4")
+            except (TallyhouseError, TimeoutError):
                 await asyncio.sleep(0.1)
             results.answer(batch, outcomes)
+
+    async def _ask(self, shard: int, recall: Recall) -> bytes:
+        """Any replica has the history, so a gateway that is cut off from the leader asks another."""
+        links = [link for (group, _), link in self.mesh.links.items() if group == shard]
+        links = [link for link in links if link.heard > monotonic() - 2 * PROBE_S]
+        if self.mesh.leader(shard) or not links:
+            return cast(bytes, await self.mesh.call(shard, recall, bytes))
+        async with asyncio.timeout(RECALL_S):
+            return cast(bytes, await links[next(self._turns) % len(links)].call(recall, bytes))
 
     def _authorize(self, token: str) -> None:
         self._config.authorize(token, self.mesh.view, "worker")

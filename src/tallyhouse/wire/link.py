@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import socket
 import ssl
 from collections.abc import Awaitable, Callable
 from functools import cache
@@ -91,6 +92,16 @@ class Link(asyncio.Protocol):
     @property
     def backlog(self) -> int:
         return self._transport.get_write_buffer_size()
+
+    @property
+    def resends(self) -> int:
+        """How often in a row the kernel has sent the same bytes again, each time after twice the wait."""
+        if self._transport.is_closing():
+            return 0
+        info: bytes = self._transport.get_extra_info("socket").getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_INFO, 3
+        )
+        return info[2]
 
     @property
     def answering(self) -> int:

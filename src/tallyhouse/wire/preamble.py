@@ -18,6 +18,7 @@ from tallyhouse.wire.handshakes import Handshakes
 from tallyhouse.wire.names import family_of
 
 PREAMBLE = struct.Struct("<4sI")  # MAGIC, and the group
+SYN_S = 0.2
 MAGIC = b"THg1"
 BACKLOG = 4096
 ACCEPT_AGAIN_S = 0.1  # after a failure, such as a lack of descriptors
@@ -31,7 +32,22 @@ def preamble(group: int) -> bytes:
 
 
 async def connect_to_group(where: Where, group: int) -> socket.socket:
-    """`where` has a numeric address."""
+    """`where` has a numeric address. The kernel repeats a lost SYN ever more slowly, so this does it too."""
+    attempts = [asyncio.create_task(_connect(where, group))]
+    try:
+        while not (done := (await asyncio.wait(attempts, timeout=SYN_S, return_when="FIRST_COMPLETED"))[0]):
+            if len(attempts) > 1:  # the first is kept, in case the peer is only far away
+                attempts.pop().cancel()
+            attempts.append(asyncio.create_task(_connect(where, group)))
+        attempts.remove(first := done.pop())
+        return first.result()
+    finally:
+        for attempt in attempts:
+            if not attempt.cancel() and not attempt.exception():
+                attempt.result().close()
+
+
+async def _connect(where: Where, group: int) -> socket.socket:
     sock = socket.socket(family_of(where[0]), socket.SOCK_STREAM, socket.IPPROTO_TCP)
     try:
         sock.setblocking(False)

@@ -300,6 +300,7 @@ def simulated(ticking=False, large=False):
         (link, "connect_to_group", _connect_to_group),
         (link, "GroupListener", _group_listener),
         (link.Link, "__hash__", serial),
+        (link.Link, "resends", 0),  # there is no kernel to ask
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
         (log, "propagate", False),
