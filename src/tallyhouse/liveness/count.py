@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from tallyhouse.liveness.hearsay import Hearsay
+from tallyhouse.liveness.hearsay import Hearsay, may_have_leader
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
 from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
@@ -28,7 +28,7 @@ CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
 MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
-RETURN_S = 1.5  # of the 2 s in which returning workers must enter the count
+RETURN_S = 1.2  # for a node that some leader hears again to reach this replica too
 REUSE_S = 0.1  # for which one merge answers every call
 
 
@@ -129,8 +129,9 @@ class LiveCount:
         self._rolls = Rolls()
         self._listings: dict[Hashable, Listing] = {}  # by link
         self._merged: _Merged | None = None
-        self._hearsay = Hearsay(RETURN_S)
+        self._hearsay = Hearsay()
         self._heard_at: dict[str, float] = {}  # by node: its gateways' last census
+        self._rumoured: dict[str, float] = {}  # and since when only others have heard it
         self._ticked = self._began = now
         self._trusted_from = now + SETTLE_S
 
@@ -147,6 +148,11 @@ class LiveCount:
         listing.hear(census, now)
         self._heard_at[gateway[0]] = now
         self._hearsay.hear((node, listing.looked - age) for node, age in census.heard_of.items())
+        self._rumoured = {
+            node: self._rumoured.get(node, now)
+            for node in self._hearsay.heard_at
+            if self._hearsay.has_news(node, self._heard_at.get(node, self._began), now)
+        }
 
     def disconnected(self, link: Hashable) -> None:
         """Its workers live, and go on counting until they are heard elsewhere or their time is up."""
@@ -175,8 +181,9 @@ class LiveCount:
             self._merged = self._merge(running, now)
         merged, fresh = self._merged, self._merged.fresh
         unheard = nodes - {node for node, _ in fresh}
-        missing = {node: self._heard_at.get(node, self._began) for node in unheard}
-        is_split = self._hearsay.may_be_serving(missing, unheard.difference(running), groups, now)
+        is_split = may_have_leader(unheard.difference(running), groups) or any(
+            self._rumoured.get(node, now) < now - RETURN_S for node in unheard
+        )
         if merged.behind or is_split or now < self._trusted_from:
             # It can still bear out another's count, or belie it.
             return Count(Live(count=None, age=0.0), *merged.gateways())

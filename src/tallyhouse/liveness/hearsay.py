@@ -9,34 +9,23 @@ alive, for as long as the split lasts. There are two signs of that:
 """
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
-REPEATED_S = 2.3  # within which even an idle leader repeats its word,
-STANDS_S = 3.0  # and for which that stands
+STANDS_S = 3.0  # a leader's word, which is longer than an idle one takes to repeat it
 SLACK_S = 0.7  # by which two processes may differ on when a node fell silent
 
 
 class Hearsay:
-    def __init__(self, return_s: float = 0.0) -> None:
-        """`return_s` is the time that a node which one leader hears again is given to reach us too."""
-        self._return_s = return_s
+    def __init__(self) -> None:
         self.heard_at: dict[str, float] = {}  # by node: when some leader last heard it taking workers
-        self._since: dict[str, float] = {}  # and from when such word has come without a break
 
     def hear(self, nodes: Iterable[tuple[str, float]]) -> None:
         for node, at in nodes:
-            if at > self.heard_at.get(node, -math.inf) + REPEATED_S:
-                self._since[node] = at
             self.heard_at[node] = max(at, self.heard_at.get(node, at))
 
-    def may_be_serving(
-        self, missing: Mapping[str, float], silent: set[str], groups: Sequence[Sequence[str]], now: float
-    ) -> bool:
-        """`missing` says since when no gateway of a node is heard. Nothing at all comes from the `silent`."""
-        if silent and any(2 * len(silent.intersection(group)) > len(group) for group in groups):
-            return True
-        return any(
-            self.heard_at.get(node, -math.inf) > max(since + SLACK_S, now - STANDS_S)
-            and self._since[node] <= now - self._return_s
-            for node, since in missing.items()
-        )
+    def has_news(self, node: str, lost_at: float, now: float) -> bool:
+        return self.heard_at.get(node, -math.inf) > max(lost_at + SLACK_S, now - STANDS_S)
+
+
+def may_have_leader(silent: set[str], groups: Sequence[Sequence[str]]) -> bool:
+    return bool(silent) and any(2 * len(silent.intersection(group)) > len(group) for group in groups)

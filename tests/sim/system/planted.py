@@ -20,7 +20,6 @@ from tallyhouse.gateway.assignment import Assignment
 from tallyhouse.gateway.benching import Benching
 from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.liveness.detector import Detector
-from tallyhouse.liveness.hearsay import Hearsay
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.replica import anchor
@@ -35,6 +34,7 @@ from tallyhouse.rounds.leading.outages import Outages
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.leading.seat_table import SeatTable
 from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.splits import Splits
 from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
@@ -248,9 +248,9 @@ def deaf_gateways_are_believed(note_deafness, sessions, session, cut_off_at):
     session.deaf_at = -math.inf
 
 
-@bug(Hearsay, "may_be_serving", "split", workload="split")
-def splits_go_unnoticed(may_be_serving, *arguments):
-    return False
+@bug(Splits, "judge", "split", workload="split")
+def splits_go_unnoticed(judge, *arguments):
+    pass
 
 
 @bug(Benching, "strike_overdue", "duplicates", workload="unlike")

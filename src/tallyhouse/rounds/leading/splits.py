@@ -7,7 +7,7 @@ expects more workers than it can see.
 import math
 from collections.abc import Iterable
 
-from tallyhouse.liveness.hearsay import Hearsay
+from tallyhouse.liveness.hearsay import Hearsay, may_have_leader
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.outlook import LAG_S
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -33,5 +33,6 @@ class Splits:
         self.missing = [node for node in self._surroundings.members if node not in is_serving]
         self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
         silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
-        if self.hearsay.may_be_serving(self._missing_since, silent, self._surroundings.groups, clock):
+        is_heard_of = any(self.hearsay.has_news(node, at, clock) for node, at in self._missing_since.items())
+        if is_heard_of or may_have_leader(silent, self._surroundings.groups):
             self.split_at = clock
