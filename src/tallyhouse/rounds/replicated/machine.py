@@ -44,7 +44,6 @@ from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import RETELL_S, Survivors, job_of, round_key
 
-
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
