@@ -28,7 +28,7 @@ class Splits:
         is_serving: dict[str, bool] = {}
         for session in sessions:
             node, is_open = session.name[1], session.opened_at is not None
-            is_serving[node] = is_serving.get(node) or (is_open and session.heard > clock - LAG_S)
+            is_serving[node] = is_serving.get(node) or (is_open and session.known_at > clock - LAG_S)
         self.serving = [node for node in is_serving if is_serving[node]]
         self.missing = [node for node in self._surroundings.members if node not in is_serving]
         self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
