@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
-from msgspec.structs import replace
 
 from tallyhouse.consensus.leader import Leader as RaftLeader
 from tallyhouse.gateway import roster
@@ -21,7 +20,7 @@ from tallyhouse.gateway.benching import Benching
 from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import ANY_VERSION, JobSpec
-from tallyhouse.model.outcome import FIRST_CODE
+from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.replica import anchor
 from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds import leading
@@ -39,7 +38,7 @@ from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
-from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.mesh import RESULT, job_of
 from tests.sim.system.promises import Broken
 from tests.sim.system.world import simulate
 
@@ -127,8 +126,9 @@ def worker_counts_twice(decide, state, reports, *more):
 
 @bug(verdicts, "destination", "worker_pauses")
 def late_work_joins_another_question(destination, state, origin):
-    spec = replace(origin.spec, late="carry") if origin.spec.late == "auto" else origin.spec
-    return destination(state, replace(origin, spec=spec))
+    found = destination(state, origin)
+    is_other = found == Code.OTHER_QUESTION and origin.carries
+    return state.jobs[job_of(origin.key)].sealed + 1 if is_other else found
 
 
 @bug(JobSpec, "quorum_count", "worker_deaths")
