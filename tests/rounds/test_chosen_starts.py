@@ -14,6 +14,13 @@ def test_another_period_does_not_move_a_start_that_the_driver_chose(every):
     assert job.opened == 2
 
 
+def test_a_first_start_that_comes_after_the_job_has_begun_changes_nothing():
+    bench = Bench(input=0, every=60)
+    job = bench.change(start_at=0.0, is_first_start=True)
+    bench.run(1)
+    assert job.opened == 1
+
+
 def test_a_shorter_period_brings_forward_a_start_that_the_old_one_gave():
     bench = Bench(input=0, every=60)
     bench.change(start_in=0.2)

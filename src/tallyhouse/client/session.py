@@ -92,7 +92,10 @@ class Client:
         seen, deadline = UNSEEN, Deadline(self._connected.timeout)
         while isinstance(info := await self._connected.call(call, JobInfo | int, deadline), int):
             seen = info
-        return Job(self._connected, info, Named().after(definition))
+        job = Job(self._connected, info, Named().after(definition))
+        if seen != UNSEEN and start_at is not None and seconds_until(start_at):  # it has made the job
+            await job._change(start_at=await job._on_clock(start_at), is_first_start=True)
+        return job
 
     async def jobs(self) -> list[JobInfo]:
         """Every job that has not been deleted, by name."""

@@ -9,6 +9,7 @@ import itertools
 import os
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from time import monotonic
 from typing import Any
 
 from msgspec.structs import replace
@@ -68,12 +69,14 @@ class Caller:
 
     async def change(self, ask: Ask, **fields: Any) -> JobInfo:
         """A shard ignores a serial that it has passed, so changes go one at a time."""
+        began = monotonic()
         async with self._changing:
             call = ChangeJob(job=self._job, client=self._client, serial=next(self._serials), **fields)
             while True:
                 seen = self._seen = await ask(ReadCount(job=self._job), int)
+                start_in = call.start_in and max(0.0, call.start_in - (monotonic() - began))
                 try:
-                    info: JobInfo = await ask(replace(call, seen=seen), JobInfo)
+                    info: JobInfo = await ask(replace(call, seen=seen, start_in=start_in), JobInfo)
                     return info
                 except Stale:
                     continue

@@ -163,6 +163,7 @@ class ChangeJob(JobCall, kw_only=True):
     state: Literal["running", "paused", "closed", "deleted"] | None = None
     start_in: float | None = None  # seconds to the next periodic start
     start_at: float | None = None  # or its time on the shard's clock, which no delay on the way can shift
+    is_first_start: bool = False  # and nothing is changed if the job has begun
     cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys,
     until: int | None = None  # up to this round, so that a copy spares later inputs,
     owner: Owner = b""  # and only if this run alone has been given them

@@ -162,7 +162,7 @@ class Jobs(dict[int, Job]):
     def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
         """`rounds` are those in memory."""
         job = self.find(call.job)
-        if is_repeat(job, call):
+        if is_repeat(job, call) or (call.is_first_start and (job.opened or job.skipped)):
             return job
         job.stamps.check(call.seen, labels_of(call))
         revives = call.input is not None or call.spec or call.state in ("running", "paused")
