@@ -131,3 +131,18 @@ def test_a_worker_that_was_sent_away_still_counts_for_its_handler_and_is_forgott
     counted.run(5)
     [kind] = gateway.census_taker.for_new_link(gateway.census(counted.now)).kinds
     assert len(kind.joined) // 8 == counted.read(CountLive(handler="h")) == WORKERS - 1
+
+
+@pytest.mark.parametrize("says_hello", [False, True])
+def test_a_mover_that_dies_as_it_arrives_is_not_waited_for_until_the_count_is_unknown(says_hello):
+    bench = Bench(1)
+    bench.frozen.add(1)
+    bench.gateway.connections.connect(2, bench.now)
+    if says_hello:
+        bench.receive(2, bench.workers[1].connect(bench.now + 1))
+        bench.workers[2], bench.heard[2] = bench.workers[1], b""
+        bench.frozen.add(2)
+    bench.run(0.5)
+    assert bench.gateway.census(bench.now).joining_s > 0.4
+    bench.run(0.4)
+    assert bench.gateway.census(bench.now).joining_s < 0.1

@@ -16,7 +16,7 @@ from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Kind, Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.timers import MOST_PATIENCE_S
+from tallyhouse.timers import MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
@@ -80,8 +80,15 @@ class Connections:
 
     def joining_since(self, now: float) -> float:
         """When the first connection came that may yet bring seats. A worker waits only so long."""
-        strangers = (self._came[each] for each, at in self._strangers.items() if at > now - MOST_PATIENCE_S)
-        return min(self.inventories.oldest, next(strangers, math.inf))
+        return min(self.inventories.oldest, self._stranger_since(now - MOST_PATIENCE_S))
+
+    def unlisted_since(self, now: float) -> float:
+        """Likewise, of those that the live count should wait for. A live one soon speaks."""
+        after = now - RECONNECT_S
+        return min(self.inventories.unanswered_since(after), self._stranger_since(after))
+
+    def _stranger_since(self, after: float) -> float:
+        return next((self._came[each] for each, at in self._strangers.items() if at > after), math.inf)
 
     def greet(self, greetings: list[Greeting], now: float) -> Column:
         """Returns the connections of the workers that have joined."""

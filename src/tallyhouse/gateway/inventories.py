@@ -49,11 +49,11 @@ class Inventories:
             self._is_awaited[connection] = False
             self.cut_short += int(self._rows_due[connection] > 0)
 
-    def unanswered_since(self, now: float) -> float:
-        """When the first came of the returners that have yet to answer their welcomes, whatever they hold."""
+    def unanswered_since(self, after: float) -> float:
+        """When the first came of the returners that were welcomed after that time, and have yet to answer."""
         roster, top = self._roster, slice(self._roster.top)
         is_unanswered = (roster.worker[top] != 0) & roster.has_returned[top] & ~roster.ready[top]
-        is_unanswered &= self._stirred[top] > now - MOST_PATIENCE_S
+        is_unanswered &= self._stirred[top] > after
         return float(self._came[top].min(where=is_unanswered, initial=math.inf))
 
     def brought(self, results: Column) -> Column:
