@@ -102,6 +102,19 @@ def test_a_restart_after_a_reboot_neither_forgets_the_outage_nor_stops_listening
     assert (running.clock.read(machine.now), running.outage(machine.now)) == (157, 0)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_second_outage_is_counted_in_full_though_the_first_was_not_yet_applied(machine, restarts):
+    machine.follow_a_leader(50)
+    machine.reboot(down_s=100)
+    running = machine.start()
+    running.hear_leader(2, 50, 100, machine.now)
+    machine.save(running)
+    if restarts:
+        assert machine.start().estimate(machine.now) == ClockEstimate(50, 150)
+    machine.reboot(down_s=7)
+    assert Anchor(machine.path, "ours/1", lambda: 100.0).outage(machine.now) == 7
+
+
 def test_an_open_round_keeps_the_time_that_it_had_used_when_every_machine_reboots(machine):
     running = machine.follow_a_leader(50)
     running.note_entry(50, has_open_rounds=True)

@@ -50,6 +50,7 @@ class Saved(NamedTuple):
     offset: float = 0.0  # the shard's clock less that boot's monotonic clock, outside any time namespace
     lead: float = math.inf  # the calendar less the wall clock
     is_current: bool = False  # the clock is known to have missed no time in that boot
+    stood_still: float = 0.0  # the sum of all outages by then
 
 
 def boot_id() -> str:
@@ -81,6 +82,7 @@ class Anchor:
         self._own_calendar = time.time() + saved.lead - now  # these two are less the monotonic clock
         self._peers_calendar = math.inf
         self._logged, self._has_open_rounds = 0.0, False  # as of the last entry applied
+        self._told_still = saved.stood_still  # the state's own sum is too low until it has applied its log
         self._looks = Beats()
         if not is_same_boot:
             if saved.lead < math.inf:
@@ -90,7 +92,7 @@ class Anchor:
 
     def estimate(self, now: float) -> ClockEstimate:
         clock = self.clock.read(now)
-        calendar = clock + self._stood_still() if self._is_current else self._own_calendar + now
+        calendar = clock + self._all_outages if self._is_current else self._own_calendar + now
         return ClockEstimate(clock, calendar)
 
     def hear(self, estimate: ClockEstimate, now: float) -> None:
@@ -98,6 +100,10 @@ class Anchor:
             self.clock.at_least(estimate.clock, now)
             self._peers_calendar = min(self._peers_calendar, estimate.calendar - now)
             self._looks.wake()
+
+    def hear_leader(self, term: int, clock: float, stood_still: float, now: float) -> None:
+        self.clock.heard(term, clock, now)
+        self._told_still = stood_still
 
     def note_entry(self, clock: float, has_open_rounds: bool) -> None:
         """The log holds a reading too."""
@@ -124,11 +130,16 @@ class Anchor:
         """Whether the clock is known to have missed no time."""
         return self._was_current or self.clock.has_had_leader
 
+    @property
+    def _all_outages(self) -> float:
+        return max(self._stood_still(), self._told_still)
+
     def _reading(self) -> Saved:
         """Until the clock is current, the calendar is not known, so the wall clock's last lead is kept."""
         clock = self.clock.read(time.monotonic())
-        lead = clock + self._stood_still() - time.time() if self._is_current else self._saved.lead
-        return Saved(self._boot, clock, self.clock.offset + self._shift, lead, self._is_current)
+        lead = clock + self._all_outages - time.time() if self._is_current else self._saved.lead
+        still = self._all_outages if self._is_current else self._told_still
+        return Saved(self._boot, clock, self.clock.offset + self._shift, lead, self._is_current, still)
 
     def _is_worth_saving(self, reading: Saved) -> bool:
         last = self._saved
@@ -166,14 +177,15 @@ def _load(path: Path, owner: str, shift: float) -> Saved:
                 return Saved(lead=float(lead))
             case "2", [boot, clock, offset, lead] if fields == again:  # its namespace is not known
                 return Saved("" if shift else boot, float(clock), float(offset), float(lead), True)
-            case "4", [other, _, _, _, _, _] if fields == again and other != owner:
-                raise ForeignDataError(
-                    f"{path} belongs to another cluster or shard ({other}, not {owner}); "
-                    "put back this node's own data"
-                )
-            case ("3", [boot, clock, offset, lead, is_current]) | (
-                "4",
-                [_, boot, clock, offset, lead, is_current],
-            ) if fields == again:
+            case "3", [boot, clock, offset, lead, is_current] if fields == again:
                 return Saved(boot, float(clock), float(offset), float(lead), is_current == "True")
+            case "4", [named, boot, clock, offset, lead, is_current, still] if fields == again:
+                if named != owner:
+                    raise ForeignDataError(
+                        f"{path} belongs to another cluster or shard ({named}, not {owner}); "
+                        "put back this node's own data"
+                    )
+                return Saved(
+                    boot, float(clock), float(offset), float(lead), is_current == "True", float(still)
+                )
     return Saved()

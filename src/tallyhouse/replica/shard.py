@@ -151,7 +151,7 @@ class ShardApp(App):
         elif not isinstance(message, Clock):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
-            self.service.clock.heard(message.term, message.now, monotonic())
+            self._anchor.hear_leader(message.term, message.now, message.stood_still, monotonic())
             self._surroundings.start_rate, self._surroundings.pressure = message.start_rate, message.pressure
 
     def beat(self) -> None:
@@ -360,8 +360,9 @@ class ShardApp(App):
 
     def _send_clock(self, leader: Leader) -> None:
         now, surroundings = self.service.clock.read(monotonic()), self._surroundings
+        stood_still = self.service.machine.stood_still
         for link in self._peers():
-            link.send(Clock(leader.term, now, surroundings.start_rate, surroundings.pressure))
+            link.send(Clock(leader.term, now, surroundings.start_rate, surroundings.pressure, stood_still))
 
     async def _mind_strain(self) -> None:
         strain = Strain()
