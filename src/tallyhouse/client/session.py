@@ -13,7 +13,6 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo, check_name, encode_input
 from tallyhouse.wire.api import (
     UNSEEN,
-    AllJobs,
     Capacity,
     ClusterInfo,
     CountLive,
@@ -22,7 +21,9 @@ from tallyhouse.wire.api import (
     OpenJob,
     ReadCapacity,
     ReadStatus,
+    SomeJobs,
     Status,
+    read_all_jobs,
 )
 from tallyhouse.wire.calls import Call
 
@@ -99,8 +100,7 @@ class Client:
 
     async def jobs(self) -> list[JobInfo]:
         """Every job that has not been deleted, by name."""
-        jobs: list[JobInfo] = await self.call(AllJobs(), list[JobInfo])
-        return jobs
+        return await read_all_jobs(lambda call: self.call(call, SomeJobs))
 
     async def live(
         self, *, handler: str | None = None, version: str | None = None, tags: Sequence[str] = ()

@@ -43,6 +43,7 @@ def role_for(call: api.ApiCall) -> str:
         case (
             api.OpenJob(spec=None)
             | api.AllJobs()
+            | api.ReadJobs()
             | api.CountLive()
             | api.ReadCapacity()
             | api.DescribeCluster()
@@ -96,6 +97,8 @@ class Front:
                 return await self.jobs.delete(call.name, call.job)
             case api.AllJobs():
                 return await self.jobs.all()
+            case api.ReadJobs():
+                return await self.jobs.some(call)
             case api.CountLive():
                 return await count_live(self.router, call)
             case api.ReadCapacity():

@@ -14,9 +14,10 @@ from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Tallyhous
 from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
 from tallyhouse.model.view import CATALOG
-from tallyhouse.wire.api import UNSEEN, OpenJob
-from tallyhouse.wire.calls import ChangeJob, CreateJob, DescribeJob, ListJobs, ListNames, NamedJob
+from tallyhouse.wire.api import UNSEEN, OpenJob, ReadJobs, SomeJobs, read_all_jobs
+from tallyhouse.wire.calls import ChangeJob, CreateJob, DescribeJob, Listed, ListJobs, ListNames, NamedJob
 
+SHARDS_AT_ONCE = 32  # whose pages of jobs share a reply
 TRIES = 8  # an open starts over when it meets a job that is being deleted, and to learn what is `seen`
 
 
@@ -66,10 +67,27 @@ class Jobs:
                 return
 
     async def all(self) -> list[JobInfo]:
-        view = await self._router.view()
-        shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]
-        lists = await asyncio.gather(*(self._router.leader(s, ListJobs(), list[JobInfo]) for s in shards))
-        return sorted((job for jobs in lists for job in jobs), key=lambda job: job.name)
+        return await read_all_jobs(self.some)
+
+    async def some(self, call: ReadJobs) -> SomeJobs:
+        rest = dict(call.rest or {})
+        if not rest:
+            view = await self._router.view()
+            rest = {shard: 0 for shard in range(1, len(view.groups)) if shard not in view.founding}
+        elif min(rest) <= CATALOG:
+            raise Invalid(f"shards are numbered from 1, not {min(rest)}")
+        calls = {shard: ListJobs(after=rest.pop(shard)) for shard in list(rest)[:SHARDS_AT_ONCE]}
+        pages = await asyncio.gather(*(self._router.leader(*each, Listed[JobInfo]) for each in calls.items()))
+        rest |= {shard: page.last for shard, page in zip(calls, pages, strict=True) if page.last is not None}
+        return SomeJobs([job for page in pages for job in page.jobs], rest)
+
+    async def named(self, shard: int, name: str | None = None) -> list[NamedJob]:
+        """All of a shard's jobs, or those with that name."""
+        jobs, page = [], Listed[NamedJob]([], 0)
+        while page.last is not None:
+            page = await self._router.leader(shard, ListNames(name=name, after=page.last), Listed[NamedJob])
+            jobs += page.jobs
+        return jobs
 
     async def drop(self, job: Listing) -> None:
         """Delete it in its shard, and then free its name if that is still its own."""
@@ -96,8 +114,7 @@ class Jobs:
 
         async def ask(shard: int) -> list[NamedJob]:
             with contextlib.suppress(Unavailable):
-                jobs: list[NamedJob] = await self._router.leader(shard, ListNames(name=name), list[NamedJob])
-                return jobs
+                return await self.named(shard, name)
             return []
 
         mesh = self._router.mesh

@@ -11,7 +11,7 @@ from tallyhouse.errors import NotFound, Unavailable
 from tallyhouse.front.jobs import Jobs, load_of, spare_name
 from tallyhouse.front.router import Router
 from tallyhouse.model.view import CATALOG
-from tallyhouse.wire.calls import ChangeJob, ListNames, NamedJob
+from tallyhouse.wire.calls import ChangeJob
 
 PATIENCE_S = 15.0  # for which new names wait for a shard that has no leader, since it may have them already
 
@@ -70,7 +70,7 @@ class Relister:
                 await self._jobs.drop(job)
 
     async def _list(self, shard: int) -> list[Listing]:
-        jobs: list[NamedJob] = await self._router.leader(shard, ListNames(), list[NamedJob])
+        jobs = await self._jobs.named(shard)
         return [
             Listing(
                 name=job.info.name,

@@ -22,6 +22,7 @@ from tallyhouse.replica.confirming import Confirmer
 from tallyhouse.replica.demand import Demand
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.intake import Intake
+from tallyhouse.replica.listing import page_of
 from tallyhouse.replica.peers import Peers
 from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
@@ -219,13 +220,11 @@ class ShardApp(App):
                 return self._clock()
             case ListJobs():
                 await self._barrier()
-                return [
-                    self._info(job) for job in self.service.machine.jobs.values() if job.state != "deleted"
-                ]
+                return page_of(self.service.machine.jobs.values(), call.after, self._info)
             case ListNames():
                 await self._barrier()
                 jobs = (job for job in self.service.machine.jobs.values() if call.name in (None, job.name))
-                return [NamedJob(self._info(job), job.first_spec) for job in jobs if job.state != "deleted"]
+                return page_of(jobs, call.after, lambda job: NamedJob(self._info(job), job.first_spec))
             case ReadIndex():
                 await self._barrier()
                 return Place(self.service.machine.epoch, self.replica.host.status().applied)

@@ -4,12 +4,13 @@ On Unavailable, try another node. A front beats every BUSY_BEAT_S while it is an
 so a client may leave one that has been silent for SILENT_S with a call in flight.
 """
 
+from collections.abc import Awaitable, Callable
 from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
 from tallyhouse import limits
-from tallyhouse.model.job import JobSpec
+from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.backup import BackupCall
 from tallyhouse.wire.calls import (
@@ -88,7 +89,25 @@ class DeleteJob(Call, kw_only=True):
 
 
 class AllJobs(Call, kw_only=True):
-    """list[JobInfo] of every shard, sorted by name."""
+    """list[JobInfo] of every shard, sorted by name. It may not fit in a frame, so a client uses ReadJobs."""
+
+
+class ReadJobs(Call, kw_only=True):
+    """SomeJobs: the next page of each of some shards."""
+
+    rest: dict[int, int] | None = None  # from the last reply
+
+
+class SomeJobs(Struct, array_like=True):
+    jobs: list[JobInfo]
+    rest: dict[int, int]  # for each shard that may have more, the last id that it gave
+
+
+async def read_all_jobs(ask: Callable[[ReadJobs], Awaitable[SomeJobs]]) -> list[JobInfo]:
+    pages = [await ask(ReadJobs())]
+    while pages[-1].rest:
+        pages.append(await ask(ReadJobs(rest=pages[-1].rest)))
+    return sorted((job for page in pages for job in page.jobs), key=lambda job: job.name)
 
 
 class CountLive(Call, kw_only=True):
@@ -289,6 +308,7 @@ ApiCall = (
     | Forward
     | DeleteJob
     | AllJobs
+    | ReadJobs
     | CountLive
     | ReadCapacity
     | DescribeCluster

@@ -5,7 +5,7 @@ A copy of a call may arrive at any later time. rounds/replicated/stamps.py says 
 
 import os
 import time
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ REQUEST_BYTES = 20
 LAST_ROUND = 2**32 - 1
 
 Owner = Annotated[bytes, Meta(max_length=16)]  # random, for a run that may withdraw its own inputs
+T = TypeVar("T")
 AskAgain = bool | Literal["thin"]
 CancelledKeys = Annotated[list[str], Meta(max_length=limits.QUEUED_INPUTS)]
 
@@ -236,13 +237,23 @@ class ReadClock(Call, kw_only=True):
 
 
 class ListJobs(Call, kw_only=True):
-    """list[JobInfo] of one shard, from its leader."""
+    """Listed[JobInfo] of one shard, from its leader."""
+
+    after: int = 0  # a job's id
 
 
 class ListNames(Call, kw_only=True):
-    """list[NamedJob] of one shard, from its leader: what the catalog would say of its jobs, or of one."""
+    """Listed[NamedJob] of one shard, from its leader: what the catalog would say of its jobs, or of one."""
 
     name: str | None = None
+    after: int = 0
+
+
+class Listed(Struct, Generic[T], array_like=True):
+    """The first jobs with ids above the call's `after`."""
+
+    jobs: list[T]
+    last: int | None  # what to ask for `after`, next, if there may be more
 
 
 class NamedJob(Struct, array_like=True):
