@@ -13,3 +13,18 @@
 **Tests.** The last three of `tests/seats/test_throttles.py`.
 
 **Cost.** A job that goes on with a broken version is now slowed. The model of rate limits in the same file keeps its bounds.
+
+## Reruns
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With two versions served, `--no-retry` asked short keys on every run. | A key forgot one version's short round when the other asked it, and the trial asked again on going back. | A key remembers each other version's short round. The trial keeps its short seals, and counts an input's asks across versions. |
+| A rerun took 10 scattered bad rows for an outage: 36 s and 25 rounds. | Only short keys get rounds, so they failed in a row. That also marked the version as broken, which moved the next run. | Up to five short keys after a graded one, in the order of submits, count against neither: `rounds/leading/bad_inputs.py`. |
+
+**Tests.** `test_only_bad_rows_are_tried_on_the_other_version`, and the next in `tests/client/test_paid_once.py`.
+
+**Cost.** In an outage, such keys are each asked once at full speed.
+
+**Not fixed.**
+- A long run of bad inputs still takes 3 s for each (c20). Its rounds look exactly like an outage's. Only a call for an input known to be good could tell them apart, and that pays for a grade twice.
+- b35 stays. A handler that fails on a 429 gives no sign of the cause, and a thinned panel is a valid grade that `retry="thin"` asks again. An HTTP batch has no later step in which to try another version.

@@ -277,3 +277,14 @@ def test_a_forked_child_is_told_to_connect_again_and_the_parent_is_unharmed(serv
                 os._exit(1)
         assert os.waitpid(child, 0)[1] == 0
         assert client.live().count and len(front.links) == 2
+
+
+@in_loop
+async def test_a_programs_own_pause_does_not_use_up_a_timeout():
+    async with fronts() as (profile, made), th.aio.connect(profile, timeout=1.5) as client:
+        for front in made.values():
+            front.delay = 0.2
+        call = asyncio.create_task(client.live())
+        await asyncio.sleep(0.02)
+        sleep(2)
+        assert (await call).count

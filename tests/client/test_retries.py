@@ -59,3 +59,12 @@ def test_an_input_that_alone_used_up_its_attempts_is_not_asked_again():
 )
 def test_only_the_fleets_faults_are_worth_another_round_and_never_for_ever(always, asks):
     assert run(1, lambda key, company: always) == ({"0"}, {"0": asks})
+
+
+def test_a_short_round_does_not_hide_an_earlier_partial_one():
+    retries, item, partial = Retries(True), Item("a", b"", b""), seal("partial", eligible=0)
+    retries.add(item)
+    for outcome in partial, seal():
+        assert retries.take(1, 1) == [item]
+        retries.sealed(item, outcome)
+    assert item.outcome is partial

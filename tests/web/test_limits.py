@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import threading
 import time
 
 import pytest
@@ -11,7 +12,7 @@ import tallyhouse as th
 from tallyhouse.client.background import Background
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.front.api import Front
-from tallyhouse.web import bodies, connection, exchange, load, seals
+from tallyhouse.web import bodies, connection, exchange, large, load, seals
 from tallyhouse.web.server import Web
 from tests.web.api import JOB, ROUNDS, Api, events, until
 
@@ -137,3 +138,43 @@ def test_many_viewers_cost_the_leaders_one_listing(api, monkeypatch):
     for _ in range(50):
         assert api.open("GET", "/v1/overview").status == 200
     assert len(listings) <= 1 + (time.monotonic() - began) / 0.9
+
+
+def test_one_jobs_costly_replies_hold_up_no_other_jobs():
+    async def main():
+        shared, gate, size = load.Load(), threading.Event(), load.LARGE_BYTES + 1
+        costly = asyncio.gather(*(shared.convert("costly", size, gate.wait) for _ in range(20)))
+        try:
+            assert await asyncio.wait_for(shared.convert("other", size, lambda: 7), 5) == 7
+        finally:
+            gate.set()
+            await costly
+
+    asyncio.run(main())
+
+
+def test_a_large_seal_may_take_longer_to_render_than_a_request_has(api, crew, monkeypatch):
+    @contextlib.asynccontextmanager
+    async def slowly(order, pages, real=large.rendered):
+        await asyncio.sleep(3)
+        async with real(order, pages) as rendered:
+            yield rendered
+
+    crew.hire(lambda task, _: "x" * 1_000_000, count=5)
+    job = crew.job(th.Collect(), fanout=5, quorum=1, deadline=20)
+    job.submit(0).result(20)
+    job.close()
+    monkeypatch.setattr(large, "rendered", slowly)
+    monkeypatch.setattr(exchange, "ANSWER_S", 2)
+    monkeypatch.setattr(exchange, "KEEP_ALIVE_S", 1)
+    status, seal = api.send("GET", ROUNDS + "/{round}", job=job.name, round=1)
+    assert status == 200 and len(seal["value"]) == 5
+    kinds = [kind for kind, _, _ in events(api("GET", JOB + "/events", job=job.name))]
+    assert kinds[0] is None and kinds[-2:] == ["seal", "end"]
+
+
+def test_the_end_of_a_last_reply_has_as_long_as_any_part_to_be_read(api, monkeypatch):
+    waits, real = [], connection.Connection.cut_in
+    monkeypatch.setattr(connection.Connection, "cut_in", lambda self, s: waits.append(s) or real(self, s))
+    api("GET", "/v1/live")
+    until(lambda: waits[-1] == exchange.UNREAD_S)

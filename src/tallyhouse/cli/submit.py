@@ -13,13 +13,14 @@ import click
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeRemainingColumn
 
+from tallyhouse import limits
 from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
-from tallyhouse.cli.inputs import file_argument, file_options, read_inputs
+from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs
 from tallyhouse.cli.seals import HEADING, seal_line
 from tallyhouse.client.sync import Job, Run, Seal
 from tallyhouse.errors import Conflict
-from tallyhouse.model.job import describe_version
+from tallyhouse.model.job import describe_version, encode_input
 from tallyhouse.text import counted
 
 SOME_SHORT = 3  # the exit status
@@ -87,8 +88,9 @@ def submit(
     inputs, tally = read_inputs(file, **reading), _Tally()
     with connected(profile) as client:
         job = Run(attach(client, name))
+        _check_sizes(file, inputs, job.spec.fanout)
         seals = job.map(
-            ((each.key, each.value) for each in inputs),
+            [(each.key, each.value) for each in inputs],
             window=window,
             retry=not no_retry and ("thin" if retry == "thin" else True),
             replace=replace,
@@ -109,6 +111,16 @@ def submit(
         )
     if tally.short_keys:
         raise SystemExit(SOME_SHORT)
+
+
+def _check_sizes(file: Path, inputs: list[Input], fanout: int) -> None:
+    """Each is within the limit on an input, so only a large fan-out needs a second look."""
+    if limits.INPUT_BYTES * fanout > limits.FANNED_INPUT_BYTES:
+        for each in inputs:
+            what = (
+                f"{file}: {each.place}: the input of key {each.key!r} times the job's fan-out of {fanout:,}"
+            )
+            limits.check_size(what, len(encode_input(each.value)) * fanout, limits.FANNED_INPUT_BYTES)
 
 
 def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool, tally: _Tally) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Iterator
@@ -11,8 +12,10 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from tallyhouse.blocking import wait_unless_starving
+from tallyhouse.blocking import running_loop, wait_unless_starving
 from tallyhouse.errors import Invalid
+
+STEP_S = 1.0
 
 T = TypeVar("T")
 
@@ -22,12 +25,10 @@ class Background:
 
     def __init__(self) -> None:
         self._pid = os.getpid()
-        self._loop = uvloop.new_event_loop()
         self._lock = threading.RLock()  # nothing may be handed to the loop after its stop
-        stopped = asyncio.Event()
-        thread = threading.Thread(target=_serve, args=(self._loop, stopped), name="tallyhouse", daemon=True)
-        thread.start()
-        self._finalize = weakref.finalize(self, _stop, self._pid, self._loop, stopped, thread)
+        stopped, ended = asyncio.Event(), concurrent.futures.Future[None]()
+        self._loop = _start_loop(stopped, ended)
+        self._finalize = weakref.finalize(self, _stop, self._pid, self._loop, stopped, ended)
 
     def start(self, coroutine: Coroutine[Any, Any, T]) -> concurrent.futures.Future[T]:
         try:
@@ -64,22 +65,54 @@ def wait(future: concurrent.futures.Future[T]) -> T:
     """The result. An interrupt such as Ctrl-C cancels the work, and leaves the client usable."""
     try:
         wait_unless_starving(future)
-        return future.result()
+        return _result(future)
     except concurrent.futures.CancelledError:
         raise Invalid("this client is closed") from None
     finally:
         future.cancel()
 
 
-def _serve(loop: asyncio.AbstractEventLoop, stopped: asyncio.Event) -> None:
-    with asyncio.Runner(loop_factory=lambda: loop) as runner:
-        runner.run(stopped.wait())
+def _result(future: concurrent.futures.Future[T]) -> T:
+    """It waits in steps, since gevent takes an untimed wait for another thread to be a deadlock."""
+    while not future.done():
+        with contextlib.suppress(TimeoutError):
+            future.exception(STEP_S)
+    return future.result()
+
+
+def _start_loop(stopped: asyncio.Event, ended: concurrent.futures.Future[None]) -> asyncio.AbstractEventLoop:
+    """Where gevent has made threads into greenlets, it takes a real one, and a loop that yields to them."""
+    made = concurrent.futures.Future[asyncio.AbstractEventLoop]()
+    monkey: Any = sys.modules.get("gevent.monkey")
+    is_patched = monkey is not None and monkey.is_module_patched("threading")
+
+    def serve() -> None:
+        try:
+            factory = asyncio.SelectorEventLoop if is_patched else uvloop.new_event_loop
+            with asyncio.Runner(loop_factory=factory) as runner:
+                made.set_result(runner.get_loop())
+                runner.run(stopped.wait())
+        except Exception as error:
+            if made.done():
+                raise
+            made.set_exception(error)
+        finally:
+            ended.set_result(None)
+
+    if is_patched:
+        sys.modules[
+            "gevent"
+        ].get_hub()  # two threads that each make their first would deadlock on its imports
+        monkey.get_original("_thread", "start_new_thread")(serve, ())
+    else:
+        threading.Thread(target=serve, name="tallyhouse", daemon=True).start()
+    return _result(made)
 
 
 def _stop(
-    pid: int, loop: asyncio.AbstractEventLoop, stopped: asyncio.Event, thread: threading.Thread
+    pid: int, loop: asyncio.AbstractEventLoop, stopped: asyncio.Event, ended: concurrent.futures.Future[None]
 ) -> None:
     if os.getpid() == pid:
         loop.call_soon_threadsafe(stopped.set)
-        if thread is not threading.current_thread():
-            thread.join()
+        if running_loop() is not loop:
+            _result(ended)

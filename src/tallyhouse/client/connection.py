@@ -32,6 +32,8 @@ HELD_S = 1.0  # a front that beat for this long after a call came was not too bu
 MOST_LENIENCE_S = 0.6  # of extra patience, after fronts that were given up turned out to be only slow
 LENIENCE_FADE = 0.1  # seconds lost each second
 COMPANY_S = 0.2
+STALL_S = 1.0  # for longer than this without a tick, the program was suspended or its loop was blocked.
+STALL_COST_S = 0.25  # Only so much of that time counts against a deadline.
 PROMPT_RETRIES = 3
 PAUSE_S = (0.01, 0.05)
 
@@ -39,18 +41,23 @@ PAUSE_S = (0.01, 0.05)
 class Deadline:
     """When to give up on an operation of one or more calls, and what last went wrong."""
 
-    def __init__(self, timeout: float | None, what: str = "the cluster did not answer") -> None:
+    def __init__(self, timeout: float | None, what: str, clock: Callable[[], float]) -> None:
         self.timeout = math.inf if timeout is None else timeout
         self.cause = ""
-        self._at = monotonic() + self.timeout
-        self._what = what
+        self._at = clock() + self.timeout
+        self._what, self._clock = what, clock
 
     @property
     def remaining(self) -> float:
-        return self._at - monotonic()
+        return self._at - self._clock()
+
+    @property
+    def wait_s(self) -> float | None:
+        """After which it must be looked at again."""
+        return None if self.timeout == math.inf else self.remaining
 
     def limit(self) -> asyncio.Timeout:
-        return asyncio.timeout(None if self.timeout == math.inf else self.remaining)
+        return asyncio.timeout(self.wait_s)
 
     def error(self) -> TimeoutError:
         return TimeoutError(f"{self._what} within {self.timeout:g} s" + (self.cause and f": {self.cause}"))
@@ -108,6 +115,7 @@ class Connection:
         self._company.set()
         self._closed = False
         self._lenience_s = 0.0
+        self._looked_at, self._stalled_s = monotonic(), 0.0
         self._redial()
         self._tasks = [asyncio.create_task(self._watch()), asyncio.create_task(self._learn())]
 
@@ -119,11 +127,22 @@ class Connection:
             task.cancel()
         await asyncio.wait(tasks)
 
+    def deadline(self, timeout: float | None, what: str = "the cluster did not answer") -> Deadline:
+        return Deadline(timeout, what, self._clock)
+
+    def _clock(self) -> float:
+        """It stands still while this program cannot read its replies, as after Ctrl-Z."""
+        now = monotonic()
+        if now - self._looked_at > STALL_S:
+            self._stalled_s += now - self._looked_at - STALL_COST_S
+        self._looked_at = now
+        return now - self._stalled_s
+
     async def call(
         self, call: Call | Callable[[], Call], reply: Any, deadline: Deadline | None = None
     ) -> Any:
         """The reply, from the first node that has one. A function makes the call afresh for each attempt."""
-        deadline = deadline or Deadline(self.timeout)
+        deadline = deadline or self.deadline(self.timeout)
         failures = silences = 0
         while True:
             peer = self._at_leader(call) or self._best() or await self._wait_for_peer(deadline)
@@ -170,16 +189,16 @@ class Connection:
         return peer if peer and peer.link.open and not peer.suspect else None
 
     async def _wait_for_peer(self, deadline: Deadline) -> _Peer:
-        try:
-            async with deadline.limit():
-                while (peer := self._best()) is None:
-                    self._check_welcome()
-                    self._changed.clear()
+        while (peer := self._best()) is None:
+            self._check_welcome()
+            if deadline.remaining <= 0:
+                causes = [f"node {node}: {error}" for node, error in sorted(self._failures.items())]
+                deadline.cause = "; ".join(causes[:LINKS]) or "no node finished the greeting"
+                raise deadline.error()
+            self._changed.clear()
+            with contextlib.suppress(TimeoutError):
+                async with deadline.limit():
                     await self._changed.wait()
-        except TimeoutError:
-            causes = [f"node {node}: {error}" for node, error in sorted(self._failures.items())]
-            deadline.cause = "; ".join(causes[:LINKS]) or "no node finished the greeting"
-            raise deadline.error() from None
         return peer
 
     def _check_welcome(self) -> None:
@@ -233,6 +252,7 @@ class Connection:
         ticked = awake = beaten = monotonic()
         while True:
             await asyncio.sleep(TICK_S)
+            self._clock()
             now = monotonic()
             if now - ticked > SILENT_S / 2:
                 awake = now  # after a stall of our own, silence proves nothing

@@ -14,12 +14,14 @@ from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, plain, seconds_until
+from tallyhouse.client.feed import Feed
 from tallyhouse.client.judges import Named
 from tallyhouse.client.mapping import PAGE, Mapper, Options, check_retry
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import Keyed, Window, pairs
+from tallyhouse.client.waiters import Waiters
+from tallyhouse.client.window import Keyed, Window, known_keys, pairs
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
@@ -54,6 +56,8 @@ CLOCK_READS = 3
 DETAILS_AT_ONCE = 64
 BATCH_KEYS = 1000  # in one cancel
 
+_mappers: dict[Mapper, tuple[Connection, int]] = {}  # that are running, each with its client and job
+
 
 class Job:
     """Made by `Client.job`. It is bound to the job's id, so it never follows a later job of the same name."""
@@ -65,6 +69,7 @@ class Job:
         self._shard = info.shard
         self._namings = [named]  # with one more for each update that changes the judges
         self._connection, self._caller = connection, Caller(info.id)
+        self._waiters = Waiters(self._poll, connection.deadline(None))
         self._owner = b""  # of the inputs that it maps: see sync.Run
 
     def __repr__(self) -> str:
@@ -111,7 +116,7 @@ class Job:
         A key that has another input raises Conflict, unless there is `replace` or `on_conflict`.
         """
         taken = Window(window)
-        mapper = self._mapper(taken, retry, replace, version)
+        mapper = self._mapper(inputs, taken, retry, replace, version)
 
         async def due() -> AsyncIterator[Seal]:
             for item in taken.due():
@@ -122,12 +127,18 @@ class Job:
                     seal.reused = item.reused
                     yield seal
 
-        running = asyncio.create_task(mapper.run())
+        running = asyncio.create_task(self._run(mapper))
         try:
-            async for pair in inputs if isinstance(inputs, AsyncIterable) else _each(inputs):
-                mapper.add(taken.add(pair))
-                async for seal in due():
-                    yield seal
+            if isinstance(inputs, AsyncIterable):
+                with contextlib.closing(Feed(inputs, taken, mapper)) as feed:
+                    while await feed.step():
+                        async for seal in due():
+                            yield seal
+            else:
+                for pair in pairs(inputs):
+                    mapper.add(taken.add(pair))
+                    async for seal in due():
+                        yield seal
             taken.end()
             async for seal in due():
                 yield seal
@@ -156,7 +167,8 @@ class Job:
             if not page.seals:
                 raise NotFound(f"round {round} of {self.name!r} has not sealed")
             return await self._whole(page.seals[0])
-        records = await self._next(round - 1, 1, self._connection.timeout if timeout is ... else timeout)
+        deadline = self._to_seal(round, self._connection.timeout if timeout is ... else timeout)
+        records = await self._waiters.seal(round, deadline)
         if not records:
             raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
         return await self._whole(records[0])
@@ -255,7 +267,7 @@ class Job:
         Their rounds seal as `cancelled`, and their keys can be submitted again.
         """
         if keys is None:
-            await self._caller.cancel(None, self._in_time())
+            await self._cancel(None)
             return
         if isinstance(keys, str):
             raise Invalid("keys must be a list of keys, not one key")
@@ -263,7 +275,18 @@ class Job:
         for key in keys:
             check_name("a key", key)
         for at in range(0, len(keys), BATCH_KEYS):
-            await self._caller.cancel(keys[at : at + BATCH_KEYS], self._in_time())
+            await self._cancel(keys[at : at + BATCH_KEYS])
+
+    async def _cancel(self, keys: list[str] | None) -> None:
+        """Also the inputs that this client's maps have taken and have yet to submit."""
+        ask, mappers = (
+            self._in_time(),
+            [each for each, job in list(_mappers.items()) if job == (self._connection, self.id)],
+        )
+        for mapper in mappers:
+            mapper.withdraw(None if keys is None else set(keys))
+        await asyncio.gather(*(mapper.flush() for mapper in mappers))
+        await self._caller.cancel(keys, ask)
 
     async def close(self) -> None:
         """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
@@ -277,10 +300,21 @@ class Job:
     def _named(self) -> Named:
         return self._namings[-1]
 
-    def _mapper(self, window: Window, retry: AskAgain, replace: bool, version: str | None) -> Mapper:
-        options = Options(self._named.at(version), check_retry(retry), bool(replace), self._owner)
+    def _mapper(
+        self, inputs: object, window: Window, retry: AskAgain, replace: bool, version: str | None
+    ) -> Mapper:
+        options = Options(
+            self._named.at(version), check_retry(retry), bool(replace), self._owner, known_keys(inputs)
+        )
         ramp, read = Ramp(self.spec.fanout), partial(self._next, timeout=None)
         return Mapper(self.id, self.name, window, ramp, options, self._forward, self._submit_many, read)
+
+    async def _run(self, mapper: Mapper) -> None:
+        _mappers[mapper] = self._connection, self.id
+        try:
+            await mapper.run()
+        finally:
+            del _mappers[mapper]
 
     async def _submit_many(self, call: SubmitMany) -> Taken:
         return await self._caller.submit_many(call, self._in_time())
@@ -307,8 +341,13 @@ class Job:
         return (await self._page(after, PAGE, 0.0)).seals
 
     async def _next(self, after: int, limit: int, timeout: float | None) -> list[SealRecord]:
+        return await self._poll(after, limit, self._to_seal(after + 1, timeout))
+
+    def _to_seal(self, round: int, timeout: float | None) -> Deadline:
+        return self._connection.deadline(timeout, f"round {round} of {self.name!r} did not seal")
+
+    async def _poll(self, after: int, limit: int, deadline: Deadline) -> list[SealRecord]:
         """The next seals, or none if there will never be any."""
-        deadline = Deadline(timeout, f"round {after + 1} of {self.name!r} did not seal")
         while True:
             page = await self._page(after, limit, POLL_S, deadline)
             if page.seals or page.ended:
@@ -333,7 +372,7 @@ class Job:
 
     def _in_time(self) -> Ask:
         """For the calls of one operation, which share the client's timeout."""
-        return partial(self._forward, deadline=Deadline(self._connection.timeout))
+        return partial(self._forward, deadline=self._connection.deadline(self._connection.timeout))
 
     async def _forward(
         self,
@@ -353,11 +392,6 @@ class Job:
             )
 
         return await self._connection.call(forward, reply, deadline)
-
-
-async def _each(inputs: Keyed) -> AsyncIterator[tuple[str, Any]]:
-    for pair in pairs(inputs):
-        yield pair
 
 
 def _checked(seal: "Seal", namings: list[Named]) -> "Seal":

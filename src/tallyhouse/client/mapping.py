@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import logging
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from time import monotonic
 from typing import NamedTuple
 
@@ -37,6 +37,8 @@ from tallyhouse.wire.calls import (
 
 PAGE = 256
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
+FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
+BATCH_S = 1.0  # so that a batch takes about this long at most
 QUIET_S = 1.0  # a shorter wait is not worth a message
 REMIND_S = 60.0
 
@@ -48,6 +50,7 @@ class Options(NamedTuple):
     retry: AskAgain
     replace: bool
     owner: bytes
+    known_keys: list[str]
 
 
 def check_retry(retry: AskAgain) -> AskAgain:
@@ -71,8 +74,10 @@ class Mapper:
         """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
         self._job_id, self._name, self._window, self._ramp = job_id, name, window, ramp
         self._options, self._ask, self._submit, self._read = options, ask, submit, read
-        self._retries = Retries(bool(options.retry))
-        self._trial = Trial()
+        self._retries = Retries(options.retry)
+        self._trial = Trial(options.known_keys, bool(options.retry))
+        self._batch_bytes = FIRST_BATCH_BYTES
+        self._sending = asyncio.Lock()
         self._judges = Named(UNDECIDED, None)  # of the rounds that it is submitting
         self._rounds_before: int | None = None  # how many the job had when the run began
         self._submitted_keys: set[str] = set()  # under retry="thin", which asks each again only once
@@ -85,17 +90,41 @@ class Mapper:
         self._error: Exception | None = None
 
     def add(self, item: Item) -> None:
-        self._trial.add(item)
-        self._retries.add(item)
+        if self._trial.add(item):
+            self._retries.add(item)
         self._has_work.set()
 
     async def wait(self) -> None:
         """Until the caller has a seal to take, or room for an input."""
-        while self._window.must_wait:
+        self.stall()
+        await self.until(lambda: not self._window.must_wait)
+
+    async def until(self, is_ready: Callable[[], bool]) -> None:
+        """It is looked at again after each change, and each `wake`."""
+        while not is_ready():
             if self._error:
                 raise self._error
             self._progressed.clear()
             await self._progressed.wait()
+
+    def wake(self) -> None:
+        self._progressed.set()
+
+    def stall(self) -> None:
+        """No input may come until the caller has had a seal."""
+        if not self._trial.is_over:
+            self._trial.is_stalled = True
+            self._moved()
+
+    def withdraw(self, keys: Container[str] | None) -> None:
+        """Send none of the inputs in hand from now on, or none of those with these keys."""
+        for item in self._window.items:
+            item.is_withdrawn |= keys is None or item.key in keys
+
+    async def flush(self) -> None:
+        """Until the batch that is on its way has been answered."""
+        async with self._sending:
+            pass
 
     async def run(self) -> None:
         """Until it is cancelled. Rounds already submitted then go on, and their keys find them again."""
@@ -116,25 +145,27 @@ class Mapper:
         while True:
             if not self._awaited:
                 await self._rest(None)
-            if not self._trial.is_over:
-                await self._choose_judges()
-            if self._error:
-                return
             while (room := self._ramp.room(monotonic())) <= 0:
                 await asyncio.sleep(PAUSE_S[0])
+            keys = None
+            while not self._trial.is_over and keys != self._trial.keys:  # more may come meanwhile
+                await self._choose_judges(keys := self._trial.keys)
+            if self._error:
+                return
             most = 0 if self._judges.version == UNDECIDED else 1 if refusal else min(room, BATCH_INPUTS)
-            batch = self._retries.take(most, BATCH_BYTES)
-            refusal, changed = await self._exchange(batch)
+            async with self._sending:
+                refusal, changed = await self._exchange(self._retries.take(most, self._batch_bytes))
             pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
             if refusal:
                 await asyncio.sleep(pause_s * random.uniform(0.5, 1))
             else:
                 await self._rest(pause_s)
 
-    async def _choose_judges(self) -> None:
+    async def _choose_judges(self, keys: list[str]) -> None:
         """On a change, every input that has not been handed over starts again. Its old round runs on."""
-        named = self._options.named
-        call = FindVersions(job=self._job_id, keys=self._trial.keys, version=named.version, needs=named.needs)
+        call = FindVersions(
+            job=self._job_id, keys=keys, until=self._rounds_before, **self._options.named._asdict()
+        )
         try:
             found: Versions = await self._ask(call, Versions)
         except TimeoutError:
@@ -145,15 +176,14 @@ class Mapper:
             self._rounds_before = found.submitted
         if self._trial.is_over:
             return
-        judges = Named(self._trial.choose(found.served, found.stored), found.needs)
+        judges = Named(self._trial.choose(keys, found.served, found.stored), found.needs)
         if judges != self._judges:
             self._judges, self._awaited, self._retries = judges, {}, Retries(self._retries.enabled)
             self._submitted_keys.clear()
             if self._reader:
                 self._reader.cancel()
                 self._reader = None
-            for item in self._trial.held:
-                item.start_over()
+            for item in self._trial.start_over():
                 self._retries.add(item)
         self._moved()
 
@@ -168,7 +198,7 @@ class Mapper:
     async def _exchange(self, batch: list[Item]) -> tuple[str, bool]:
         """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
         try:
-            submits = list(map(self._call, batch, new_requests(len(batch))))
+            submits, began = list(map(self._call, batch, new_requests(len(batch)))), monotonic()
             taken = await self._submit(
                 SubmitMany(job=self._job_id, submits=submits, **self._judges._asdict())
             )
@@ -180,6 +210,8 @@ class Mapper:
             if batch:
                 raise
             return "", False  # a reader waits for its seals for as long as it takes
+        if batch:
+            self._pace_batches(sum(len(item.input) for item in batch), monotonic() - began)
         if taken.lacks_workers:
             self._retries.saw_outage()
         self._retries.note_pace(is_slowed=bool(taken.slowdown))
@@ -196,8 +228,15 @@ class Mapper:
         self._moved()
         return refusal, grew or (bool(batch) and not refusal)
 
+    def _pace_batches(self, size: int, took_s: float) -> None:
+        if took_s > BATCH_S:
+            self._batch_bytes = max(FIRST_BATCH_BYTES, self._batch_bytes // 2)
+        elif 2 * took_s < BATCH_S:
+            self._batch_bytes = min(BATCH_BYTES, max(self._batch_bytes, 2 * size))
+
     def _call(self, item: Item, request: bytes) -> Submit:
-        retry = self._options.retry
+        may_ask = item.fallback is None
+        retry = may_ask and self._options.retry
         if retry == "thin" and item.key in self._submitted_keys:
             retry = True
         return Submit(
@@ -209,8 +248,8 @@ class Mapper:
             version=self._judges.version,
             needs=self._judges.needs,
             retry=item.key not in self._retries.short_keys and retry,
-            replace=self._options.replace,
-            instead_of=item.seal.round if item.seal else item.expired,
+            replace=may_ask and self._options.replace,
+            instead_of=item.seal.round if item.seal and may_ask else item.expired,
             needs_workers=True,
             is_chosen=self._is_chosen,
             owner=self._options.owner,
@@ -236,6 +275,8 @@ class Mapper:
             elif isinstance(error := answer.as_error(), Overloaded | Unavailable):
                 refused.append(item)
                 refusal = answer.message
+            elif isinstance(error, Invalid):
+                self._retries.failed(item, type(error)(f"key {item.key!r}: {error}"))
             else:
                 self._retries.failed(item, error)
         self._retries.put_back(refused)
@@ -281,15 +322,17 @@ class Mapper:
                     raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
                 elif not self._is_judged(item, seal):  # they were chosen or changed while it was queued
                     self._retries.put_back([item])
-                elif self._retries.enabled and not item.asks and _was_interrupted(seal):
-                    item.seal, item.asks = seal, 1
+                elif self._retries.enabled and not (item.seal or item.fallback) and _was_interrupted(seal):
+                    item.seal, item.asks = seal, item.asks + 1
                     self._retries.put_back([item])
                 else:
                     self._retries.sealed(item, seal)
 
     def _moved(self) -> None:
         self._retries.advance()
-        self._trial.release()
+        for item in self._trial.advance():
+            self._retries.add(item)
+        self._retries.spared_asks = self._trial.untried
         self._has_work.set()
         self._progressed.set()
 

@@ -13,7 +13,8 @@ seal.
 A round that fell short while its job was slowed by its provider is asked again too, once the run has had a
 grade. Until then the handler itself may be broken.
 
-No input is asked more than `ASKS` times in one run.
+No input is asked more than `ASKS` times in one run, and a short round never hides a grade. Where the run may
+not have seen all of a key's rounds, it **recalls** the key: it submits it once more, asking nothing again.
 """
 
 import math
@@ -21,8 +22,9 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tallyhouse.errors import Conflict, JobClosed
+from tallyhouse.errors import Cancelled, Conflict, JobClosed
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.wire.calls import AskAgain
 
 ASKS = 4
 
@@ -38,7 +40,10 @@ class Item:
     input_hash: bytes
     outcome: SealRecord | Exception | None = None
     seal: SealRecord | None = None  # of its latest round
-    asks: int = 0  # rounds of its that have sealed
+    grade: SealRecord | None = None  # of its latest that was not short
+    fallback: SealRecord | Exception | None = None  # while it is recalled: its outcome, should that fail
+    is_withdrawn: bool = False  # its driver has cancelled it, so it is not sent from now on
+    asks: int = 0  # rounds of its that have sealed, under any version
     lost_workers: bool = False  # in an earlier round of this run
     asked_apart: bool = False
     outages_before: int = 0  # how many the run had seen when it was last sent
@@ -57,13 +62,14 @@ class Item:
         return None
 
     def start_over(self) -> None:
-        self.outcome = self.seal = None
-        self.asks, self.lost_workers, self.asked_apart = 0, False, False
+        self.outcome = self.seal = self.grade = self.fallback = None
+        self.lost_workers = self.asked_apart = False
 
 
 class Retries:
-    def __init__(self, enabled: bool) -> None:
+    def __init__(self, enabled: AskAgain) -> None:
         self.enabled = enabled
+        self.spared_asks = 0  # of each input, for other versions
         self.short_keys: set[str] = set()  # which this run has given up, should they come again
         self._unsent: deque[Item] = deque()
         self._suspects: list[Item] = []  # among the rounds that are now running together
@@ -96,7 +102,12 @@ class Retries:
         """The next batch. Each of its items must come back by `put_back`, `failed` or `sealed`."""
         sendable = self.sendable
         batch: list[Item] = []
-        while sendable and len(batch) < most:
+        while sendable and (len(batch) < most or sendable[0].is_withdrawn):
+            if sendable[0].is_withdrawn:
+                item = sendable.popleft()
+                cancelled = Cancelled(f"key {item.key!r} was cancelled before it could start")
+                item.outcome = item.grade or item.seal or cancelled
+                continue
             most_bytes -= len(sendable[0].input)
             if batch and most_bytes < 0:
                 break
@@ -111,14 +122,19 @@ class Retries:
         self._running -= len(refused)
 
     def failed(self, item: Item, error: Exception) -> None:
-        item.outcome = error
         self._running -= 1
+        if isinstance(error, JobClosed) and self.enabled and item.fallback is None:
+            self._recall(item, item.grade or item.seal or error)
+        else:
+            item.outcome = item.fallback or error
 
     def sealed(self, item: Item, seal: SealRecord) -> None:
         item.seal, item.asks = seal, item.asks + 1
         self._running -= 1
         self._has_grade |= seal.status != "short"
-        if not self.enabled or item.asks >= ASKS or seal.status == "complete" or seal.closed_by == "decided":
+        item.grade = item.grade if seal.status == "short" else seal
+        is_last = not self.enabled or item.fallback is not None or item.asks + self.spared_asks >= ASKS
+        if is_last or seal.status == "complete" or seal.closed_by == "decided":
             self._settle(item)
         elif seal.status == "short" and seal.silent and not _handlers_failed(seal):
             self._lost_workers(item, seal)
@@ -170,9 +186,16 @@ class Retries:
 
     def _settle(self, item: Item) -> None:
         assert item.seal is not None
-        item.outcome = item.seal
         if item.seal.status == "short":
             self.short_keys.add(item.key)
+        if self.enabled == "thin" and item.grade is None and item.fallback is None:
+            self._recall(item, item.seal)
+        else:
+            item.outcome = item.grade or item.seal
+
+    def _recall(self, item: Item, fallback: SealRecord | Exception) -> None:
+        item.fallback = fallback
+        self._unsent.appendleft(item)
 
 
 def _handlers_failed(seal: SealRecord) -> bool:

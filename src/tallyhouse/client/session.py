@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Generator, Sequence
 from typing import Any, Self, Unpack
 
-from tallyhouse.client.connection import Connection, Deadline
+from tallyhouse.client.connection import Connection
 from tallyhouse.client.definition import Definition, make_spec, seconds_until
 from tallyhouse.client.job import Job
 from tallyhouse.client.judges import Named
@@ -90,7 +90,7 @@ class Client:
             start_in = 0.0 if start_at is None else seconds_until(start_at)
             return OpenJob(name=name, spec=spec, input=standing, start_in=start_in, paused=paused, seen=seen)
 
-        seen, deadline = UNSEEN, Deadline(self._connected.timeout)
+        seen, deadline = UNSEEN, self._connected.deadline(self._connected.timeout)
         while isinstance(info := await self._connected.call(call, JobInfo | int, deadline), int):
             seen = info
         job = Job(self._connected, info, Named().after(definition))
@@ -124,7 +124,7 @@ class Client:
         timeout: float | None = None,
     ) -> Live:
         """Return once at least `count` such workers are live."""
-        deadline = Deadline(timeout, f"{count} workers did not appear")
+        deadline = self._connected.deadline(timeout, f"{count} workers did not appear")
         while True:
             live: Live = await self._connected.call(_count(handler, version, tags), Live, deadline)
             if live.count is not None and live.count >= count:

@@ -140,7 +140,7 @@ class Job:
     ) -> Iterator["Seal"]:
         """One version's seal for each (key, input), in order. It reads `inputs` lazily, on this thread."""
         taken = Window(window)
-        mapper = self._job._mapper(taken, retry, replace, version)
+        mapper = self._job._mapper(inputs, taken, retry, replace, version)
 
         def due() -> Iterator[Seal]:
             for item in taken.due():
@@ -151,7 +151,7 @@ class Job:
                     seal.reused = item.reused
                     yield seal
 
-        running = self._loop.start(mapper.run())
+        running = self._loop.start(self._job._run(mapper))
         try:
             for pair in pairs(inputs):
                 self._loop.call(mapper.add, taken.add(pair))

@@ -9,17 +9,34 @@ from tallyhouse.client.retries import Item
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
 from tallyhouse.model.question import hash_of_input
+from tallyhouse.wire.calls import FIRST_KEYS
 
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
 MOST_BYTES = 1024 * limits.MIB  # of inputs. Each is kept until its seal, in case it must be asked again.
 READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for
+FURTHER_KEYS = 48  # that are looked up beside the first, to find which version has graded a file
 
 Keyed = Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 
 def pairs(inputs: Keyed) -> Iterable[tuple[str, Any]]:
     return inputs.items() if isinstance(inputs, Mapping) else inputs
+
+
+def known_keys(inputs: object) -> list[str]:
+    """The first keys and a spread of the rest, if the inputs are all at hand. Bad ones fail in their turn."""
+    if isinstance(inputs, dict):
+        keys = list(inputs)
+    elif isinstance(inputs, list | tuple):
+        keys = [pair[0] for pair in inputs if isinstance(pair, tuple | list) and pair]
+    else:
+        return []
+    rest = keys[FIRST_KEYS:]
+    sample = keys[:FIRST_KEYS] + rest[:: -(len(rest) // FURTHER_KEYS + 1)]
+    return [
+        key for key in sample if isinstance(key, str) and key.isprintable() and len(key) <= limits.NAME_CHARS
+    ]
 
 
 class Window:
@@ -35,6 +52,14 @@ class Window:
         self._input_bytes = 0
         self._open_rounds = 0
         self._ended = False
+
+    @property
+    def items(self) -> list[Item]:
+        return list(self._items)
+
+    @property
+    def has_due(self) -> bool:
+        return bool(self._items) and _is_due(self._items[0])
 
     @property
     def must_wait(self) -> bool:

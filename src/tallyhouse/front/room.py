@@ -7,11 +7,11 @@ from dataclasses import dataclass
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, Unavailable
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import Submit, SubmitMany
+from tallyhouse.wire.calls import ReadSeals, Submit, SubmitMany
 
 CALLS = 15_000  # in flight; under what a replica takes from one link
 INPUT_BYTES = 64 * limits.MIB  # in flight
-SHARE = 2  # one job's submits may hold this many times what is left free, so alone it gets two thirds
+SHARE = 2  # one job's submits, or reads, may hold this many times what is left free: alone, two thirds
 
 
 @dataclass(slots=True)
@@ -28,19 +28,20 @@ class Room:
     def __init__(self, node: str) -> None:
         self._node = node
         self._all = _Held()
-        self._by_job: dict[int, _Held] = {}  # of submits
+        self._by_job: dict[tuple[int, bool], _Held] = {}  # of its submits, and apart from them its reads
 
     @contextlib.contextmanager
     def hold(self, call: api.ApiCall) -> Iterator[None]:
         inner = call.call if isinstance(call, api.Forward) else call
         parts = inner.submits if isinstance(inner, SubmitMany) else [inner]
         size = sum(len(getattr(part, "input", None) or b"") for part in parts)
-        job = inner.job if isinstance(inner, Submit | SubmitMany) else None
+        is_read = isinstance(inner, ReadSeals)
+        job = (inner.job, is_read) if isinstance(inner, Submit | SubmitMany | ReadSeals) else None
         own = _Held() if job is None else self._by_job.setdefault(job, _Held())
         self._all.add(1, size)
         own.add(1, size)
         try:
-            self._check(own, isinstance(call, api.Forward) and call.resent)
+            self._check(own, is_read, isinstance(call, api.Forward) and call.resent)
             yield
         finally:
             self._all.add(-1, -size)
@@ -48,11 +49,12 @@ class Room:
             if job is not None and not own.calls:
                 del self._by_job[job]
 
-    def _check(self, own: _Held, resent: bool) -> None:
+    def _check(self, own: _Held, is_read: bool, resent: bool) -> None:
         free_calls, free_bytes = CALLS - self._all.calls, INPUT_BYTES - self._all.input_bytes
         if own.calls > 1 and (own.calls > SHARE * free_calls or own.input_bytes > SHARE * free_bytes):
-            raise (Unavailable if resent else Overloaded)(
-                f"node {self._node} holds {own.calls - 1:,} of this job's submits; send fewer at once"
+            what = "reads" if is_read else "submits"
+            raise (Unavailable if is_read or resent else Overloaded)(
+                f"node {self._node} holds {own.calls - 1:,} of this job's {what}; send fewer at once"
             )
         if free_calls < 0 or free_bytes < 0:
             raise Unavailable(f"node {self._node} has too many calls in flight")

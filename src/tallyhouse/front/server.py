@@ -16,6 +16,7 @@ from tallyhouse.wire.link import Handler, Link
 LINKS = 10_000
 UNREAD_BYTES = 256 * limits.MIB  # replies that wait for all clients together
 UNREAD_S = 30.0  # how long one client's replies may wait without shrinking
+UPLOAD_GAP_S = 0.5  # between the parts of a call that is still taken to be on its way
 
 log = logging.getLogger(__name__)
 
@@ -45,9 +46,12 @@ class Clients(Handler):
     def closed(self, link: Link) -> None:
         self._links.discard(link)
 
-    def answer(self, link: Link, call: ApiCall) -> Awaitable[Any]:
+    def receiving(self, link: Link) -> None:
         self._busy.add(link)
         self._idle.wake()
+
+    def answer(self, link: Link, call: ApiCall) -> Awaitable[Any]:
+        self.receiving(link)
         return self._front.answer(link.greeting.token, call)
 
     def cut_revoked(self, view: View) -> None:
@@ -65,7 +69,7 @@ class Clients(Handler):
                     await self._idle.next(IDLE_BEAT_S)
                 await next_beat(BUSY_BEAT_S)
                 now, links = monotonic(), self._busy
-                self._busy = {link for link in links if link.open and link.answering}
+                self._busy = {link for link in links if _is_busy(link, now)}
                 if now - swept >= IDLE_BEAT_S - BUSY_BEAT_S:
                     swept, links = now, self._links
                 self._cut_stuck(links, now)
@@ -88,3 +92,8 @@ class Clients(Handler):
                 total -= size
                 log.warning("cut off a client for not reading", extra={"bytes": size})
                 link.close(Unavailable(f"cut off for not reading: {size:,} bytes of replies were waiting"))
+
+
+def _is_busy(link: Link, now: float) -> bool:
+    """A client takes silence for a fault, so it also hears beats while a large call goes up a slow way."""
+    return link.open and (link.answering > 0 or (link.is_receiving and now - link.heard < UPLOAD_GAP_S))

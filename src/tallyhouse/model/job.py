@@ -160,7 +160,8 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
         same_rule = rules == ("auto", "quorum") or (
             rules == ("quorum", "auto") and not stored.waits_for_winner
         )
-        return (replace(self, close=stored.close) if same_rule else self) == stored
+        needs = stored.needs if set(self.needs) == set(stored.needs) else self.needs
+        return replace(self, close=stored.close if same_rule else self.close, needs=needs) == stored
 
     def differences(self, other: "JobSpec") -> str:
         pairs = ((name, getattr(self, name), getattr(other, name)) for name in self.__struct_fields__)

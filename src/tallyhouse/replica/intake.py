@@ -33,7 +33,9 @@ from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, req
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.text import counted
+from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.calls import (
+    FIRST_KEYS,
     FindKey,
     FindVersions,
     Insisting,
@@ -45,6 +47,9 @@ from tallyhouse.wire.calls import (
     stem_of,
 )
 
+RECOUNT_S = 0.05
+REGATHER_S = LONGEST_GRACE_S + 1  # for which a call waits here for workers, and is then sent back
+
 Commit = Callable[[list[Command | None]], Awaitable[list[Answer | None]]]
 Step = CheckedSubmit | Reuse | Outcome  # the command that a submit needs, or its outcome if it needs none
 
@@ -54,6 +59,7 @@ class Intake:
         """`leader` raises NotLeader on a follower. In `commit`, None only proves that it still leads."""
         self._shard, self._archive, self._leader, self._commit = shard, archive, leader, commit
         self._lines = Lines(self._answer)
+        self._waiting_since: dict[int, float] = {}  # by job, so that a batch's submits share one wait
 
     async def submit(self, call: Submit) -> int:
         outcome = await self._join(await self.job(call.job), call)
@@ -75,12 +81,13 @@ class Intake:
     async def find(self, call: FindKey) -> int:
         await self._commit([None])
         job = self._shard.machine.jobs.find(call.job)
-        judges = self._judges(job, call)
+        questions.check_judges(job, call)
         rounds = await self._rounds_of(job, [call.key])
         if not rounds:
             raise NotFound(f"job {job.name!r} has no round with key {call.key!r:.220}")
-        answer = questions.answer_of(judges, rounds)
-        if call.version != UNDECIDED and questions.is_unattributed(answer):
+        await self._await_judges(job, call, _graders(job, rounds))
+        answer = questions.answer_of(self._judges(job, call), rounds)
+        if call.version != UNDECIDED and not call.is_chosen and questions.is_unattributed(answer):
             raise Conflict(
                 f"key {call.key!r} has no round by {describe_version(call.version)}; "
                 f"round {answer.round} does not say which version graded it"
@@ -97,16 +104,26 @@ class Intake:
         tags, submitted = job.spec.need.tags, job.opened + len(job.queue)
         if (named := job.spec.version or call.version) != UNDECIDED:
             return Versions([named], named, tags, submitted)
-        rounds = await self._rounds_of(job, call.keys)
-        rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
-        grades = Counter(asked.version for asked in rounds if asked.has_grade)
-        if self._served(job):
-            return Versions(self._leader().fleet.for_a_run(job, grades), UNDECIDED, tags, submitted)
-        stored = max(
-            (asked.version for asked in rounds),
-            key=lambda version: (grades[version], version == job.last_version),
-            default=UNDECIDED,
+        firsts = await self._rounds_of(job, call.keys[:FIRST_KEYS])
+        rounds = firsts + await self._rounds_of(job, call.keys[FIRST_KEYS:])
+        until = submitted if call.until is None else call.until
+        first, every = (
+            Counter(_graders(job, [asked for asked in some if asked.round <= until]))
+            for some in (firsts, rounds)
         )
+
+        def merit(version: str | None) -> tuple[int, ...]:
+            return first[version], every[version], version == job.last_version
+
+        await self._await_judges(job, call, sorted(_graders(job, rounds), key=merit, reverse=True))
+        graded = {version: (first[version], every[version]) for version in every}
+        if served := self._leader().fleet.for_a_run(job, graded):
+            return Versions(served, served[0] if served[0] in graded else UNDECIDED, tags, submitted)
+        rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
+        is_unattributed = (
+            sum(asked.has_grade for asked in rounds if asked.version == UNDECIDED) > every.total()
+        )
+        stored = max((asked.version for asked in rounds if not is_unattributed), key=merit, default=UNDECIDED)
         has_no_choice = stored == UNDECIDED and (bool(rounds) or not job.takes_inputs)
         return Versions([], None if has_no_choice else stored, tags, submitted)
 
@@ -205,8 +222,13 @@ class Intake:
                     call = replace(call, replace=False, retry=False, instead_of=0)
                 best, rounds = await self._round_for(job, call, key, last)
                 if best is not None:
+                    if best.status in ("complete", "partial"):
+                        self._leader().fleet.bad_inputs.note_graded(job.id)
                     return self._reuse(job, call, best, rounds, last.round, checked)
-                command.replaces, command.earlier = last.round, questions.worth_remembering(rounds)
+                if _was_short(call, rounds):
+                    self._leader().fleet.bad_inputs.note_asked_again(job.id, call.request)
+                command.replaces = last.round
+                command.earlier = questions.worth_remembering(rounds, job.spec.version or call.version)
                 command.outdone = last.request, last.input_hash
             check_fresh(job, call)
             self._shard.machine.jobs.check_submit(job, call)
@@ -220,14 +242,17 @@ class Intake:
         self, job: Job, call: Submit, key: str, last: Asked
     ) -> tuple[Asked | None, list[Asked]]:
         """And the key's rounds. Earlier ones are read only if they could change the outcome."""
-        judges, input_hash = self._judges(job, call), input_hash_of(call)
+        input_hash = input_hash_of(call)
         read = partial(keys.all_rounds, self._shard.machine, self._archive, job, key, call=call)
         if last.earlier and last.input_hash == input_hash and not call.replace:
             rounds = await read(replace(last, earlier=[]))
-            best = questions.round_for(call, input_hash, judges, rounds)
+            await self._await_judges(job, call, _graders(job, rounds))
+            best = questions.round_for(call, input_hash, self._judges(job, call), rounds)
             if best and best.has_grade and not questions.is_unbound(best):
                 return best, rounds
         rounds = await read(last)
+        await self._await_judges(job, call, _graders(job, rounds))
+        judges = self._judges(job, call)
         best = questions.round_for(call, input_hash, judges, rounds)
         if best is None or not questions.is_unbound(best) or self._may_take_unbound(job, call, best.round):
             return best, rounds
@@ -268,15 +293,22 @@ class Intake:
 
     def _judges(self, job: Job, call: Insisting) -> questions.Judges:
         is_free = job.spec.version is None and call.version == UNDECIDED
-        return questions.judges_for(job, call, self._served(job) if is_free else [])
+        return questions.judges_for(job, call, self._leader().fleet.served(job) if is_free else [])
 
-    def _served(self, job: Job) -> list[str | None]:
-        """An old version's grades must not be given out just because a new one's workers are reconnecting."""
-        fleet = self._leader().fleet
-        served = fleet.served(job)
-        if not served and job.takes_inputs and job.sealed and fleet.is_regathering:
-            raise Unavailable("the cluster has yet to hear which versions its workers have")
-        return served
+    async def _await_judges(self, job: Job, call: Insisting, graded: list[str | None]) -> None:
+        """A call that names no version must not get another just because some workers are reconnecting."""
+        if job.spec.version is not None or call.version != UNDECIDED:
+            return
+        while self._leader().fleet.is_regathering(job, graded):
+            clock = asyncio.get_running_loop().time()
+            self._waiting_since = {
+                id: at for id, at in self._waiting_since.items() if clock < at + 2 * REGATHER_S
+            }
+            if clock > self._waiting_since.setdefault(job.id, clock) + REGATHER_S:
+                raise Unavailable("the cluster has yet to hear which versions its workers have")
+            await asyncio.sleep(RECOUNT_S)
+            if not self._leader().fleet.is_regathering(job, graded):
+                self._waiting_since.pop(job.id, None)
 
     def _lack_of_workers(self, job: Job, call: Insisting) -> str:
         spec, live = job.spec, self._leader().fleet.live_by_version(job.spec)
@@ -295,6 +327,20 @@ class Intake:
         return (
             f"{lack}. Live: {', '.join(others)}. A call keeps to one version, so start again to use another"
         )
+
+
+def _graders(job: Job, rounds: list[Asked]) -> list[str | None]:
+    """The version of each round that has a grade under the job's needs, or may yet."""
+    graded = (asked for asked in rounds if asked.has_grade and asked.needs == job.spec.need.tags)
+    return [asked.version for asked in graded if asked.version not in (ANY_VERSION, UNDECIDED)]
+
+
+def _was_short(call: Submit, rounds: list[Asked]) -> bool:
+    """In an earlier run, for this input and version."""
+    same = (each for each in rounds if call.version in (each.version, UNDECIDED))
+    return not call.instead_of and any(
+        asked.status == "short" and asked.input_hash == input_hash_of(call) for asked in same
+    )
 
 
 def _parts(calls: list[Submit]) -> Iterator[list[Submit]]:

@@ -99,13 +99,20 @@ def _best_of(rounds: list[Asked]) -> Asked:
     return next((asked for asked in rounds if asked.has_grade), rounds[0])
 
 
-def worth_remembering(rounds: list[Asked]) -> Earlier:
-    """For the record of the key's next round: its grades, and the short rounds that show a current input."""
+def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> Earlier:
+    """For the record of the key's next round, which is for that version.
+
+    It is the key's grades, and the short rounds that show a current input or are another version's answer.
+    """
     grades = [asked for asked in rounds if asked.has_grade][: limits.EARLIER_ROUNDS]
     firsts = {(asked.version, asked.needs): asked for asked in reversed(rounds)}.values()
     shorts = [
         asked
         for asked in firsts
-        if asked.status == "short" and any(grade.input_hash != asked.input_hash for grade in grades)
+        if asked.status == "short"
+        and (
+            version not in (asked.version, UNDECIDED)
+            or any(grade.input_hash != asked.input_hash for grade in grades)
+        )
     ]
     return [(asked.round, asked.input_hash) for asked in grades + shorts[: limits.EARLIER_ROUNDS]]

@@ -11,10 +11,8 @@ from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.web.batch_shapes import Batch
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import on_job
-from tallyhouse.web.shapes import NewRound, Problem
+from tallyhouse.web.shapes import NO_VERSION, NewRound, Problem
 from tallyhouse.wire.calls import BATCH_BYTES, FindVersions, Submit, SubmitMany, Versions, new_requests
-
-SAMPLE_KEYS = 16  # whose stored grades choose a batch's version
 
 
 @on_job
@@ -24,18 +22,20 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     size = sum(len(submit.input) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
     unnamed = [submit for submit in submits if submit.version == UNDECIDED]
-    version = x.body.version or (await _choose_version(x, job, unnamed) if unnamed else None)
+    version = named_version(x.body.version)
+    if unnamed and version == UNDECIDED:
+        version = await _choose_version(x, job, unnamed)
     for submit in unnamed:
-        submit.version, submit.is_chosen = version, not x.body.version
+        submit.version, submit.is_chosen = version, x.body.version in (None, NO_VERSION)
     call = SubmitMany(job=job.id, submits=submits)
     taken = await x.site.caller(job.id).submit_many(call, x.shard_of(job))
     rounds = [each if isinstance(each, int) else Problem(each.error, each.message) for each in taken.answers]
-    return encode(Batch(rounds, taken.sealed, version))
+    return encode(Batch(rounds, taken.sealed, None if version == UNDECIDED else version or NO_VERSION))
 
 
 async def _choose_version(x: Exchange, job: JobInfo, submits: list[Submit]) -> str | None:
     """The best that is served, or else the one whose grades are stored."""
-    call = FindVersions(job=job.id, keys=[submit.key for submit in submits[:SAMPLE_KEYS] if submit.key])
+    call = FindVersions(job=job.id, keys=[submit.key for submit in submits if submit.key])
     found: Versions = await x.shard_of(job)(call, Versions)
     if not found.served and found.stored == UNDECIDED:
         raise Overloaded(
@@ -45,9 +45,13 @@ async def _choose_version(x: Exchange, job: JobInfo, submits: list[Submit]) -> s
     return found.served[0] if found.served else found.stored
 
 
+def named_version(given: str | None) -> str | None:
+    return None if given == NO_VERSION else given or UNDECIDED
+
+
 def as_submit(job: JobInfo, new: NewRound, request: bytes) -> Submit:
     """`new` is as `bodies.parse` leaves it."""
     options = asdict(new)
     data, input_hash = options.pop("input")
-    options["version"] = options["version"] or UNDECIDED
+    options["version"], options["is_chosen"] = named_version(new.version), new.version == NO_VERSION
     return Submit(job=job.id, input=data, input_hash=input_hash, request=request, **options)

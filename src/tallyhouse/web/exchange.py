@@ -9,11 +9,11 @@ from aiohttp import web
 from msgspec import Raw
 
 from tallyhouse import limits
-from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
+from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.web import large
 from tallyhouse.web.connection import BAD_HTTP
-from tallyhouse.web.replies import HEADERS, Refused
+from tallyhouse.web.replies import EVENTS, HEADERS, Refused
 from tallyhouse.web.site import Site
 from tallyhouse.wire.api import ApiCall, Forward, Forwarded
 from tallyhouse.wire.caller import Ask
@@ -22,6 +22,9 @@ from tallyhouse.wire.link import decoder
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
 BODY_S = 10.0
 ANSWER_S = limits.WAIT_S + 10.0
+RENDER_S = 900.0  # for a large seal to have its turn and be rendered
+KEEP_ALIVE_S = 10.0
+KEEP_ALIVE = b": keep-alive\n\n"
 UNREAD_S = 30.0  # for the client to take one chunk of its reply
 CHUNK_BYTES = 64 << 10
 
@@ -41,6 +44,7 @@ class Exchange:
         self.token = token.strip() if scheme.lower() == "bearer" else ""
         self.response = web.StreamResponse(headers=HEADERS)
         self.between_writes = True  # no write was left half done
+        self.is_stream = False
         self._held_bytes = 0
         self._large: large.Rendered | None = None  # what `large.MARK` stands for in the next write
         self._large_cleanup = contextlib.AsyncExitStack()
@@ -59,9 +63,13 @@ class Exchange:
 
     def allow(self, seconds: float, otherwise: TallyhouseError) -> None:
         """End the request with that error in so many seconds, unless this is called again."""
-        if not self._timeout.expired():
+        if not self._timeout.expired() and not isinstance(self._why, Unauthorized):
             self._why = otherwise
             self._timeout.reschedule(asyncio.get_running_loop().time() + seconds)
+
+    @property
+    def job_name(self) -> str:
+        return str(getattr(self.path, "job", ""))
 
     def hold(self, size: int) -> None:
         self.site.load.resize(self._held_bytes, self._held_bytes + size)
@@ -85,12 +93,26 @@ class Exchange:
 
     async def convert(self, size: int, work: Callable[[], T]) -> T:
         self.hold(size)
-        return await self.site.load.convert(size, work)
+        return await self.site.load.convert(self.job_name, size, work)
 
     async def render_large(self, order: large.Order, pages: AsyncIterator[bytes]) -> None:
         await self._large_cleanup.aclose()
-        await self._large_cleanup.enter_async_context(self.site.load.large_seals)
-        self._large = await self._large_cleanup.enter_async_context(large.rendered(order, pages))
+        self.allow(RENDER_S, Unavailable(f"the seal was not rendered within {RENDER_S:g} s"))
+        beating = asyncio.create_task(self._keep_alive())
+        try:
+            await self._large_cleanup.enter_async_context(self.site.load.large_seals)
+            self._large = await self._large_cleanup.enter_async_context(large.rendered(order, pages))
+        finally:
+            beating.cancel()
+        self.allow(ANSWER_S, Unavailable(_STUCK))
+
+    async def _keep_alive(self) -> None:
+        """A stream's reader leaves when it is silent. It may have been quiet for long already."""
+        with contextlib.suppress(ConnectionError):
+            while self.is_stream:
+                await asyncio.sleep(KEEP_ALIVE_S / 4)
+                await self.begin(EVENTS)
+                await self.response.write(KEEP_ALIVE)
 
     async def read(self, shape: type) -> None:
         """Take the body as that shape, with its `input` encoded."""
@@ -109,7 +131,7 @@ class Exchange:
         except BAD_HTTP:
             raise Invalid("the body's chunks are malformed") from None
         self.allow(ANSWER_S, Unavailable(_STUCK))
-        self.body = await self.site.load.parse(data, shape)
+        self.body = await self.site.load.parse(self.job_name, data, shape)
 
     async def reply(self, body: bytes, media: str) -> None:
         self.hold(len(body))
@@ -118,8 +140,9 @@ class Exchange:
         await self.write(body)
 
     async def begin(self, media: str) -> None:
-        self.response.headers["Content-Type"] = media
-        await self.response.prepare(self.request)
+        if not self.response.prepared:
+            self.response.headers["Content-Type"] = media
+            await self.response.prepare(self.request)
 
     async def write(self, data: bytes) -> None:
         self.between_writes = False

@@ -1,6 +1,7 @@
 """Bounds what HTTP requests take from the front: its memory, and its loop, which carries readers' seals."""
 
 import asyncio
+import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -13,6 +14,7 @@ HELD_BYTES = 96 * limits.MIB  # bodies and replies of all requests together
 FREE_BYTES = 16 << 10  # of each request, outside that bound, so that large ones cannot crowd out small ones
 INLINE_BYTES = 4 << 10  # converting more than this is left to a thread
 LARGE_BYTES = 256 << 10  # and more than this to another, so that a seal never queues behind an export
+THREADS = 4  # of each of those kinds. One job uses one at a time, as bytes say little of what a result costs.
 THREAD_BODY_BYTES = 32 << 10  # a larger body is left to another process
 DETAILS = 2  # contributor lists being read at once; their size is not known until they are here
 LARGE_SEALS = 2  # being rendered or sent at once, each by a process of its own
@@ -25,7 +27,8 @@ class Load:
         self.held_bytes = 0
         self.details = asyncio.Semaphore(DETAILS)
         self.large_seals = asyncio.Semaphore(LARGE_SEALS)
-        self._usual, self._large = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self._usual, self._large = ThreadPoolExecutor(THREADS), ThreadPoolExecutor(THREADS)
+        self._turns = weakref.WeakValueDictionary[tuple[str, bool], asyncio.Lock]()  # by job and kind
         self.parser, self._piping = bodies.Parser(), ThreadPoolExecutor(1)
 
     def resize(self, old: int, new: int) -> None:
@@ -35,14 +38,18 @@ class Load:
             raise Unavailable("this node holds too many large HTTP requests; try again")
         self.held_bytes += more
 
-    async def parse(self, data: bytearray, shape: type) -> Any:
+    async def parse(self, job: str, data: bytearray, shape: type) -> Any:
         if len(data) <= THREAD_BODY_BYTES:
-            return await self.convert(len(data), lambda: bodies.parse(data, shape))
+            return await self.convert(job, len(data), lambda: bodies.parse(data, shape))
         return await asyncio.get_running_loop().run_in_executor(self._piping, self.parser.parse, data, shape)
 
-    async def convert(self, size: int, work: Callable[[], T]) -> T:
+    async def convert(self, job: str, size: int, work: Callable[[], T]) -> T:
         """Do work whose cost grows with `size` bytes."""
         if size <= INLINE_BYTES:
             return work()
-        thread = self._large if size > LARGE_BYTES else self._usual
-        return await asyncio.get_running_loop().run_in_executor(thread, work)
+        is_large = size > LARGE_BYTES
+        turn = self._turns.setdefault((job, is_large), asyncio.Lock())
+        await turn.acquire()
+        done = asyncio.get_running_loop().run_in_executor(self._large if is_large else self._usual, work)
+        done.add_done_callback(lambda _: turn.release())  # the work goes on even if its request is dropped
+        return await asyncio.shield(done)

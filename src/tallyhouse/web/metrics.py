@@ -101,7 +101,7 @@ async def get_metrics(x: Exchange) -> bytes:
         _add_processes(samples)
         return generate_latest(samples)
 
-    return await site.load.convert(LARGE_BYTES, render)
+    return await site.load.convert("", LARGE_BYTES, render)
 
 
 def _add_cluster(samples: Samples, status: Status) -> None:

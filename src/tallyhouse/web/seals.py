@@ -12,16 +12,16 @@ from tallyhouse import limits
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
 from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
-from tallyhouse.model.job import UNDECIDED, JobInfo
+from tallyhouse.model.job import JobInfo
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import has_judges, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
-from tallyhouse.web.batches import as_submit
-from tallyhouse.web.exchange import Exchange
+from tallyhouse.web.batches import as_submit, named_version
+from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
 from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
-from tallyhouse.web.shapes import PAGE
+from tallyhouse.web.shapes import NO_VERSION, PAGE
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import (
     DescribeRound,
@@ -37,7 +37,6 @@ from tallyhouse.wire.calls import (
 from tallyhouse.wire.link import decoder
 from tallyhouse.wire.pages import read_all
 
-KEEP_ALIVE_S = 10.0
 DETAIL_BYTES = 8 * limits.MIB  # as stored; JSON takes several times as much
 
 T = TypeVar("T")
@@ -78,7 +77,12 @@ async def get_seal(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
     """The seal of a key's current input under the job's version and needs. It is not found until it seals."""
-    call = FindKey(job=job.id, key=x.path.key, version=x.query.version or UNDECIDED)
+    call = FindKey(
+        job=job.id,
+        key=x.path.key,
+        version=named_version(x.query.version),
+        is_chosen=x.query.version == NO_VERSION,
+    )
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
     return await _seal(x, job, number, x.query.wait, lambda seal: _json_if_judged(seal, job, call))
 
@@ -135,6 +139,7 @@ async def stream_seals(x: Exchange) -> None:
             raise Invalid("Last-Event-ID must be the id of an event of this stream, such as 7-120")
         x.query.id, x.query.after = map(int, match.groups())
     job, after, wait = await find(x), x.query.after, 0.0
+    x.is_stream, x.response.headers["X-Accel-Buffering"] = True, "no"
 
     def render(page: Seals) -> tuple[bytes, int, bool]:
         events = [
@@ -144,11 +149,9 @@ async def stream_seals(x: Exchange) -> None:
 
     while True:
         events, count, ended = await _page(x, job, after, PAGE, wait, render)
-        if not x.response.prepared:  # only now, so that a bad start gets a status of its own
-            x.response.headers["X-Accel-Buffering"] = "no"
-            await x.begin(EVENTS)
+        await x.begin(EVENTS)  # only now, so that a bad start gets a status of its own
         x.hold(len(events))
-        await x.write(events or b": keep-alive\n\n")
+        await x.write(events or KEEP_ALIVE)
         x.release()
         if ended:
             return await x.write(event("end", b"{}"))
@@ -212,7 +215,7 @@ async def _page(
             page = Seals(page.seals[:count], page.ended and count == len(page.seals))
             await _render_large(x, job, large.Order(seal, job.spec.aggregate))
             break
-    return await x.site.load.convert(len(raw), lambda: render(page))
+    return await x.site.load.convert(x.job_name, len(raw), lambda: render(page))
 
 
 async def _seal(

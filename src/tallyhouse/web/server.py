@@ -11,7 +11,7 @@ from msgspec.json import encode
 from tallyhouse.errors import TallyhouseError, Unauthorized
 from tallyhouse.front.api import Front
 from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection
-from tallyhouse.web.exchange import Exchange
+from tallyhouse.web.exchange import UNREAD_S, Exchange
 from tallyhouse.web.openapi import describe
 from tallyhouse.web.replies import EVENTS, JSON, Refused, problem, refusal
 from tallyhouse.web.routes import API, Route, choose, fixed
@@ -44,7 +44,7 @@ class Web:
         x, connection, name = Exchange(self.site, request), request.protocol, "none"
         assert isinstance(connection, Connection)
         raw_path, _, raw_query = request.raw_path.partition("?")
-        response, trusted = x.response, False
+        response, trusted, last_s = x.response, False, GREET_S
         try:
             route = choose(self._routes, request.method, raw_path)
             name = route.operation.__name__
@@ -56,6 +56,7 @@ class Web:
                 response.force_close()
             x.path, x.query = route.arguments(raw_path, raw_query)
             await self._run(route, x)
+            last_s = UNREAD_S  # the end of its reply may still be waiting here
         except TallyhouseError as error:
             traceback.clear_frames(error.__traceback__)  # or a cycle keeps a refused body for long
             response = await _refuse(x, connection, error)
@@ -66,7 +67,7 @@ class Web:
         if not trusted or not request.content.is_eof():
             response.force_close()
         if trusted:
-            connection.cut_in(GREET_S if response.keep_alive is False else IDLE_S)
+            connection.cut_in(last_s if response.keep_alive is False else IDLE_S)
         return response
 
     def _authorize(self, token: str, role: str) -> None:

@@ -14,6 +14,7 @@ from tallyhouse.wire import api
 from tallyhouse.wire.calls import AskAgain, CancelledKeys
 
 PAGE = 256
+NO_VERSION = "(none)"  # since null, in a request, leaves the version open
 
 Count = Annotated[int, Meta(ge=0, le=2**32 - 1)]
 Whole = Annotated[int, Meta(ge=-(2**31), le=2**32 - 1)]
@@ -21,7 +22,12 @@ Wait = Annotated[float, Meta(ge=0, le=WAIT_S, description="Seconds to wait for a
 Delay = Annotated[float, Meta(ge=0, le=1e8, description="Seconds to a periodic job's next start.")]
 Value = Annotated[Any, Meta(description="Any JSON. Bytes and arrays are tagged, as `$bytes` and `$array`.")]
 Name = Annotated[str, Meta(min_length=1, max_length=NAME_CHARS)]
-Version = Annotated[Name | None, Meta(description="Insist on grades from this version of the handler.")]
+Version = Annotated[
+    Name | None,
+    Meta(
+        description=f"Insist on grades from this version. `{NO_VERSION}` is that of workers that state none."
+    ),
+]
 Tags = Annotated[tuple[Name, ...], Meta(max_length=TAGS)]
 Needs = Annotated[Tags | None, Meta(description="Insist that the job has these `needs`.")]
 

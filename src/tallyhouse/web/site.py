@@ -69,7 +69,7 @@ class Site:
         def render() -> bytes:
             return encode(Overview(now, status, None if jobs is None else list(map(_brief, jobs))))
 
-        return await self.load.convert(count * BRIEF_BYTES, render)
+        return await self.load.convert("", count * BRIEF_BYTES, render)
 
 
 def _brief(job: JobInfo) -> JobBrief:

@@ -19,6 +19,7 @@ from tallyhouse.model.seal import SealRecord
 
 BATCH_INPUTS = 256  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
+FIRST_KEYS = 16  # of a run, whose stored grades choose its version
 REQUEST_BYTES = 20
 LAST_ROUND = 2**32 - 1
 
@@ -118,14 +119,15 @@ class FindKey(Insisting, kw_only=True):
 
 
 class FindVersions(Insisting, kw_only=True):
-    """Versions: which could grade a run that begins with these keys."""
+    """Versions: which could grade a run with these keys. Those past FIRST_KEYS only settle a tie."""
 
     keys: Annotated[list[str], Meta(max_length=BATCH_INPUTS)]
+    until: int | None = None  # the last round from before the run, whose own say nothing of the file
 
 
 class Versions(Struct, array_like=True):
     served: list[str | None]  # by the live workers, the best first; or the job's own
-    stored: str | None  # the version that has the most of these keys' rounds, or UNDECIDED
+    stored: str | None  # the best, if it has graded any of these keys or none is served; or UNDECIDED
     needs: tuple[str, ...]
     submitted: int  # the job's highest round so far
 

@@ -64,6 +64,9 @@ class Handler:
 
     def notice(self, link: "Link", message: Any) -> None: ...
 
+    def receiving(self, link: "Link") -> None:
+        """A part of a frame has come."""
+
     def answer(self, link: "Link", call: Any) -> Awaitable[Any]:
         raise ProtocolError("this end takes no calls")
 
@@ -106,6 +109,10 @@ class Link(asyncio.Protocol):
     @property
     def answering(self) -> int:
         return len(self._answering)
+
+    @property
+    def is_receiving(self) -> bool:
+        return self.open and bool(self._splitter.rest)
 
     def send(self, message: Any) -> None:
         self._write(NOTICE, message)
@@ -169,6 +176,8 @@ class Link(asyncio.Protocol):
             for kind, _, payload in self._splitter.feed(data):
                 if not self.ended.done():
                     self._receive(kind, payload)
+            if self.is_receiving:
+                self.handler.receiving(self)
         except TallyhouseError as error:
             self.close(error)
 

@@ -3,9 +3,11 @@
 import random
 from collections import Counter
 from collections.abc import Callable, Mapping
+from itertools import takewhile
 from operator import attrgetter
 
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
+from tallyhouse.rounds.leading.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.setbacks import Setbacks
@@ -13,6 +15,7 @@ from tallyhouse.rounds.leading.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import Claim, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
@@ -23,8 +26,9 @@ class Fleet:
 
     def __init__(self, machine: Machine, sessions: Sessions, rng: random.Random) -> None:
         self._machine, self._sessions, self._rng = machine, sessions, rng
-        self.setbacks = Setbacks(machine.jobs)
-        self.throttles = Throttles(machine, self.served)
+        self.bad_inputs = BadInputs()
+        self.setbacks = Setbacks(machine.jobs, self.bad_inputs)
+        self.throttles = Throttles(machine, self.served, self.bad_inputs)
         self._totals: dict[Need, Supply] = {}
         self._versions: dict[Need, list[Need]] | None = None
 
@@ -66,21 +70,43 @@ class Fleet:
         at_floor = [version for version in live if live[version] >= job.spec.floor_count]
         return at_floor or [version for version in live if live[version]]
 
-    def for_a_run(self, job: Job, grades: Mapping[str | None, int]) -> list[str | None]:
-        """The served versions, the best first, for many inputs of which each version has graded so many."""
+    def for_a_run(self, job: Job, graded: Mapping[str | None, tuple[int, int]]) -> list[str | None]:
+        """The served versions, the best first, given how many first keys and keys each has graded."""
         sound = [need.version for need in self.sound(job, job.spec)]
         live = self.live_by_version(job.spec)
 
         def merit(version: str | None) -> tuple[int, ...]:
             works = not self.setbacks.is_broken(job.id, version, self._machine.clock)
-            return works, grades.get(version, 0), version in sound, version == job.last_version, live[version]
+            first, every = graded.get(version, (0, 0))
+            return works, first, every, version in sound, version == job.last_version, live[version]
 
         return sorted(self.served(job), key=merit, reverse=True)
 
-    @property
-    def is_regathering(self) -> bool:
-        """Whether uncounted workers may be on their way back, after a restart or an election."""
-        return self._sessions.outlook.outage or self._sessions.outlook.taking_over
+    def is_regathering(self, job: Job, graded: list[str | None]) -> bool:
+        """Whether workers may be on their way back who would change which version a call takes.
+
+        `graded` are the versions that have graded its keys, in the order in which it would take them.
+        """
+        if not job.takes_inputs or not graded:
+            return False
+        outlook, served = self._sessions.outlook, self.served(job)
+        is_blind = outlook.outage or outlook.taking_over
+        has_lost_some = outlook.greeted < outlook.lost_at + LONGEST_GRACE_S
+        lately = self._lately_live(job.spec)
+        if not served:
+            has_other = any(count for version, count in lately.items() if version != graded[0])
+            return is_blind or has_other or (has_lost_some and graded[0] != job.last_version)
+        enough = job.spec.floor_count if self.eligible(job.spec) >= job.spec.floor_count else 1
+        missing = takewhile(lambda version: version not in served, graded)
+        return any(is_blind or has_lost_some or lately[version] >= enough for version in missing)
+
+    def _lately_live(self, spec: JobSpec) -> Counter[str | None]:
+        counts, wanted = Counter[str | None](), spec.need.untimed
+        for session in self._sessions:
+            for need in session.supply.keys() | session.peaks.keys():
+                if need.version != ANY_VERSION and need.at(ANY_VERSION) == wanted:
+                    counts[need.version] += session.lately_live(need, self._sessions.judged_at)
+        return counts
 
     def lacks_floor(self, job: Job) -> bool:
         """Whether it is a restored job whose workers have yet to come, of the version that it needs next."""

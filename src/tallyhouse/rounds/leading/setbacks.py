@@ -27,8 +27,8 @@ class _Run:
 
 
 class Setbacks:
-    def __init__(self, jobs: Container[int]) -> None:
-        self._jobs = jobs
+    def __init__(self, jobs: Container[int], bad_inputs: Container[Round]) -> None:
+        self._jobs, self._bad_inputs = jobs, bad_inputs
         self._runs: dict[int, dict[str | None, _Run]] = {}  # by job and version
 
     def note(self, round_: Round, labels: Labels, clock: float) -> None:
@@ -40,7 +40,7 @@ class Setbacks:
             self._runs.get(job_id, {}).pop(round_.version, None)
             return
         spoilt = labels.failed | (labels.running | labels.silent if clock >= round_.due else 0)
-        if spec.fanout - spoilt.bit_count() < spec.floor_count:
+        if spec.fanout - spoilt.bit_count() < spec.floor_count and round_ not in self._bad_inputs:
             self._count(job_id, round_, clock)
 
     def least_failing(self, job_id: int, needs: list[Need], clock: float) -> list[Need]:

@@ -4,7 +4,7 @@ A job has a throttle only from its first trouble. None is logged, so a new leade
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 from tallyhouse.model.outcome import Code
@@ -12,7 +12,7 @@ from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.samples import end_of_error
 from tallyhouse.rounds.leading.throttle import Pace, Throttle
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.text import printable
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of, round_key
@@ -24,9 +24,11 @@ _TRACEBACK_LINES = " ", "Traceback (", "During handling of", "The above exceptio
 
 
 class Throttles:
-    def __init__(self, machine: Machine, served: Callable[[Job], list[str | None]]) -> None:
+    def __init__(
+        self, machine: Machine, served: Callable[[Job], list[str | None]], bad_inputs: Container[Round]
+    ) -> None:
         """`served` gives the versions that a job could use."""
-        self._machine, self._served = machine, served
+        self._machine, self._served, self._bad_inputs = machine, served, bad_inputs
         self._by_job: dict[int, Throttle] = {}
         self._paces: dict[int, tuple[float, Pace]] = {}  # of the jobs with a `rate`, each with that rate
         self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
@@ -55,7 +57,7 @@ class Throttles:
     def note_results(self, open_round: OpenRound, new_errors: list[str], clock: float) -> None:
         table, round_ = open_round.seats, open_round.round
         failed = table.failures.get(Code.HANDLER_ERROR, 0) & ~table.fresh
-        if failed and not self._is_on_trial(open_round):
+        if failed and round_ not in self._bad_inputs and not self._is_on_trial(open_round):
             self._note_trouble(open_round, 0, failed, new_errors[-1] if new_errors else "", clock)
         if throttle := self._by_job.get(job_of(round_.key)):
             answered = table.fresh | table.failures.get(Code.ABSTAINED, 0)
