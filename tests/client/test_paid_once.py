@@ -77,6 +77,15 @@ def test_scattered_bad_rows_are_neither_an_outage_nor_a_broken_version_on_a_reru
     assert job.info().submitted == before + 20 and not other.inputs
 
 
+def test_an_outage_at_the_end_of_a_run_does_not_move_the_next_run(crew, release):
+    down, job = [True], panel(crew)
+    release("r1", lambda task: raises(task) if task.input >= 52 and down else 1)
+    assert sum(seal.status == "short" for seal in job.map(ITEMS, retry=False, window=1)) == 8
+    down.clear()
+    other = release("r2", gives(2))
+    assert grades(job.map(ITEMS)) == {("r1", 1): 60} and not other.inputs
+
+
 def test_a_short_round_does_not_hide_the_thin_grade_that_it_was_to_better(crew, release):
     release("r1", lambda task: raises(task) if task.round > 1 else 1, count=2)
     job = panel(crew, quorum=1, deadline=1)

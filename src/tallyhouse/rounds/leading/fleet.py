@@ -78,7 +78,7 @@ class Fleet:
         def merit(version: str | None) -> tuple[int, ...]:
             works = not self.setbacks.is_broken(job.id, version, self._machine.clock)
             first, every = graded.get(version, (0, 0))
-            return works, first, every, version in sound, version == job.last_version, live[version]
+            return first, every, works, version in sound, version == job.last_version, live[version]
 
         return sorted(self.served(job), key=merit, reverse=True)
 
