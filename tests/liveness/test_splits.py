@@ -22,3 +22,7 @@ def test_a_node_that_another_leader_hears():
 
 def test_a_node_that_nobody_hears_has_no_workers():
     assert count_without_b([["a"], ["a", "b"]], {"b": 4.0}) == 2
+
+
+def test_nodes_that_a_recovery_went_on_without():
+    assert count_without_b([["b"], ["b"]], {}) == 2

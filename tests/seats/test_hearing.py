@@ -132,7 +132,7 @@ def split_off_a(bench, seconds, other_leader_hears_it):
 def test_seats_stay_in_the_base_while_a_lost_node_may_be_serving_another_shard(sign):
     bench = Bench(fanout=3, deadline=30, floor=0.1)
     bench.surroundings.members = "abc"
-    bench.surroundings.groups = ["bc", "a" if sign == "majority" else "abc"]
+    bench.surroundings.groups = ["a" if sign == "majority" else "abc", "bc"]
     bench.surroundings.silent_s = lambda node: 5.0 * bench.nodes[node].lagging
     bench.hire("abc", work_s=1)
     bench.submit()

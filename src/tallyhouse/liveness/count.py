@@ -20,6 +20,7 @@ from tallyhouse.liveness.hearsay import Hearsay, may_have_leader
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
 from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
+from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.census import UNHEARD_S, LiveWorkers
 from tallyhouse.wire.columns import Column
@@ -181,7 +182,7 @@ class LiveCount:
             self._merged = self._merge(running, now)
         merged, fresh = self._merged, self._merged.fresh
         unheard = nodes - {node for node, _ in fresh}
-        is_split = may_have_leader(unheard.difference(running), groups) or any(
+        is_split = may_have_leader(unheard.difference(running), groups, CATALOG) or any(
             self._rumoured.get(node, now) < now - RETURN_S for node in unheard
         )
         if merged.behind or is_split or now < self._trusted_from:

@@ -27,5 +27,7 @@ class Hearsay:
         return self.heard_at.get(node, -math.inf) > max(lost_at + SLACK_S, now - STANDS_S)
 
 
-def may_have_leader(silent: set[str], groups: Sequence[Sequence[str]]) -> bool:
-    return bool(silent) and any(2 * len(silent.intersection(group)) > len(group) for group in groups)
+def may_have_leader(silent: set[str], groups: Sequence[Sequence[str]], own: int) -> bool:
+    """If our own group serves though they are its majority, a forced recovery has declared them gone."""
+    theirs = [group for group, nodes in enumerate(groups) if 2 * len(silent.intersection(nodes)) > len(nodes)]
+    return bool(theirs) and own not in theirs

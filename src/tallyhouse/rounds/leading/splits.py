@@ -33,6 +33,7 @@ class Splits:
         self.missing = [node for node in self._surroundings.members if node not in is_serving]
         self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
         silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
+        groups, own = self._surroundings.groups, self._surroundings.place[0] + 1
         is_heard_of = any(self.hearsay.has_news(node, at, clock) for node, at in self._missing_since.items())
-        if is_heard_of or may_have_leader(silent, self._surroundings.groups):
+        if is_heard_of or (silent and may_have_leader(silent, groups, own)):
             self.split_at = clock
