@@ -123,3 +123,122 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |
 | [First use](first-use.md) | A trial from the manual alone led to better errors and quicker commands. | Yes |
 | [A newcomer's review](newcomer-review.md) | It led to a glossary, a theory on each hard module, and two missing tests. | Yes, and it lists what is still open |
+
+## Bugs
+
+Each page says who found the bug, how it showed, its cause, its fix and test, and what the fix cost.
+[The limits of reboots](limits-of-reboots.md) argues that two others cannot be fixed.
+
+| Bug | What happened |
+| --- | --- |
+| [101](bug-101-consent.md) | A replica took its own cut-off for the others' death (the consent) |
+| [101](bug-101-survey.md) | `recover` went by what one node happened to see (the survey) |
+| [102](bug-102-slow-link.md) | A slow link passed for missing data |
+| [103](bug-103-abandoned-history.md) | After a forced recovery, replicas served abandoned seals (history and drivers) |
+| [103](bug-103-tickets-of-lost-rounds.md) | After a forced recovery, a lost round's results counted in the new round of that number |
+| [104](bug-104-old-view-returns.md) | After a forced recovery, a returning node imposed its old view, and jobs lost their names and ids |
+| [105](bug-105-delete-sheds-history.md) | Deleting a large job made every replica shed the same history, or filled the disks |
+| [106](bug-106-unconfirmed-view.md) | A backup left out whole shards, and `node remove` returned early, by a cut-off node's view |
+| [107](bug-107-delete-spoils-backup.md) | A job that was deleted during a backup was restored with holes |
+| [108](bug-108-given-files-not-synced.md) | A power cut after a restore lost every restored seal |
+| [109](bug-109-foreign-history.md) | A node served another cluster's history as its own |
+| [110](bug-110-key-records.md) | A key lost its record while a round still needed it |
+| [111](bug-111-catalog.md) | A late copy of a create brought back a deleted job (the catalog's side) |
+| [111](bug-111-late-copies.md) | A late copy of a submit or a change undid a later call (the shard's side) |
+| [112](bug-112-ctrl-c.md) | Ctrl-C of one `submit` withdrew another run's inputs |
+| [113](bug-113-stale-replica-serves-deleted-job.md) | A replica that was behind served a deleted job |
+| [114](bug-114-legal-calls.md) | Legal calls stopped a shard, even past a restart |
+| [115](bug-115-marks-folder.md) | Any local user could make a node overwrite its own files |
+| [116](bug-116-revoked-token-at-stale-node.md) | A revoked token's write took effect through a node that thawed |
+| [117](bug-117-late-secrets-leak.md) | A key given to `add_secret` after the start reached seals from isolated handlers |
+| [118](bug-118-strangers-unbounded.md) | Callers with no token could hold any amount of memory |
+| [119](bug-119-retired-ca.md) | After a change of CA, `node add` signed with the retired one |
+| [120](bug-120-damaged-view.md) | One flipped bit in `view.json` was believed |
+| [121](bug-121-token-outlives-recovery.md) | A token whose issue a recovery lost still worked, and could not be listed or revoked |
+| [130](bug-130-seats-without-a-witness.md) | A round was `complete` while a live worker that could have answered it had no seat |
+| [131](bug-131-deaf-gateways-and-splits.md) | The cluster's own network trouble made live workers silent |
+| [132](bug-132-benched-after-one-miss.md) | One missed deadline benched healthy judges, and votes were complete with the wrong winner |
+| [133](bug-133-late-work-after-update.md) | Late work joined a round whose own policy refused it, or that was cancelled |
+| [134](bug-134-worker-stops-its-heartbeats.md) | A worker stopped its own heartbeats, and rounds sealed `complete` without it |
+| [135](bug-135-phantom-version.md) | A round sealed short beside idle workers, bound to a version that none had, or to none |
+| [136](bug-136-live-count.md) | A filtered live count was half or twice the truth after a node was lost |
+| [137](bug-137-endless-graces.md) | Graces started again without end, so seats stayed unknown and were never dealt |
+| [138](bug-138-zones-left-out.md) | Behind relays, rounds left whole zones out |
+| [139](bug-139-names.md) | A contributor list lost its workers' names while it could still be read |
+| [140](bug-140-isolated-handlers-share-a-terminal.md) | Isolated handlers shared a pseudo-terminal, and seals held other inputs' answers |
+| [141](bug-141-named-versions.md) | A caller that named a version got another's grade |
+| [142](bug-142-file-changes-version.md) | A graded file moved to another version and was paid for again |
+| [143](bug-143-current-input.md) | After input A was replaced by B, and B by A, the key gave B's grade |
+| [144](bug-144-misread-files.md) | `submit` lost or garbled rows, and exited 0 |
+| [145](bug-145-verify.md) | `verify` passed edited values, and failed sound exports |
+| [146](bug-146-command-replies-lost.md) | A command's value was dropped, and a program that exited after its reply failed the next task |
+| [147](bug-147-isolated-writes-lost.md) | What isolated handlers wrote to a queue or a compressed log was lost in silence |
+| [148](bug-148-ready-while-behind.md) | `/readyz` passed on a node that was far behind, and a node upgraded alone advised `recover` |
+| [149](bug-149-dashboard-and-explain.md) | The dashboard showed false figures, and `explain` blamed slow workers for a rate limit |
+| [150](bug-150-pipes-closed-twice.md) | A child's pipes were closed twice, and a handler read another input's file |
+| [151](bug-151-drain-cuts-outcome-hooks.md) | A drain cut `on_outcome` hooks short in silence |
+| [151](bug-151-output-lost.md) | `job export` and `submit` lost output under `PYTHONUNBUFFERED`, and exited 0 |
+| [152](bug-152-subprocess-gets-sockets.md) | Under `run()`, a graded program could not open `/dev/stdin` |
+| [153](bug-153-rounds-of-0-1-0.md) | Rounds that were open in an upgrade from 0.1.0 mixed versions, or were graded twice |
+| [154](bug-154-sealed-in-the-future.md) | After a reboot, a leader's first seals had a `sealed_at` in the future |
+| [160](bug-160-error-burst-stalls-leader.md) | A burst of errors or refused arrays stalled one leader after another |
+| [161](bug-161-held-seats.md) | One job's sealed rounds stopped its whole shard, even once it was deleted |
+| [162](bug-162-definitions-in-snapshots.md) | A snapshot copied a job's definition for every round |
+| [163](bug-163-cancelled-dial.md) | A cancelled dial left a dead link, so a replica crashed or stayed cut off |
+| [164](bug-164-changes-of-nodes-hang.md) | Changes of nodes never finished |
+| [165](bug-165-machine-assumptions.md) | A cluster stayed down after a late name server or a stray `up`, and a node crashed on musl |
+| [166](bug-166-backup-never-ends.md) | A backup never ended, and a restored job ran when it should have waited |
+| [167](bug-167-throttle.md) | The throttle stopped a job after an outage, ignored a raised rate, and missed an outage in a roll-out |
+| [168](bug-168-behind-another-version.md) | An input waits behind its own job's inputs for another version (open) |
+| [168](bug-168-shares-and-waits.md) | An input waited beside idle workers, or one job got every seat or start |
+| [169](bug-169-workers-end-or-stay-useless.md) | One input ended every worker that got it, or left a worker live and useless |
+| [170](bug-170-drains-and-slots.md) | A drain outlasted its grace or lost a task, threads escaped their slots, and Python 3.14 broke hooks |
+| [171](bug-171-batch-of-one-key.md) | A batch of one key's revisions stalled, and changes outlasted their timeout |
+| [171](bug-171-client-calls.md) | The client hung under gevent, and gave up after its own suspension |
+| [171](bug-171-closed-stdin.md) | Programs aborted when started with standard input closed |
+| [171](bug-171-expired-read-hangs.md) | On one node, a read past retention never ended |
+| [172](bug-172-expired-key.md) | A key that outlived its seal stopped a whole file |
+| [172](bug-172-key-case.md) | `--key id` refused a file whose column is `ID` |
+| [172](bug-172-large-record.md) | One large record stopped a file part-way, and was not named |
+| [173](bug-173-never-settles.md) | A simulated cluster never settled (seed 19367) |
+| [173](bug-173-recall-through-a-follower.md) | A very late result got no outcome while its gateway's link to the leader was cut |
+| [174](bug-174-map-after-cancel.md) | `map` went on submitting after `cancel()` |
+| [174](bug-174-uncancelled-tasks.md) | Tasks of sealed rounds were never cancelled, and filled their workers |
+| [175](bug-175-live-but-grading-nothing.md) | Six more ways for a worker to stay live and grade nothing |
+| [176](bug-176-small-client-faults.md) | `map` held back ready seals, a last reply was cut, and `needs` had an order |
+| [177](bug-177-restore-blocks-and-forgets.md) | A restored job's inputs blocked its shard, and `restore` had three smaller faults |
+| [178](bug-178-split-blocks-new-readers.md) | In a split, no new reader could open a job whose shard was on the other side from the catalog |
+| [180](bug-180-starved-leader.md) | One starved node made seals late, though a majority was well |
+| [181](bug-181-links-wait-for-tcp.md) | After a cut of 2 s healed, seals were up to 1.5 s past their deadlines |
+| [182](bug-182-grace-adds-up.md) | `grace` added up over a job's open rounds |
+| [182](bug-182-second-power-cut.md) | A second power cut shifted a periodic job's schedule |
+| [182](bug-182-shorter-deadline.md) | After `update` to a shorter deadline, seals came up to 18 s past it |
+| [182](bug-182-slow-create.md) | A slow create shifted a job's whole schedule |
+| [183](bug-183-http-conversions.md) | Over HTTP, one job's costly seal held up another job's |
+| [183](bug-183-long-job-list.md) | A long list of jobs failed other drivers' calls |
+| [186](bug-186-no-count-on-a-well-node.md) | A well node with a majority had no live count |
+| [187](bug-187-kept-values.md) | Kept values never expired if the aggregate had a `Collect` |
+| [188](bug-188-frozen-stream.md) | An HTTP stream goes silent while its node's front is frozen |
+| [188](bug-188-stream-ids.md) | A stream could not be resumed from round 1,000,000,000 on |
+| [201](bug-201-failed-delete-lies-in-wait.md) | A delete that failed lay in wait, and a later read destroyed the job with all that it had sealed since |
+| [202](bug-202-http-unversioned.md) | Over HTTP a file could not be kept to workers that state no version |
+| [203](bug-203-more-misread-files.md) | `submit` graded zeros, a second header row and a Markdown rule, and flattened tensors |
+| [204](bug-204-short-hides-grade.md) | `map` gave a short seal for a key that had a grade |
+| [205](bug-205-narrow-uplink.md) | On a narrow uplink the client sent each large call four times |
+| [206](bug-206-closed-job-short-key.md) | On a closed job, `map` stopped at the first short key |
+| [207](bug-207-decorated-async-handler-not-cancelled.md) | An async handler behind a plain decorator was never cancelled |
+| [208](bug-208-slow-large-seal.md) | A legal large seal could never be read over HTTP |
+| [209](bug-209-waiting-results.md) | Drivers that awaited all their rounds locked other jobs' readers out |
+| [210](bug-210-undecided-while-draining.md) | The fix for bug 135 stranded draining workers' late results |
+| [211](bug-211-undecided-while-benched.md) | The fix for bug 135 left a round empty if it opened while all of its workers were benched |
+| [212](bug-212-relister-deletes-a-sound-job.md) | After a recovery of the catalog, the relister deleted a sound shard's job |
+| [213](bug-213-foreign-view.md) | A node on another cluster's data folder deleted it, or imposed its view |
+| [214](bug-214-departed-node-takes-workers.md) | A node that had left took workers again |
+| [215](bug-215-same-name-new-address.md) | Running workers and drivers never reached a node that took an earlier one's name |
+| [216](bug-216-rewritten-folder-never-rejoins.md) | A node whose folder `node add` had written again never rejoined an added shard |
+| [217](bug-217-restored-open-rounds-dropped.md) | A paused job's open rounds were not asked again after a restore, and a close dropped them |
+| [218](bug-218-longer-way-taken-for-overload.md) | After its near follower was lost, an idle shard called itself overloaded for good |
+| [219](bug-219-chosen-start.md) | `update(every=)` started a job an hour before its `start_at` |
+| [220](bug-220-tied-to-draining-version.md) | The fix for bug 210 tied inputs to a draining version |
+| [221](bug-221-false-overloaded-at-create.md) | Drivers that created one large job at the same time got a false `Overloaded` |
+| [222](bug-222-one-task-two-strikes.md) | The fix for bug 132 made one unanswered task two strikes |
