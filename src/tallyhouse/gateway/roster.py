@@ -166,10 +166,12 @@ class Roster:
     def pass_turn(self, need: Need, last: int) -> None:
         self._cursors[need] = float(self._place[last])
 
-    def give(self, connections: Column, need: Need, key: int, due: float, now: float) -> None:
-        """Count one more task for each of these workers."""
+    def give(self, connections: Column, need: Need, key: int, due: float, is_late: bool, now: float) -> None:
+        """Count one more task for each of these workers. `is_late` if it leaves them too little time."""
         are_busy = self.busy_slots(connections) != 0
-        self.benching.note_tasks(need, key, connections, self.done, due, now)
+        self.benching.note_probes(need, connections, now)
+        if not is_late:
+            self.benching.note_further_tasks(need, key, connections, are_busy, self.done, due, now)
         self.given[connections] += 1
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
 
