@@ -82,7 +82,9 @@ promises: .venv/.dev
 	failed=0; \
 	for relays in 0 2; do for trial in chaos panels queues extremes; do \
 		$(BIN)/python -m tests.promises $$trial out/promises/$$trial-$$relays --faults 40 --relays $$relays || failed=1; \
-	done; done; \
+	done; \
+		$(BIN)/python -m tests.promises dealing out/promises/dealing-$$relays --faults 9 --relays $$relays || failed=1; \
+	done; \
 	$(BIN)/python -m tests.promises failover out/promises/failover --faults 200 && exit $$failed
 
 # Checks the recovery rules exhaustively. It needs spin and gcc, 4 cores, 12 GB and about 3 minutes.

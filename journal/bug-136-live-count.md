@@ -20,7 +20,8 @@ The link protocol gains a field.
 
 **In a split,** the count had only the catalog's side, and did not say so. It is now unknown while nodes that are not heard may be serving another leader
 (`hearsay.py`). The first form of that also said unknown while a thawed node's links came back one by one, so such word must now last 1.2 s. The cost: the
-count is unknown while the nodes that are down are a majority of some shard. Test: `tests/liveness/test_splits.py`.
+count is unknown while the nodes that are down are a majority of some shard. That first stopped the steward, which waits for a count, from
+replacing dead nodes after a recovery. It now asks only for the workers in reach. Test: `tests/liveness/test_splits.py`.
 
 **Behind relays after an outage,** the count read 0 for a second. A relay with no link dialled one node at a time, and spent 1.35 s on a frozen one. It now
 dials a further node every 0.3 s. Test: `tests/relay/test_hedging.py`.

@@ -128,11 +128,12 @@ def split_off_a(bench, seconds, other_leader_hears_it):
         bench.run(1)
 
 
-@pytest.mark.parametrize("sign", ["majority", "hearsay", None])
+@pytest.mark.parametrize("sign", ["majority", "hearsay", "recovered", None])
 def test_seats_stay_in_the_base_while_a_lost_node_may_be_serving_another_shard(sign):
     bench = Bench(fanout=3, deadline=30, floor=0.1)
     bench.surroundings.members = "abc"
-    bench.surroundings.groups = ["a" if sign == "majority" else "abc", "bc"]
+    bench.surroundings.groups = ["a" if sign in ("majority", "recovered") else "abc", "bc"]
+    bench.nodes["b"].gateway.recovered = [0] * (sign == "recovered")
     bench.surroundings.silent_s = lambda node: 5.0 * bench.nodes[node].lagging
     bench.hire("abc", work_s=1)
     bench.submit()
@@ -142,4 +143,4 @@ def test_seats_stay_in_the_base_while_a_lost_node_may_be_serving_another_shard(s
     split_off_a(bench, 3, sign == "hearsay")
     bench.nodes["a"].recover()
     bench.run(2)
-    assert [seal.fresh for seal in bench.seals] == ([3, 3] if sign else [2, 2])
+    assert [seal.fresh for seal in bench.seals] == ([3, 3] if sign in ("majority", "hearsay") else [2, 2])

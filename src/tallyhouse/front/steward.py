@@ -83,7 +83,7 @@ class _Steward:
         await self._tell_loads()
 
     async def _next_layout(self, view: View, replicas: Survey) -> View:
-        live = await count_live(self._router, CountLive(detail=True))
+        live = await count_live(self._router, CountLive(detail=True, in_reach=True))
         if live.count is None:
             return view
         up = live.nodes.keys() | {node for _, node in replicas}

@@ -89,6 +89,7 @@ class Server:
             await (asyncio.sleep(0.01) if queues else next_beat(IDLE_BEAT_S))
 
     def open_or_close(self) -> None:
+        self.core.recovered = [group for group in range(len(self.mesh.view.groups)) if self.mesh.epoch(group)]
         self._unled = 0 if self.mesh.is_led() else self._unled + 1
         name, rebalancer = self._config.name, self.core.rebalancer
         node = self.mesh.view.nodes.get(name)

@@ -5,7 +5,7 @@ It then leaves the count, as the worker of a dead or frozen gateway should. But 
 only **behind** keeps its workers. If the count lacks more than a few of those, it is unknown.
 
 A gateway is behind when it has lately come back from a silence, and something on its node is still heard.
-The count is unknown too while a split may be hiding workers: see hearsay.py.
+The count is unknown too while a split may be hiding workers: see model/hearsay.py.
 """
 
 import math
@@ -16,10 +16,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from tallyhouse.liveness.hearsay import Hearsay, may_have_leader
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
 from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
+from tallyhouse.model.hearsay import Hearsay, may_have_leader
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.census import UNHEARD_S, LiveWorkers
@@ -182,10 +182,11 @@ class LiveCount:
             self._merged = self._merge(running, now)
         merged, fresh = self._merged, self._merged.fresh
         unheard = nodes - {node for node, _ in fresh}
-        is_split = may_have_leader(unheard.difference(running), groups, CATALOG) or any(
+        recovered = {group for listing in fresh.values() for group in listing.census.recovered}
+        is_split = may_have_leader(unheard.difference(running), groups, CATALOG, recovered) or any(
             self._rumoured.get(node, now) < now - RETURN_S for node in unheard
         )
-        if merged.behind or is_split or now < self._trusted_from:
+        if merged.behind or (is_split and not query.in_reach) or now < self._trusted_from:
             # It can still bear out another's count, or belie it.
             return Count(Live(count=None, age=0.0), *merged.gateways())
         live = Live(count=merged.workers, age=now - merged.oldest_look)

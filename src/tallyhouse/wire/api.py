@@ -118,6 +118,7 @@ class CountLive(Call, kw_only=True):
     tags: tuple[str, ...] = ()
     detail: bool = False  # also fill in zones, nodes, benched, counters and relays
     group_by: tuple[str, ...] | None = None  # also fill in groups, by handlers and these tags
+    in_reach: bool = False  # give a count even while a split may be hiding workers
 
 
 class WorkerGroup(Struct):

@@ -57,3 +57,4 @@ class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
     lagging_relays: list[str] = []  # the names of the first LAGGING_RELAYS
     kinds: list[KindChange] = []
     heard_of: dict[str, float] = {}  # by node: the age of a leader's word that it is taking workers
+    recovered: list[int] = []  # as in a Report

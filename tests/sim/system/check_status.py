@@ -63,7 +63,8 @@ def honest_status(seen):
     for work, outcomes in seen.outcomes.items():
         (at, told), fault = outcomes[0], seen.sent[work].fault
         is_late = work[:2] not in seen.seals or at > seen.sealed_at(seen.seal(*work[:2]))
-        if fault and told not in (fault, "too_old", *LATE_REFUSALS * is_late):
+        late_refusals = LATE_REFUSALS + ("job_closed",) * seen.jobs[work.job].deleted
+        if fault and told not in (fault, "too_old", *late_refusals * is_late):
             yield f"a bad value was not failed: {work} should be {fault}, and was told {told}"
     yield from _attempts(seen)
     yield from _versions(seen)
@@ -391,15 +392,21 @@ class SealedRound:
         )
 
     def _may_have_been_deaf(self, since):
-        """Two of one node's workers fell silent, which it cannot tell from a fault of its own network."""
-        nodes = Counter(
-            visit.node
-            for worker, spans in self.seen.absences.items()
-            for span in spans
-            for visit in self.seen.visits[worker]
-            if since - LIVE_S <= span.start <= self.at and visit.start <= span.start < visit.end
-        )
-        return any(count > 1 for count in nodes.values())
+        """So many of a node's direct workers were silent at once that it cannot rule out its own network."""
+        starts = [span.start for spans in self.seen.absences.values() for span in spans]
+        moments = [start for start in starts if since - LIVE_S <= start <= self.at]
+        return any(self._misses_many(node, at) for at in moments for node in self.seen.nodes)
+
+    def _misses_many(self, node, at):
+        """Two that may be all of their gateways', or three and 30% of one's. Visits name no gateway."""
+        here = [
+            worker
+            for worker, visits in self.seen.visits.items()
+            if any(v.node == node and not v.relay and v.start <= at <= v.end for v in visits)
+        ]
+        silent = sum(any(span.start <= at < span.end for span in self.seen.absences[each]) for each in here)
+        has_two_gateways = self.seen.gateways[node] > 1
+        return silent >= (2 if has_two_gateways or silent == len(here) else max(3, 0.3 * len(here)))
 
     def _maybe_forfeited(self):
         """Seats that may have lost their job's only attempt to a fault of the coordinator's.

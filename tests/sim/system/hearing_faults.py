@@ -32,7 +32,8 @@ class HearingFaults:
         self.network.block(pairs)
         self._lasting(node, partial(self.network.unblock_with_backoff, pairs), WAKING_S, seconds)
         here = [each for each in self.world.workers if each.visit and each.visit.node == node.name]
-        settled = [each for each in here if not each.visit.relay and each.visit.start < now - RESEND_S]
+        here = [each for each in here if not each.visit.relay]
+        settled = [each for each in here if each.visit.start < now - RESEND_S]
         if len(settled) < 2 and set(others).isdisjoint(self.seen.nodes):
             for worker in here:  # the cut of a node's only worker is that worker's
                 self.seen.absences[worker.name].append(Span(now, now + seconds + WAKING_S))

@@ -126,6 +126,7 @@ class Seen:
 
     nodes: list[str]
     drift: float  # the most by which a clock's rate is out
+    gateways: dict[str, int] = field(default_factory=dict)  # by node
     jobs: dict[int, Plan] = field(default_factory=dict)
     workers: dict[str, Profile] = field(default_factory=dict)
     submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds

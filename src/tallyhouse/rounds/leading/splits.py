@@ -1,13 +1,13 @@
 """Which nodes a leader lacks, and whether they may be keeping their workers from it.
 
-liveness/hearsay.py has the signs of that. While they may, and for a grace afterwards, the leader
+model/hearsay.py has the signs of that. While they may, and for a grace afterwards, the leader
 expects more workers than it can see.
 """
 
 import math
 from collections.abc import Iterable
 
-from tallyhouse.liveness.hearsay import Hearsay, may_have_leader
+from tallyhouse.model.hearsay import Hearsay, may_have_leader
 from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.outlook import LAG_S
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -26,7 +26,9 @@ class Splits:
     def judge(self, sessions: Iterable[Session], clock: float) -> None:
         """`sessions` are those that are not lost."""
         is_serving: dict[str, bool] = {}
+        recovered: set[int] = set()
         for session in sessions:
+            recovered.update(session.recovered)
             node, is_open = session.name[1], session.opened_at is not None
             is_serving[node] = is_serving.get(node) or (is_open and session.known_at > clock - LAG_S)
         self.serving = [node for node in is_serving if is_serving[node]]
@@ -35,5 +37,5 @@ class Splits:
         silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
         groups, own = self._surroundings.groups, self._surroundings.place[0] + 1
         is_heard_of = any(self.hearsay.has_news(node, at, clock) for node, at in self._missing_since.items())
-        if is_heard_of or (silent and may_have_leader(silent, groups, own)):
+        if is_heard_of or (silent and may_have_leader(silent, groups, own, recovered)):
             self.split_at = clock
