@@ -9,17 +9,18 @@ demo: .venv/.runtime
 
 # The pure code, and a sample of the tests on real processes. It takes under 10 minutes on two cores.
 test: lint
-	$(PYTEST) -m "not slow"
+	$(PYTEST) -m "not slow" --ignore tests/known
 
-# All the rest, in three steps. The first needs only CPU. The second runs real processes, with cores to spare.
-# The third has bounds on speed, and so little beside it.
+# All the rest, in four steps. The first needs only CPU. The second runs real processes, with cores to spare.
+# The third has bounds on speed, and so little beside it. The last shows the known issues, as expected failures.
 SIMULATED_TESTS := tests/consensus tests/search tests/seats tests/sim
 SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py tests/fuzz/test_ports.py \
 	tests/operations/test_large_states.py
 test-slow: .venv/.dev
 	$(PYTEST) --maxprocesses 32 -m slow $(SIMULATED_TESTS)
-	$(PYTEST) --maxprocesses 10 -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS))
+	$(PYTEST) --maxprocesses 10 -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known)
 	$(PYTEST) --maxprocesses 3 -m slow $(SPEED_TESTS)
+	$(PYTEST) --maxprocesses 4 tests/known
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \

@@ -18,4 +18,4 @@ counted from its start (promise 3). If round 16 starts now, rounds 1 to 15 must 
 
 So within one job these promises conflict, and the present order loses only time. A job for each version avoids the wait.
 
-**Test.** The last of `tests/client/test_starts.py`, which is expected to fail.
+**Test.** The first of `tests/known/test_168_waits.py`, which is expected to fail.
