@@ -28,3 +28,14 @@ def test_a_shorter_period_brings_forward_a_start_that_the_old_one_gave():
     job = bench.change(spec={"every": 1})
     bench.run(1.1)
     assert job.opened == 3
+
+
+def test_a_shorter_period_holds_even_while_a_round_is_open_before_its_start():
+    bench = Bench(input=0, every=5)
+    job = bench.shard.machine.jobs[1]
+    while job.opened < 2:
+        bench.run(0.005)
+    assert job.next_start > bench.now + 5
+    bench.change(spec={"every": 0.5})
+    bench.run(1)
+    assert job.opened > 2

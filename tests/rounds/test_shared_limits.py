@@ -104,3 +104,13 @@ def test_a_deleted_job_makes_room_for_another_at_once(monkeypatch):
     assert isinstance(bench.command(create), Overloaded)
     bench.change(state="deleted")
     assert bench.command(create).id == 2
+
+
+def test_a_shorter_deadline_holds_as_soon_as_the_rounds_with_the_longer_one_have_sealed():
+    bench = Bench(deadline=30)
+    bench.submit()
+    bench.change(spec={"deadline": 1})
+    bench.submit(), bench.submit()
+    bench.send(1, range(10))
+    bench.run(1.1)
+    assert [seal.deadline for seal in bench.seals] == [30, 1, 1]

@@ -90,3 +90,13 @@ def test_an_input_is_not_tied_to_a_version_whose_workers_are_draining():
     bench.hire("abc", work_s=0, version="v2")
     bench.run(0.5)
     assert [(seal.status, seal.version) for seal in bench.seals] == [("complete", "v1"), ("complete", "v2")]
+
+
+def test_a_version_that_one_pool_of_a_panel_has_left_is_not_waited_for():
+    bench = Bench(fanout=6, panel={"x": 3, "y": 3})
+    bench.hire("abcabc", version="v1", tags=["x"])
+    for tag in "xy":
+        bench.hire("abc", version="v2", tags=[tag])
+    bench.run(4)
+    shard = bench.shards[1]
+    assert not shard.leader.fleet.is_regathering(shard.machine.jobs[1], ["v1"])

@@ -38,7 +38,8 @@ async def all_rounds(
 ) -> list[Asked]:
     """A key's rounds, the one that it was last given first. A call helps to read a seal of format 1.
 
-    Those that were withdrawn or have expired are left out, but `last` stays to show the key's current input.
+    Those that were withdrawn or have expired are left out. But `last` stays to show the key's current input,
+    and so does one that the key went back to, under the judges of the round that it displaced.
     """
     is_expired = last.expires <= archive.clock()
     is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
@@ -57,6 +58,10 @@ async def all_rounds(
         if body is not None and not (seal := records.seal_decoder.decode(body)).cancelled:
             rounds += _sealed(job, seal, input_hash, call)
     order = records.order_decoder.decode(bodies[-1]) if last.earlier and bodies[-1] else []
+    by_number = {asked.round: asked for asked in rounds}
+    displaced = next((by_number[number] for number in order if number in by_number), None)
+    if displaced and displaced.round != order[0] and (current := dict(sealed).get(order[0])):
+        rounds.append(Asked(order[0], current, b"", displaced.version, "expired", displaced.needs))
     return sorted(rounds, key=lambda asked: _place(asked.round, order))
 
 

@@ -101,12 +101,15 @@ class Fleet:
         return any(is_blind or has_lost_some or lately[version] >= enough for version in missing)
 
     def _lately_live(self, spec: JobSpec) -> Counter[str | None]:
-        counts, wanted = Counter[str | None](), spec.need.untimed
-        for session in self._sessions:
-            for need in session.supply.keys() | session.peaks.keys():
-                if need.version != ANY_VERSION and need.at(ANY_VERSION) == wanted:
-                    counts[need.version] += session.lately_live(need, self._sessions.judged_at)
-        return counts
+        """As `live_by_version`, of the last few seconds."""
+        sessions, wanted = self._sessions, spec.need.untimed
+
+        def count(need: Need) -> int:
+            return sum(session.lately_live(need, sessions.judged_at) for session in sessions)
+
+        known = {need for session in sessions for need in (*session.supply, *session.peaks)}
+        needs = [need for need in known if need.version != ANY_VERSION and need.at(ANY_VERSION) == wanted]
+        return Counter({need.version: _usable_by(spec, need, count) for need in needs})
 
     def lacks_floor(self, job: Job) -> bool:
         """Whether it is a restored job whose workers have yet to come, of the version that it needs next."""
@@ -187,14 +190,7 @@ class Fleet:
         return fitting
 
     def _usable(self, spec: JobSpec, need: Need, count: Callable[[Supply], int]) -> int:
-        """Workers. For a panel, it is under the job's floor if any tag's workers are under theirs."""
-        workers = count(self.total(need))
-        if not spec.panel:
-            return workers
-        tags = [(count(self.total(need.of(tag))), part) for tag, part in spec.by_tag.items()]
-        if any(theirs < part.floor_count for theirs, part in tags):
-            return min(workers, sum(min(theirs, part.floor_count) for theirs, part in tags))
-        return min(workers, sum(min(theirs, part.fanout) for theirs, part in tags))
+        return _usable_by(spec, need, lambda part: count(self.total(part)))
 
     def _needs_of(self, spec: JobSpec) -> list[Need]:
         if spec.version is not None:
@@ -205,6 +201,17 @@ class Fleet:
                 if need.version != ANY_VERSION:
                     self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
         return [need.within(spec.deadline) for need in self._versions.get(spec.need.untimed, [])]
+
+
+def _usable_by(spec: JobSpec, need: Need, count: Callable[[Need], int]) -> int:
+    """Workers. For a panel, it is under the job's floor if any tag's workers are under theirs."""
+    workers = count(need)
+    if not spec.panel:
+        return workers
+    tags = [(count(need.of(tag)), part) for tag, part in spec.by_tag.items()]
+    if any(theirs < part.floor_count for theirs, part in tags):
+        return min(workers, sum(min(theirs, part.floor_count) for theirs, part in tags))
+    return min(workers, sum(min(theirs, part.fanout) for theirs, part in tags))
 
 
 def _bound_version(job: Job, place: int) -> str | None:

@@ -27,6 +27,7 @@ from tallyhouse.wire.mesh import job_of, round_key
 
 CLIENTS_REMEMBERED, FORMAT_3_CLIENTS = 1024, 32
 MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
+OPENS_EARLY_S = 0.5  # more than a periodic round ever opens before its start
 FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
 
 
@@ -257,7 +258,7 @@ class Jobs(dict[int, Job]):
 
     def _awaits_chosen_start(self, job: Job, clock: float) -> bool:
         """Before format 4, such a start shows only by being further off than the period."""
-        beyond_s = 0.0 if job.has_chosen_start else job.spec.every or math.inf
+        beyond_s = 0.0 if job.has_chosen_start else (job.spec.every or math.inf) + OPENS_EARLY_S
         return self.format > 3 and job.next_start > clock + beyond_s
 
     def _finishes_queue(self, job: Job) -> bool:

@@ -167,6 +167,7 @@ class Machine:
             round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
 
     def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool) -> None:
+        self._end_stretch(round_key(seal.job_id, seal.round + 1))
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
         kept = None
@@ -267,6 +268,11 @@ class Machine:
         job.has_chosen_start = False
         job.skipped += skip.starts
         job.unreported_skips += skip.starts
+
+    def _end_stretch(self, key: int) -> None:
+        """The round before has sealed, so this one need not outlast its job's deadline any further."""
+        if (round_ := self.open.get(key)) and round_.stretched:
+            round_.stretched = max(round_.spec.deadline, min(round_.stretched, self.clock - round_.started))
 
     def _open(self, opening: Open) -> None:
         job = self.jobs[opening.job]
