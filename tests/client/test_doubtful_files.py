@@ -147,3 +147,14 @@ def test_a_parquet_file_may_hold_another_in_a_cell(read):
     inner = parquet({"n": [1]})
     outer = parquet({"x": [b" " * 9000 + inner]}, compression="none", write_statistics=False)
     assert read("a.parquet", outer, input_field="x")[0].endswith(inner)
+
+
+def test_a_stated_header_lets_a_record_have_its_names_in_another_order(read):
+    pairs = "left,right\ncat,dog\nup,down\nright,left\n"
+    assert read("a.csv", pairs, header=True)[-1] == {"left": "right", "right": "left"}
+    assert len(read("a.csv", "A,B,C\n" + "B,A,C\nC,B,A\n" * 50, header=True)) == 100
+    with pytest.raises(Invalid, match="give --header"):
+        read("a.csv", pairs)
+    for joined in pairs + "left,right\n", SHEET + "id,answer,question\n" + ROWS:
+        with pytest.raises(Invalid, match=r"is repeated. Remove it$"):
+            read("a.csv", joined, header=True)

@@ -29,14 +29,31 @@ def check_no_rule(rows: Sequence[Row]) -> None:
             )
 
 
-def check_not_repeated(header: list[str], body: Sequence[Row]) -> None:
-    """In any order or case, as the header of a second file may be."""
+def check_not_repeated(header: list[str], body: Sequence[Row], is_stated: bool) -> None:
+    """In any order or case, as the header of a second file may be.
+
+    A record too can have the names in another order, as a ranking does. Where the header `is_stated`, such a
+    row is refused only if the other rows show it to be no record.
+    """
     names = _as_names(header)
-    longest = max(map(len, names), default=0)
-    for line, cells in body:
-        if len(cells[-1].strip()) <= longest + 3 and _as_names(cells) == names and names:
-            advice = "Remove it" if len(names) > 1 else _UNLESS_A_RECORD
-            raise Invalid(f"line {line}: the header {shown(cells)} is repeated. {advice}")
+    longest, unordered = max(map(len, names), default=0), sorted(names)
+    weighed = set[tuple[str, ...]]()
+    for row in body:
+        if len(row.cells[-1].strip()) > longest + 3 or not names or sorted(_as_names(row.cells)) != unordered:
+            continue
+        is_plain = _as_names(row.cells) == names
+        if not is_plain and len(weighed) < SUSPECTS_WEIGHED and tuple(row.cells) not in weighed:
+            weighed.add(tuple(row.cells))
+            is_plain = _is_unlike(row, body)
+        if is_plain or not is_stated:
+            advice = "Remove it" if is_plain and len(names) > 1 else _UNLESS_A_RECORD
+            raise Invalid(f"line {row.line}: the header {shown(row.cells)} is repeated. {advice}")
+
+
+def _is_unlike(suspect: Row, body: Sequence[Row]) -> bool:
+    """Whether the other rows show that it holds names."""
+    others = [row.cells for row in body[:ROWS_WEIGHED] if row is not suspect]
+    return len(others) > 1 and weight(suspect.cells, others) > ENOUGH
 
 
 def check_no_second_file(rows: Sequence[Row]) -> None:
@@ -51,8 +68,7 @@ def check_no_second_file(rows: Sequence[Row]) -> None:
     names = set(_as_names(header.cells))
     suspects = (row for row in body if any(cell.casefold() in names for cell in row.cells))
     for suspect in islice((row for row in suspects if all(map(is_name, row.cells))), SUSPECTS_WEIGHED):
-        others = [row.cells for row in body[:ROWS_WEIGHED] if row is not suspect]
-        if len(others) > 1 and weight(suspect.cells, others) > ENOUGH:
+        if _is_unlike(suspect, body):
             raise Invalid(
                 f"line {suspect.line}: {shown(suspect.cells)} seems to be the header of another table. "
                 + _UNLESS_A_RECORD
@@ -61,7 +77,7 @@ def check_no_second_file(rows: Sequence[Row]) -> None:
 
 def _as_names(cells: list[str]) -> list[str]:
     """A byte-order mark before a quoted cell leaves its quotes in."""
-    return sorted(filter(None, (cell.strip().strip(_BYTE_ORDER_MARK + '"').casefold() for cell in cells)))
+    return list(filter(None, (cell.strip().strip(_BYTE_ORDER_MARK + '"').casefold() for cell in cells)))
 
 
 def check_one_header_row(rows: Sequence[Row]) -> None:

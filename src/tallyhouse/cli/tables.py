@@ -261,11 +261,11 @@ def _check_rows(rows: list[Row], names: list[str], dialect: Dialect) -> None:
     has_header = dialect.header or not dialect.columns
     body = rows[1:] if has_header else rows
     if len(names) > 1:
-        stray_rows.check_not_repeated(names, body)
+        stray_rows.check_not_repeated(names, body, dialect.header)
         if dialect.columns and dialect.header:
-            stray_rows.check_not_repeated(rows[0].cells, body)
+            stray_rows.check_not_repeated(rows[0].cells, body, dialect.header)
     elif not dialect.header:  # a list of words may have its column's name
-        stray_rows.check_not_repeated(names, body if has_header else body[:1])
+        stray_rows.check_not_repeated(names, body if has_header else body[:1], dialect.header)
     if has_header and not dialect.header:
         stray_rows.check_one_header_row(rows)
         stray_rows.check_no_second_file(rows)
