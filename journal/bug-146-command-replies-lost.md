@@ -8,9 +8,12 @@
 
 **Fix.** Beside a value, a field that is empty, false or 0 is not set. One that is set but makes no sense fails the task, where `"retry": "soon"` used to
 let the value count. When a process that has answered before ends with its request still in the pipe, the task goes to a new process.
-So it does when a command exits with status 0, since many programs read ahead. A new process has answered nothing, so this cannot repeat.
+A new process has answered nothing, so this cannot repeat.
 
-**Tests.** `test_an_empty_field_beside_a_value_is_not_set` and `test_a_program_that_ends_after_its_reply_does_not_fail_the_next_task`, in
+**A wrong guess.** At first a task that had been read also ran again after a clean exit. That was [bug 235](bug-235-command-runs-twice.md).
+
+**Tests.** `test_an_empty_field_beside_a_value_is_not_set`, `test_a_program_that_ends_after_its_reply_does_not_fail_the_next_task` and
+`test_a_task_that_a_program_has_read_is_not_run_again`, in
 `tests/worker/test_staying_useful.py`.
 
-**Cost.** An input that makes a command exit with status 0 and no reply may run twice before it fails.
+**Cost.** None known.

@@ -5,7 +5,7 @@ a blocking library stops its whole event loop.
 
 **The choice.** All connections of one event loop's workers live on a second loop, in a thread. Tasks and
 results cross in batches. Keeping the connection on the user's loop was not built: it cannot meet the
-requirement. A call that holds the GIL stops both loops, so [another process](bug-134-worker-stops-its-heartbeats.md) stands in then.
+requirement. A call that holds the GIL stops both loops. [A process to stand in then](bug-232-stuck-worker-stays-live.md) was built, and removed.
 
 **Children.** Each isolated handler has one small process, forked at start-up, that forks its children.
 Forking the worker later would copy the locks and pipes that its threads held at that moment.

@@ -1,120 +1,87 @@
-"""A worker never stops its own heartbeats, and none are sent for one that is frozen, dead or stuck for good.
+"""A worker never stops its own heartbeats, and sends none while a native call holds its GIL."""
 
-Each handler here waits for the test, which first counts heartbeats. So no test judges how long a gap is.
-"""
-
+import asyncio
+import json
 import logging
+import statistics
 import sys
 import threading
+import time
 from contextlib import suppress
+from itertools import count, pairwise
+from types import SimpleNamespace
 
+import numpy as np
 import psutil
 import pytest
 
 from tallyhouse import values
 from tallyhouse.model.outcome import Code
-from tallyhouse.wire import worker as wire
+from tallyhouse.timers import BEAT_S
+from tallyhouse.worker import turns
 from tallyhouse.worker.command import Lines
 from tests.worker.hosts import eventually, script, serving
 from tests.worker.scripted import outcomes, tasks
 from tests.worker.test_commands import command
 from tests.worker.test_staying_useful import OBEY
-from tests.worker.test_worker import gone, worker_of
-
-# It holds the GIL until the test writes to its pipe.
-HOLDS_THE_GIL = """
-    @worker.handler("h")
-    def hold(task):
-        os.mkfifo(sys.argv[1] + ".go")
-        go = os.open(sys.argv[1] + ".go", os.O_RDWR)
-        print(flush=True)
-        return ctypes.PyDLL(None).read(go, ctypes.create_string_buffer(1), 1)
-"""
-
-
-def falls_silent(gateway):
-    gateway.socket.settimeout(1)
-    with suppress(TimeoutError):
-        for _ in range(40):
-            gateway.frame()
-        return False
-    return True
-
-
-def stand_in_of(gateway, worker_pid):
-    """The other process that has the worker's connection."""
-    address = gateway.socket.getpeername()
-    for process in psutil.process_iter(["cmdline"]):
-        with suppress(psutil.Error):
-            is_one = process.pid != worker_pid and "stand_in.py" in " ".join(process.info["cmdline"] or [])
-            if is_one and any(each.laddr == address for each in process.net_connections()):
-                return process
-    raise AssertionError("there is none")
-
-
-def test_heartbeats_go_on_while_a_handler_holds_the_gil(gateway, profile):
-    with script(profile, HOLDS_THE_GIL) as process:
-        gateway.accept()
-        gateway.frame()
-        gateway.send(tasks(1, remaining_ms=30_000))
-        process.stdout.readline()
-        assert [gateway.frame()[0] for _ in range(8)] == [wire.BEAT] * 8
-        profile.with_suffix(".toml.go").write_text("!")
-        assert gateway.row() == (1, values.INT, 1)
+from tests.worker.test_worker import worker_of
 
 
 @pytest.mark.slow
-def test_a_worker_that_is_stuck_past_all_its_deadlines_falls_silent(gateway, profile):
-    with script(profile, HOLDS_THE_GIL):
+def test_heartbeats_go_on_while_every_slot_computes(gateway, profile):
+    body = """
+        import threading
+        everyone = threading.Barrier(32, lambda: print(flush=True))
+
+        @worker.handler("h")
+        def compute(task):
+            everyone.wait()
+            while True:
+                pass
+    """
+    with script(profile, body) as process:
         gateway.accept()
-        gateway.frame()
-        gateway.send(tasks(1))
-        assert falls_silent(gateway)
+        gateway.send(tasks(*range(1, 33), remaining_ms=30_000))
+        process.stdout.readline()
+        heard = [gateway.frame() and time.monotonic() for _ in range(16)]
+    assert statistics.median(later - at for at, later in pairwise(heard)) < 1.6 * BEAT_S
 
 
-def test_nothing_is_sent_for_a_frozen_worker_and_a_dead_ones_connection_closes(gateway, profile):
-    with script(profile, HOLDS_THE_GIL) as process:
+@pytest.mark.parametrize("plain", [False, True])
+def test_turns_shorten_as_threads_are_added_and_the_programs_come_back(gateway, plain):
+    everyone, programs_s = threading.Barrier(32), sys.getswitchinterval()
+
+    def meet(task):
+        everyone.wait(10)
+        return 1
+
+    with serving(worker_of(gateway, meet if plain else lambda task: asyncio.to_thread(meet, task), slots=32)):
+        gateway.accept()
+        gateway.send(tasks(*range(1, 33), remaining_ms=30_000))
+        assert gateway.row()[1:] == (values.INT, 1)
+        assert sys.getswitchinterval() <= turns.ALL_TURNS_S / 32
+    eventually(lambda: sys.getswitchinterval() == programs_s)
+
+
+def test_a_worker_that_is_stuck_on_the_gil_falls_silent_though_its_task_has_time(gateway, profile):
+    body = "worker.handler('h')(lambda task: ctypes.PyDLL(None).sleep(60))"
+    with script(profile, body):
         gateway.accept()
         gateway.send(tasks(1, remaining_ms=60_000))
-        process.stdout.readline()
-        stand_in = stand_in_of(gateway, process.pid)
-        psutil.Process(process.pid).suspend()
-        assert falls_silent(gateway)
-        process.kill()
-        gateway.socket.settimeout(10)
-        with pytest.raises((EOFError, ConnectionError)):
-            gateway.frame()
-        eventually(lambda: gone(stand_in.pid))
+        gateway.socket.settimeout(1)
+        with suppress(TimeoutError):
+            for _ in range(20):
+                gateway.frame()
+            pytest.fail("it is still heard")
 
 
-@pytest.mark.parametrize("fault", ["kill", pytest.param("suspend", marks=pytest.mark.slow)])
-def test_a_stand_in_that_fails_is_replaced(gateway, profile, fault):
+def test_a_worker_takes_one_descriptor(gateway, profile):
     with script(profile, "worker.handler('h')(lambda task: 1)") as process:
         gateway.accept()
-        gateway.frame()
-        stand_in = stand_in_of(gateway, process.pid)
-        getattr(stand_in, fault)()
-        try:
-            gateway.listener.settimeout(20)
-            while True:  # a frozen one says nothing on the connections that it is given
-                connection = gateway.listener.accept()[0]
-                connection.settimeout(1)
-                with connection, suppress(TimeoutError):
-                    if connection.recv(1):
-                        break
-            assert gateway.accept().identity == b"me"
-            assert gateway.ask(1) == (values.INT, 1)
-        finally:
-            with suppress(psutil.NoSuchProcess):
-                stand_in.kill()
-
-
-def test_a_worker_that_can_have_no_stand_in_says_so_and_works(gateway, monkeypatch, caplog):
-    monkeypatch.setattr(sys, "executable", "/bin/false")
-    with serving(worker_of(gateway, lambda task: 1)):
-        gateway.accept()
         assert gateway.ask(1) == (values.INT, 1)
-    assert "busy handlers may stop heartbeats" in caplog.text
+        assert len(psutil.Process(process.pid).net_connections("tcp")) == 1
+        unix = psutil.Process(process.pid).net_connections("unix")
+        assert len(unix) <= 2  # the pair that wakes its event loop
 
 
 def test_a_log_handler_that_hangs_holds_up_no_task(gateway):
@@ -157,3 +124,17 @@ def test_a_commands_large_input_holds_up_no_other_task(gateway, monkeypatch):
         finally:
             free.set()
         assert gateway.row() == (1, values.INT, 1)
+
+
+def test_a_commands_large_input_is_written_in_steps_between_which_other_threads_can_run():
+    task = SimpleNamespace(job="j", key="é", round=1, seat=0, seed=1, remaining=2.5, input=np.arange(1e4) / 7)
+    task.offer = SimpleNamespace(input=values.encode(task.input))
+    steps = count()
+    sys.setprofile(lambda *_: next(steps))
+    try:
+        line = Lines(count(1), print).request(task)
+    finally:
+        sys.setprofile(None)
+    assert next(steps) > len(task.input)
+    assert line == json.dumps(json.loads(line)).encode() + b"\n"
+    assert np.array_equal(values.from_json(json.loads(line)["input"]), task.input)

@@ -264,3 +264,38 @@ def test_a_process_that_dies_waiting_for_an_event_does_not_hang_whoever_sets_it(
         gateway.frame(), gateway.frame()
         gateway.send(outcomes(Code.CANCELLED, 1))
         assert gateway.ask(2)[1] == 7
+
+
+def test_a_process_that_dies_while_it_sets_a_shared_value_gives_back_its_lock(gateway, profile):
+    setup = """
+import multiprocessing
+shared = multiprocessing.Value("i")
+class Fatal:
+    __index__ = lambda self: os._exit(1)
+def store(is_fatal):
+    shared.value = Fatal() if is_fatal else 7
+    return shared.value
+"""
+    with isolated(profile, setup, "store(task.input)", options="slots=1"):
+        gateway.accept()
+        assert gateway.ask(1, True)[0] == wire.ERROR
+        assert gateway.ask(2, False) == (values.INT, 7)
+
+
+def test_a_queue_works_if_its_thread_is_started_again_after_each_fork(gateway, profile):
+    setup = """
+import queue, threading
+records = queue.Queue()
+def upload():
+    while True:
+        os.write(1, records.get())
+        records.task_done()
+start = lambda: threading.Thread(target=upload, daemon=True).start()
+start()
+os.register_at_fork(after_in_child=start)
+time.sleep(0.2)
+"""
+    with isolated(profile, setup, "records.put(b'kept\\n') or records.join() or 7") as process:
+        gateway.accept()
+        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
+        assert process.stdout.readline() == "kept\n"

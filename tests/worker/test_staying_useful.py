@@ -69,12 +69,22 @@ def test_an_empty_field_beside_a_value_is_not_set(gateway, reply, result):
         assert b"expected one line" in gateway.ask(2, "say(value=0, retry='soon')")[1]
 
 
-@pytest.mark.parametrize("then", ["time.sleep(0.3); sys.exit(3)", "sys.stdin.readline(); sys.exit(0)"])
+@pytest.mark.parametrize("then", ["time.sleep(0.3); sys.exit(3)", "time.sleep(0.3); sys.exit(0)"])
 def test_a_program_that_ends_after_its_reply_does_not_fail_the_next_task(gateway, then):
     with serving(command(gateway.profile, OBEY)):
         gateway.accept()
         assert [gateway.ask(origin, f"say(value=1); {then}") for origin in (1, 2)] == [(values.INT, 1)] * 2
         assert b"exited with code 0" in gateway.ask(3, "sys.exit(0)")[1]
+
+
+def test_a_task_that_a_program_has_read_is_not_run_again(gateway, tmp_path):
+    runs = tmp_path / "runs"
+    with serving(command(gateway.profile, OBEY)):
+        gateway.accept()
+        assert gateway.ask(1, "say(value=1)") == (values.INT, 1)
+        work = f"print('ran', file=open({str(runs)!r}, 'a'), flush=True); sys.exit(0)"
+        assert b"exited with code 0" in gateway.ask(2, work)[1]
+    assert runs.read_text() == "ran\n"
 
 
 def test_an_exit_is_seen_though_a_helper_holds_the_pipe_and_the_helper_leaves_no_zombie(gateway, profile):

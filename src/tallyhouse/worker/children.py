@@ -32,7 +32,6 @@ class Conversation(Protocol):
     """What is said to one child, and what it says back."""
 
     goes_on: bool  # whether its next reply could be told from more output for the last task
-    reads_ahead: bool  # whether it may read a request that it never begins
     is_costly: bool  # whether the time that `request` and `hear` take grows with their sizes
 
     def request(self, task: Task) -> bytes: ...
@@ -179,8 +178,7 @@ class Child:
 
     async def _explain_exit(self, code: int, was_unread: bool) -> None:
         family = self._family
-        was_done = was_unread or (code == 0 and self._conversation.reads_ahead)
-        if self._has_answered and was_done and self._work and not self._is_stopped:
+        if self._has_answered and was_unread and self._work and not self._is_stopped:
             work, self._work = self._work, None  # it ended after its last task, and not because of this one
             family.new_child().give(*work)
             return

@@ -20,6 +20,7 @@ from itertools import count
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ABSTAINED, ERROR
+from tallyhouse.worker.children import QUICK_BYTES
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import Result, of_retry, of_text, of_value
@@ -76,7 +77,7 @@ class Command:
 class Lines:
     """The conversation with one process."""
 
-    reads_ahead = is_costly = True
+    is_costly = True
 
     def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
         self._task_ids = task_ids
@@ -89,7 +90,9 @@ class Lines:
         self._task_id = next(self._task_ids)
         fields = {name: getattr(task, name) for name in ("job", "key", "round", "seat", "seed", "remaining")}
         asked = {"task_id": self._task_id, **fields, "input": values.to_json(task.input)}
-        return json.dumps(asked).encode() + b"\n"
+        if len(task.offer.input) <= QUICK_BYTES:
+            return json.dumps(asked).encode() + b"\n"
+        return "".join(json.JSONEncoder().iterencode(asked)).encode() + b"\n"  # `dumps` holds the GIL
 
     def take(self, output: bytearray) -> bytes:
         end = output.find(b"\n") + 1

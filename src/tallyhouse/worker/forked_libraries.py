@@ -11,6 +11,7 @@ import multiprocessing.pool
 import multiprocessing.process
 import multiprocessing.resource_tracker
 import multiprocessing.util
+import os
 import queue
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -20,6 +21,8 @@ from typing import Any, NoReturn
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.shared_files import ADVICE
+
+READER_START_S = 1.0  # for a thread that was started at the fork to reach its queue
 
 _multiprocessing: Any = multiprocessing  # whose private parts these are
 
@@ -41,13 +44,32 @@ def forget_the_workers_helpers() -> None:
         vars(processes)["_check_running"] = partial(_refuse, "a pool of processes")
     for waited_on in instances(queue.Queue):
         if vars(waited_on.not_empty)["_waiters"]:
-            vars(waited_on)["_put"] = partial(_refuse, "a queue for threads")
+            _require_reader(waited_on)
     _log_without_listeners()
 
 
 def start_process() -> None:
     """In each process, as `multiprocessing` does in its own."""
     _multiprocessing.util._run_after_forkers()
+
+
+def _require_reader(waited_on: Any) -> None:
+    """The queue takes items only in a process where a thread of its own has come to wait for them."""
+    wait, put, served_in = waited_on.not_empty.wait, waited_on._put, set[int]()
+
+    def wait_as_reader(timeout: float | None = None) -> Any:
+        if os.getpid() not in served_in and threading.current_thread() is not threading.main_thread():
+            served_in.add(os.getpid())
+            waited_on.not_empty._waiters.clear()  # threads that the fork left behind
+            waited_on.not_full.notify_all()
+        return wait(timeout)
+
+    def put_if_served(item: object) -> None:
+        if not waited_on.not_full.wait_for(lambda: os.getpid() in served_in, READER_START_S):
+            _refuse("a queue for threads")
+        put(item)
+
+    waited_on.not_empty.wait, waited_on._put = wait_as_reader, put_if_served
 
 
 def _log_without_listeners() -> None:

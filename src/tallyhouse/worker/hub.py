@@ -6,7 +6,6 @@ Nor may this thread run the program's code, such as its log handlers, or do anyt
 
 import asyncio
 import logging
-import sys
 import threading
 import time
 from collections import deque
@@ -17,8 +16,7 @@ from typing import Any, ClassVar, Protocol, TypeVar
 
 import uvloop
 
-from tallyhouse.worker import orphans
-from tallyhouse.worker.carrier import Carrier
+from tallyhouse.worker import orphans, turns
 from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.process import log
 from tallyhouse.worker.stalls import blocked_by_program, describe
@@ -26,13 +24,9 @@ from tallyhouse.worker.task import Task
 
 TICK_S = 0.5
 STALL_S = 1.0
-HURRIED_SWITCH_S = 0.0005
 UNWRITTEN_LOGS = 1000  # past which more are dropped
 
 T = TypeVar("T")
-
-_dialling: dict[object, float] = {}  # of all hubs, each with the switch interval to go back to
-_dialling_lock = threading.Lock()
 
 
 class Mailbox:
@@ -90,7 +84,6 @@ class Hub:
         self.io = Mailbox(uvloop.new_event_loop(), self._notice_stall)
         self.members: set[Member] = set()  # touched on the hub's thread only
         self.on_app_loop: set[Task] = set()  # the tasks of async handlers, started or about to be
-        self.carrier = Carrier(self.warn)
         self.errands = Errands("tallyhouse-errands")
         self._logs = Errands("tallyhouse-log")
         self._app_thread = threading.get_ident()
@@ -122,16 +115,6 @@ class Hub:
                 hub.errands.close(TICK_S)
                 hub._logs.close(TICK_S)
 
-    def hurry(self, who: object, is_dialling: bool) -> None:
-        """A dial waits for the GIL dozens of times, so meanwhile threads that compute take shorter turns."""
-        with _dialling_lock:
-            usual_s = next(iter(_dialling.values()), sys.getswitchinterval())
-            if is_dialling:
-                _dialling[who] = usual_s
-            elif _dialling.pop(who, None) is None:
-                return
-            sys.setswitchinterval(min(usual_s, HURRIED_SWITCH_S) if _dialling else usual_s)
-
     def log(self, level: int, message: str, *args: object) -> None:
         if len(self._logs) < UNWRITTEN_LOGS:
             self._logs.submit(log.log, level, message, *args)
@@ -140,21 +123,18 @@ class Hub:
         self.log(logging.WARNING, message, *args)
 
     def _main(self) -> None:
-        with asyncio.Runner(loop_factory=lambda: self.io.loop) as runner:
+        with turns.kept_short(), asyncio.Runner(loop_factory=lambda: self.io.loop) as runner:
             self.io.loop.set_exception_handler(partial(self._logs.submit, _log_error))
             self.io.loop.call_later(TICK_S, self._tick)
             if orphans.are_inherited():
                 self._clear_orphans(set())
             runner.run(self._closing.wait())
-            runner.run(self.carrier.close())
 
     def _tick(self) -> None:
         """Expire old tasks, but not around a stall: the handler that caused it may be about to answer."""
         self.io.loop.call_later(TICK_S, self._tick)
         self._notice_stall()
-        self.carrier.cover(
-            max((task.deadline for each in self.members for task in each.running()), default=0)
-        )
+        turns.fit()
         stalled, self._stalled = self._stalled, False
         if self._pinged_at is None:
             self._pinged_at, self._block_logged = self._awake_at, False
@@ -181,8 +161,8 @@ class Hub:
         if self._awake_at - before > TICK_S + STALL_S:
             self._stalled = True
             self._blame(
-                f"the process was blocked for {self._awake_at - before:.1f} s",
-                "give a handler that computes for long, or holds the GIL, isolate=True",
+                f"the process was blocked for {self._awake_at - before:.1f} s and sent no heartbeats",
+                "give a handler that holds the GIL isolate=True",
             )
 
     def _notice_block(self) -> None:

@@ -112,7 +112,7 @@ class Messages:
     """The conversation with one process. Only the library writes to its pipe, once for each task."""
 
     goes_on = True
-    reads_ahead = is_costly = False
+    is_costly = False
 
     def __init__(self, known_at_fork: int) -> None:
         self._known = known_at_fork  # how many spellings of secrets the process has

@@ -1,8 +1,9 @@
 """What an async handler starts on its loop: calls on threads, and tasks of its own.
 
 A call of `asyncio.to_thread` runs on when its handler stops waiting for it. That is still the task's code, so
-its slot is not free. And asyncio stops the whole loop for a `sys.exit` in any task. Only the loop can see
-these, so two of its methods are wrapped. What is not started by a handler goes through unchanged.
+its slot is not free. What the handler left in the background, and never waited for, is not: that may be meant
+to last. And asyncio stops the whole loop for a `sys.exit` in any task. Only the loop can see these, so two of
+its methods are wrapped. What is not started by a handler goes through unchanged.
 """
 
 import asyncio
@@ -13,11 +14,26 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
+from weakref import WeakSet
 
-ThreadCalls = set[Future[None]]  # each is here until its thread returns
+from tallyhouse.worker import turns
+
+
+class Awaiters(NamedTuple):
+    """What stands between a handler and one call on a thread."""
+
+    future: asyncio.Future[Any]
+    caller: asyncio.Task[Any] | None
+    lineage: tuple[asyncio.Task[Any], ...]
+
+
+ThreadCalls = dict[Future[None], Awaiters]  # each is here until its thread returns
 
 thread_calls: ContextVar[ThreadCalls | None] = ContextVar("thread_calls", default=None)  # in a handler
+# In a task that a handler has started: that task, and those through which it was started.
+_lineage: ContextVar[tuple[asyncio.Task[Any], ...]] = ContextVar("lineage", default=())
+_waited_for: WeakSet[asyncio.Future[Any]] = WeakSet()
 
 
 def watch(loop: asyncio.AbstractEventLoop) -> None:
@@ -25,6 +41,15 @@ def watch(loop: asyncio.AbstractEventLoop) -> None:
     if getattr(loop.run_in_executor, "func", None) is not _run_in_executor:
         vars(loop)["run_in_executor"] = partial(_run_in_executor, loop.run_in_executor)
         vars(loop)["create_task"] = partial(_create_task, loop.create_task)
+
+
+def left_running(calls: ThreadCalls) -> list[Future[None]]:
+    """The calls that keep the slot of a handler that has returned."""
+    return [
+        call
+        for call, (future, caller, lineage) in calls.copy().items()
+        if not any(map(_is_in_background, lineage if caller and not caller.done() else (*lineage, future)))
+    ]
 
 
 def is_the_programs(error: BaseException) -> bool:
@@ -50,10 +75,32 @@ def _create_task(plain: Callable[..., Any], coro: Any, **options: Any) -> Any:
         return plain(coro, **options)
     task = plain(_without_exit(coro), **options)
     task.add_done_callback(lambda _: coro.close())  # it may be cancelled before it starts
+    _note_waits(task)
     return task
 
 
+def _note_waits(future: asyncio.Future[Any]) -> None:
+    """Note if `gather`, `wait` or `shield` is given it. A plain `await` ends only with what it awaits."""
+    plain = future.add_done_callback
+
+    def add_done_callback(callback: Callable[..., object], **options: Any) -> None:
+        if getattr(callback, "__module__", None) == asyncio.gather.__module__:
+            _waited_for.add(future)
+        plain(callback, **options)
+
+    future.add_done_callback = add_done_callback  # type: ignore[method-assign]
+    plain(lambda _: delattr(future, "add_done_callback"))  # it refers to the future
+
+
+def _is_in_background(future: asyncio.Future[Any]) -> bool:
+    is_ending = future.done() or (isinstance(future, asyncio.Task) and future.cancelling())
+    return not is_ending and future not in _waited_for
+
+
 async def _without_exit(coroutine: Coroutine[Any, Any, Any]) -> Any:
+    _lineage.set(
+        tuple(task for task in (*_lineage.get(), asyncio.current_task()) if task and not task.done())
+    )
     try:
         return await coroutine
     except (SystemExit, KeyboardInterrupt) as error:
@@ -77,7 +124,9 @@ def _run_in_executor(plain: Callable[..., Any], executor: Any, func: Callable[..
             running.set_result(None)
 
     waiter = asyncio.ensure_future(plain(executor, call))
-    calls.add(running)
-    running.add_done_callback(calls.discard)
+    calls[running] = Awaiters(waiter, asyncio.current_task(waiter.get_loop()), _lineage.get())
+    running.add_done_callback(calls.pop)
     waiter.add_done_callback(lambda _: running.cancel())  # unless it has begun
+    _note_waits(waiter)
+    turns.fit()  # the pool may have grown
     return waiter

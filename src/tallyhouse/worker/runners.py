@@ -3,15 +3,16 @@
 import asyncio
 import threading
 from collections.abc import Coroutine
-from contextlib import suppress
+from concurrent.futures import Future
 from contextvars import ContextVar
 from functools import partial
 from queue import SimpleQueue
 from typing import Any, Protocol, cast
 
+from tallyhouse.worker import turns
 from tallyhouse.worker.calls import INTERRUPTED, Finish, Handler, call_async, call_plain
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.offshoots import ThreadCalls, is_the_programs, thread_calls
+from tallyhouse.worker.offshoots import ThreadCalls, is_the_programs, left_running, thread_calls
 from tallyhouse.worker.results import Result, of_exception
 from tallyhouse.worker.task import Task
 
@@ -48,7 +49,7 @@ class Coroutines:
         """Nothing is held but tasks, and the session has stopped those."""
 
     def _spawn(self, task: Task, finish: Finish) -> None:
-        calls: ThreadCalls = set()
+        calls: ThreadCalls = {}
         self._running[task] = running = self._hub.app.loop.create_task(self._run(task, calls))
         running.add_done_callback(partial(self._returned, task, finish, calls))
 
@@ -78,19 +79,23 @@ class Coroutines:
 class Threads:
     """A plain handler, with a thread for each task. They are daemons, so none can hold up the exit.
 
-    Each thread that takes a task first starts another, unless one is idle. To start a thread is to wait for
-    the GIL several times, which the hub's thread cannot afford beside handlers that compute.
+    A thread is added only when all are busy, since a handler may keep what only one thread can use. To start
+    one is to wait for the GIL several times, which the hub's thread cannot afford beside those that compute.
     """
 
     def __init__(self, hub: Hub, handler: Handler) -> None:
         self._hub = hub
         self._handler = handler
         self._queue: SimpleQueue[tuple[Task, Finish] | None] = SimpleQueue()
-        self._idle: list[None] = []  # an item for each idle thread; unlike a number, it needs no lock
+        self._threads: set[threading.Thread] = set()  # started or about to be
+        self._busy: set[Task] = set()  # queued or on a thread
         self._awaited: dict[Task, asyncio.Task[Any]] = {}  # touched on the program's loop only
-        self._add_thread()
+        self._new_thread().start()
 
     def start(self, task: Task, finish: Finish) -> None:
+        self._busy.add(task)
+        if len(self._busy) > len(self._threads):
+            self._hub.errands.submit(self._start_thread, self._new_thread())
         self._queue.put((task, finish))
 
     def stop(self, task: Task) -> None:
@@ -100,30 +105,29 @@ class Threads:
     async def close(self, wait_s: float) -> None:
         self._queue.put(None)
 
-    def _add_thread(self) -> None:
-        self._idle.append(None)
+    def _new_thread(self) -> threading.Thread:
+        self._threads.add(
+            thread := threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True)
+        )
+        return thread
+
+    def _start_thread(self, thread: threading.Thread) -> None:
         try:
-            threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True).start()
-        except RuntimeError:
-            self._idle.pop()
-            raise
+            thread.start()
+        except RuntimeError:  # the container allows no more, so tasks wait for those there are
+            self._threads.remove(thread)
+        turns.fit()
 
     def _main(self) -> None:
         while item := self._queue.get():
             task, finish = item
-            self._idle.pop()
-            if not self._idle:
-                with suppress(
-                    RuntimeError
-                ):  # the container allows no more, so tasks wait for those there are
-                    self._add_thread()
-            calls: ThreadCalls = set()
+            calls: ThreadCalls = {}
             result = (
                 INTERRUPTED
                 if task.cancelled
                 else call_plain(self._handler, partial(self._wait, task, calls), task)
             )
-            self._idle.append(None)
+            self._busy.remove(task)
             _finish_after(self._hub, calls, task, finish, result)
         self._queue.put(None)
 
@@ -155,12 +159,15 @@ class Threads:
 def _finish_after(hub: Hub, calls: ThreadCalls, task: Task, finish: Finish, result: Result) -> None:
     """The result goes now, and the slot once the handler's calls on other threads have returned."""
 
-    def look() -> None:
-        if running := list(calls):
+    def follow(running: list[Future[None]]) -> None:
+        if running:
             running[0].add_done_callback(lambda _: hub.io.post(hub.io.loop.call_later, NEXT_CALL_S, look))
         else:
             hub.io.post(finish, task, result)
 
-    if calls:
+    def look() -> None:
+        follow(left_running(calls))
+
+    if running := left_running(calls) if calls else []:
         hub.io.post(finish, task, result, False)
-    look()
+    follow(running)

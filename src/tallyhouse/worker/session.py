@@ -21,7 +21,6 @@ from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Moved, NoWelcom
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
 from tallyhouse.worker.slots import Runners, Slots
-from tallyhouse.worker.stand_in import Order
 from tallyhouse.worker.task import Task
 
 DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
@@ -34,11 +33,8 @@ class Connection(asyncio.Protocol):
     def __init__(self, on_data: Callable[[bytes], None]) -> None:
         self.data_received = on_data  # type: ignore[method-assign, assignment]
         self.closed = asyncio.Event()
-        self.outward: socket.socket | None = None  # a copy, so that tools such as `ss` show whose it is
 
     def connection_lost(self, exc: Exception | None) -> None:
-        if self.outward:
-            self.outward.close()
         self.closed.set()
 
 
@@ -85,7 +81,6 @@ class Session:
             connecting.cancel()
             returning.cancel()
             self._hub.members.discard(self)
-            self._hub.hurry(self, False)
 
     def drain(self, grace_s: float) -> None:
         now = monotonic()
@@ -134,7 +129,6 @@ class Session:
             why = await self._visit(dial)
             if self._left:
                 return
-            self._hub.hurry(self, bool(self._core.running or self._core.lingering))
             if not isinstance(why, Moved):
                 self._complain_of_dial(dial, why)
             self._reread_profile()
@@ -192,26 +186,15 @@ class Session:
 
     async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
         tls = self._tls_for(dial)
-        is_carried = await self._hub.carrier.is_ready()
         sock = await connect(self._loop, dial)
         give_up_at = monotonic() + dial.patience_s
         try:
             async with asyncio.timeout(dial.patience_s):
-                if is_carried:
-                    connection.outward = sock
-                    ca = (dial.node == RELAY and self._profile.relay_ca) or self._profile.ca
-                    sock, tls = (
-                        await self._hub.carrier.carry(sock, Order(dial.host if tls else None, ca)),
-                        None,
-                    )
                 transport, _ = await self._loop.create_connection(
                     lambda: connection, sock=sock, ssl=tls, server_hostname=dial.host if tls else None
                 )
-        except BaseException as error:
-            connection.connection_lost(None)
-            if isinstance(error, TimeoutError):
-                raise NoWelcome from None
-            raise
+        except TimeoutError:
+            raise NoWelcome from None
         return transport, give_up_at
 
     def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
@@ -232,7 +215,6 @@ class Session:
             return
         started, ended = self._core.receive(data, monotonic())
         for task in started:
-            self._hub.carrier.extend_cover(task.deadline)  # before its handler can take the GIL
             self._slots.add(task)
         if ended:
             self._ended(ended)
@@ -265,8 +247,6 @@ class Session:
         self._timer, self._timer_at = None, inf
         if self._transport is not None and not self._transport.is_closing():
             self._transport.write(self._core.flush(monotonic()))
-            if self._core.welcome:
-                self._hub.hurry(self, False)
             self._follow()
 
     def _complain_of_dial(self, dial: Dial, why: TallyhouseError) -> None:

@@ -8,6 +8,7 @@ messages before it kills, and gives back the locks of the dead.
 import ctypes
 import mmap
 import multiprocessing.queues
+import multiprocessing.sharedctypes
 import multiprocessing.synchronize
 import os
 import threading
@@ -36,6 +37,7 @@ class Shared:
         self.queues: list[Any] = instances(multiprocessing.queues.Queue)
         self.ends = queue_ends()
         self.conditions: list[Any] = instances(kinds.Condition)
+        self.values: list[Any] = instances(multiprocessing.sharedctypes.SynchronizedBase)
         owners = [*self.queues, *self.conditions, *instances(kinds.Event)]
         parts = [part for owner in owners for part in vars(owner).values()]
         counters = {part for part in parts if isinstance(part, kinds.Semaphore)}  # which nobody holds
@@ -78,6 +80,8 @@ class Holdings:
             condition._make_methods()
             for counter, change in (condition._sleeping_count, 1), (condition._woken_count, -1):
                 counter.release = partial(self.release, counter.release, at, change)
+        for value in self._shared.values:  # a `Value` or an `Array` has its lock's methods from before
+            value.acquire, value.release = value.get_lock().acquire, value.get_lock().release
         for end in self._shared.ends:
             vars(end)["_send_bytes"] = partial(self._write, end._send_bytes)  # type: ignore[attr-defined]
         for queue in self._shared.queues:  # in place of its own thread, whose backlog would not be on record

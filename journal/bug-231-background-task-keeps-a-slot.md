@@ -1,0 +1,16 @@
+# Bug 231: a background task that an async handler started kept that task's slot for good
+
+**Found by** an independent model tester of the changes to workers. The fix for bug 170 brought it, and no release had it.
+
+**How it showed.** A handler started an uploader on first use, which looped on `asyncio.to_thread(queue.get)`. With one slot, the worker stayed live and graded nothing more.
+
+**Cause.** Every call on a thread that was made in the handler's context counted as the task's code, so that threads left by `gather` would keep their slot.
+
+**Fix.** `worker/offshoots.py` notes which of a handler's tasks and calls were ever given to `gather`, `wait` or `shield`. One that still runs and was
+never waited for is in the background. Its calls keep no slot, and nor do those of the tasks that it starts. A time limit was not built: until it ran out, the slot would still be lost.
+
+A lasting task that the handler does wait on for a while, with `asyncio.wait`, cannot be told from an abandoned one. It keeps the slot, and the worker logs that.
+
+**Tests.** `tests/worker/test_threads.py`, for both sides of that line.
+
+**Cost.** A little for each task that a handler starts. Not measured.
