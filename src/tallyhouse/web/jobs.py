@@ -31,7 +31,7 @@ def on_job(operation: Callable[[Exchange, JobInfo], Awaitable[Any]]) -> Operatio
 
     @wraps(operation)
     async def run(x: Exchange) -> Any:
-        known = x.site.jobs.get(x.path.job)
+        known = x.site.recall(x.path.job)
         if known is None or x.query.id not in (0, known.id):
             return await operation(x, await find(x))
         try:

@@ -49,13 +49,20 @@ class Site:
         self.load = Load()
         self.connections = Connections()
         self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
-        self.jobs: dict[str, JobInfo] = {}  # spares a request the two commits that finding its job takes
+        self.jobs: dict[str, tuple[JobInfo, float]] = {}  # and when each was found, which takes two commits
         self.caller: Callable[[int], Caller] = lru_cache(KNOWN_JOBS)(Caller)  # by job id
         self.status: Shared[Status] = Shared(lambda: read_status(front.router))
         self.overview: Shared[bytes] = Shared(self._overview)
 
+    def recall(self, name: str) -> JobInfo | None:
+        """After a forced recovery a job may be renamed at any time, and no call by its id would show that."""
+        job, found_at = self.jobs.get(name, (None, 0.0))
+        mesh = self.front.mesh
+        is_recovered = any(map(mesh.epoch, range(len(mesh.view.groups))))
+        return None if is_recovered and time.monotonic() > found_at + FRESH_S else job
+
     def remember(self, job: JobInfo) -> None:
-        self.jobs[job.name] = job
+        self.jobs[job.name] = job, time.monotonic()
         if len(self.jobs) > KNOWN_JOBS:
             del self.jobs[next(iter(self.jobs))]
 
