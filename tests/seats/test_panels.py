@@ -226,3 +226,13 @@ def test_a_panels_seats_can_change_but_not_its_tags():
     for spec, panel in (spec_of(), {"x": 3}), (spec_of(), None), (spec_of(panel=None, fanout=3), PANEL):
         with pytest.raises(Invalid, match="create another job"):
             change(spec, panel=panel)
+
+
+def test_a_worker_that_is_running_one_tags_seat_keeps_none_of_anothers():
+    bench = panel_bench({"x": 4, "y": 4}, quorum=0.8, deadline=4)
+    for tag in "xy":
+        bench.hire("abc", work_s=0.2, tags=[tag])
+    bench.hire("a", tags=["x", "y"])
+    bench.submit()
+    bench.run(1)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 6, "running": 1, "unoffered": 1}]

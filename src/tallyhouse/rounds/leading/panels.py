@@ -7,6 +7,7 @@ whole round, so the rules in labels.py and offers.py hold for each tag without k
 from dataclasses import dataclass, replace
 
 import msgspec
+import numpy as np
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.attempts import Counts
@@ -26,8 +27,8 @@ class PartTable:
         self.seats, self.attempts, self.failed_for_good = seats, table.attempts, table.failed_for_good
         self.fresh, self.failed = table.fresh & seats, table.failed & seats
         self.blocked = table.blocked & seats
-        self.shares = {each: self._narrow(share, seated.get(each)) for each, share in table.shares.items()}
         self._table = table
+        self.shares = {each: self._narrow(share, seated.get(each)) for each, share in table.shares.items()}
 
     def evidence(self, outlook: Outlook) -> Evidence:
         whole = self._table.evidence(outlook)
@@ -50,8 +51,17 @@ class PartTable:
             waiting=share.waiting & self.seats,
             withdrawn=share.withdrawn & self.seats,
             seated=seated or 0,
+            finished=share.finished + self._owing_other_tags(share),
             strangers=max(share.strangers, share.seated) if is_counting else share.strangers,
         )
+
+    def _owing_other_tags(self, share: Share) -> bytes:
+        """The ids of workers that can take none of this tag's seats, since they hold another's."""
+        if not share.versatile:
+            return b""
+        seats, workers = np.frombuffer(share.versatile, "<i8").reshape(-1, 2).T
+        others = self._table.seats & ~(self.seats | self._table.fresh)
+        return bytes(workers[bitmaps.contains(others, seats)].tobytes())
 
 
 @dataclass(slots=True)
