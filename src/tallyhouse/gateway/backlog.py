@@ -6,7 +6,7 @@ carries only a little without a grant, and the rest waits here, where jobs take 
 """
 
 from collections import deque
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 
 import numpy as np
 
@@ -31,6 +31,10 @@ class Backlog:
     def bytes(self) -> int:
         return sum(self._bytes.values())
 
+    @property
+    def bytes_by_round(self) -> Mapping[int, int]:
+        return self._bytes
+
     def fresh_and_late_bytes(self, open_rounds: Container[int]) -> tuple[int, int]:
         fresh = sum(size for key, size in self._bytes.items() if key in open_rounds)
         return fresh, self.bytes - fresh
@@ -39,7 +43,7 @@ class Backlog:
         """Returns what may go now: plain numbers, and the values of as many jobs as fit, least first."""
         if blob_bytes(batch) <= room_bytes:
             return batch
-        sizes = _sizes(batch)
+        sizes = sizes_of(batch)
         _, job_of_row = np.unique(batch[0]["key"] >> 32, return_inverse=True)
         job_bytes = np.bincount(job_of_row, sizes)
         least_first = np.argsort(job_bytes, kind="stable")
@@ -65,7 +69,7 @@ class Backlog:
         return [chunk for rounds in jobs.values() for chunks in rounds.values() for chunk in chunks]
 
     def _add(self, batch: Batch) -> None:
-        keys, sizes = batch[0]["key"], _sizes(batch)
+        keys, sizes = batch[0]["key"], sizes_of(batch)
         for key in np.unique(keys).tolist():
             rows = true_at(keys == key)
             bytes_before = np.cumsum(sizes[rows]) - sizes[rows]
@@ -86,7 +90,7 @@ class Backlog:
         return chunk
 
 
-def _sizes(batch: Batch) -> Column:
+def sizes_of(batch: Batch) -> Column:
     rows, blobs = batch
     sizes = np.zeros(len(rows), int)
     with_blob = rows["kind"] >= BLOB

@@ -8,12 +8,13 @@ from msgspec.msgpack import Decoder
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
-from tallyhouse.gateway.backlog import blob_bytes
+from tallyhouse.gateway.backlog import blob_bytes, sizes_of
 from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
+from tallyhouse.gateway.room import Room
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.tickets import Tickets
@@ -27,8 +28,7 @@ from tallyhouse.wire.relay import SENT
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD, RETRYING
 
-HELD_BYTES = 512 * limits.MIB  # of results that await outcomes
-SMALL_BYTES = 2048  # of frames that are taken even past that
+SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see room.py
 
 _CROWDED = "the gateway holds too many results that await outcomes"
 _values = Decoder(tuple[bytes, list[bytes]]).decode
@@ -46,7 +46,7 @@ class Intake:
         session: Callable[[int], ShardSession],
         greet: Callable[[list[Greeting], float], None],
     ) -> None:
-        self.held_bytes = 0  # the owner corrects it from time to time
+        self.room = Room()  # the owner reviews it from time to time
         self.heard: list[Column] = []  # connections; the owner takes them
         self.hellos: list[Greeting] = []  # of strangers; likewise
         self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
@@ -56,12 +56,13 @@ class Intake:
         self._greet = greet
         # By shard, with their addresses and notes: rows of an epoch that it has yet to hear of.
         self._strays: dict[int, list[tuple[int, int, Batch]]] = {}
+        self._turned_away: set[int] = set()  # connections, to be rejected once their rows are routed
         self._everyone = np.ones(len(roster.worker), bool)
 
     def receive(self, reads: Spans, now: float) -> None:
         """Each connection may come at most once."""
-        crowded = self.held_bytes > HELD_BYTES
-        self.held_bytes += len(reads.data)
+        crowded = self.room.is_full
+        self.room.held_bytes += len(reads.data)
         between_frames = self._connections.streams.between_frames
         reads = self._take_from_relays(reads, between_frames, crowded, now)
         rests = self._take(reads, between_frames, SMALL_BYTES if crowded else limits.WORKER_FRAME_BYTES, now)
@@ -71,6 +72,8 @@ class Intake:
             )
             whole = self._take_from_relays(whole, self._everyone, crowded, now)
             self._take(whole, self._everyone, limits.WORKER_FRAME_BYTES, now)
+        while self._turned_away:
+            self._connections.reject(self._turned_away.pop(), Overloaded(_CROWDED))
 
     def place_strays(self, shard: int, now: float) -> None:
         """The shard's leader has just been heard, so an epoch that is still unknown is no newer than its."""
@@ -132,6 +135,10 @@ class Intake:
                     address >> TAG_SHIFT,
                     address % (1 << SHARD_BITS),
                 )
+                if own_blobs and not note and self.room.unwelcome:
+                    rows, own_blobs = self._turn_away((rows, own_blobs))
+                if not len(rows):
+                    continue
                 if not shard or tag == self._session(shard).epochs.tag:
                     self._hand_on(address, note, rows, own_blobs, now)
                 elif note == RETRYING:
@@ -140,6 +147,13 @@ class Intake:
                     self._sift(address, note, (rows, own_blobs), now)
                 else:
                     self._strays.setdefault(shard, []).append((address, note, (rows, own_blobs)))
+
+    def _turn_away(self, batch: Batch) -> Batch:
+        """Returns the results that there is room for. Workers send the others again when they are back."""
+        is_unwelcome = np.isin(batch[0]["key"] >> 32, np.array(self.room.unwelcome, "u8"))
+        (dropped, _), kept = split_results(batch, is_unwelcome & (sizes_of(batch) > SMALL_BYTES))
+        self._turned_away.update(dropped["connection"].tolist())
+        return kept
 
     def _sift(self, address: int, note: int, batch: Batch, now: float) -> None:
         """Hand on the rows whose tickets still stand."""

@@ -45,7 +45,7 @@ class HearingFaults:
             for node in self.random.sample(self.world.nodes, len(self.world.nodes)):
                 seconds += self.random.uniform(0, 0.1)
                 node.pause([part for part in node.parts if part[0] == "gateway"], seconds)
-                self._lasting(node, lambda: None, seconds=seconds, overload=True)
+                self._lasting(node, lambda: None, seconds=seconds)
 
     def fault_split(self, _):
         """Each side has a shard's majority, and workers reach both."""

@@ -30,11 +30,11 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 
-from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading import rivals
-from tallyhouse.rounds.leading.capacity import memory_refusal
+from tallyhouse.rounds.leading.arrears import Arrears
+from tallyhouse.rounds.leading.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.overload import Overload
 from tallyhouse.rounds.leading.rivals import Announcer, Rival
@@ -44,7 +44,7 @@ from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import ROOM_DEPTHS, Claim, Supply
 
-ENTRY_OPENS = 200
+ENTRY_OPENS = 200  # rounds, or panels' tags
 QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
 SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
 TURNOVER_S = 0.25  # over which turnover is measured
@@ -113,8 +113,14 @@ class Admission:
     """For each entry, call `begin`, then `open_queued`, and then `open_at_once` for each new input."""
 
     def __init__(
-        self, jobs: Jobs, fleet: Fleet, overload: Overload, must_wait: Callable[[JobSpec, float], bool]
+        self,
+        jobs: Jobs,
+        fleet: Fleet,
+        overload: Overload,
+        arrears: Arrears,
+        must_wait: Callable[[JobSpec, float], bool],
     ) -> None:
+        self._arrears = arrears
         self._jobs, self._fleet, self._overload, self._must_wait = jobs, fleet, overload, must_wait
         self._lines: dict[Need, _Line] = {}
         self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
@@ -194,8 +200,8 @@ class Admission:
         return opening
 
     def _stands_aside(self, job: Job, clock: float) -> bool:
-        """Whether it waits for anything but slots: memory, its workers after a restore, or its pace."""
-        if memory_refusal(self._jobs, job, self._opened_by_job[job.id]):
+        """Whether it waits for anything but slots: memory, its leader, restored workers, or its pace."""
+        if memory_refusal(self._jobs, job, self._opened_by_job[job.id]) or self._arrears.holds(job):
             return True
         return self._fleet.lacks_floor(job) or self._fleet.throttles.holds(job, clock)
 
@@ -306,7 +312,7 @@ class Admission:
         line.shares.served(rank)
         line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout)
         self._started = max(self._started, line.started)
-        line.started = self._started + (spec.fanout + ROUND_SEATS) / spec.weight
+        line.started = self._started + cost_of(spec) / spec.weight
         del self._places[job.id]
         self._opened_by_job[job.id] += 1
         if self._opened_by_job[job.id] < min(len(job.queue), job.may_open):
@@ -338,7 +344,7 @@ class Admission:
             if may_open:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
-                self._opened += 1
+                self._opened += parts_of(job.spec)
                 live = self._fleet.total(need).live
                 self._overload.started(job.spec, live)
                 self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)

@@ -11,6 +11,16 @@ SEATS_HELD = 40_000_000  # of rounds in memory, at 12 bytes each
 SMALL_SHARE = 8  # the part of the free seats that one job may hold, once half of them are held
 
 
+def parts_of(spec: JobSpec) -> int:
+    """A leader labels and deals each tag of a panel as if it were a round."""
+    return len(spec.panel) if spec.panel else 1
+
+
+def cost_of(spec: JobSpec) -> int:
+    """Of one round to its leader, in seats."""
+    return spec.fanout + ROUND_SEATS * parts_of(spec)
+
+
 def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
     """Refuse a job, or a change from `old`, that would take the shard past what one process can lead."""
     more = load_of(new, ROUND_SEATS) - (load_of(old, ROUND_SEATS) if old else 0)

@@ -4,11 +4,12 @@ The leader calls `follow` once for each entry. Before it opens a round, it asks 
 job is periodic, or `holds_back` if the input was submitted. Nothing here touches a round that is open.
 
 Capacity is not known beforehand. What is measured is **lag**: how long ago most gateways last had no work
-waiting, as the leader hears them, or else how much longer than usual its entries take to commit. Lag that is
-brief, or is a minority's, sheds nothing. Lag that lasts builds **pressure**, which turns the control on.
+waiting, as the leader hears them, or how long jobs wait for their turn at the leader, or else how much longer
+than usual its entries take to commit. Lag that is brief, or is a minority's, sheds nothing. Lag that lasts
+builds **pressure**, which turns the control on.
 Periodic starts are deferred meanwhile: they run if the lag passes, and can still be shed if it does not.
 
-The control keeps a **start rate**, in seats a second, with each round counting ROUND_SEATS more. A cluster
+The control keeps a **start rate**, in seats a second, with each round at its `cost_of`. A cluster
 that stays behind is doing all that it can, so the rate at which results then come through is its capacity,
 and the start rate follows that. Otherwise it drifts so as to hold lag at a target. What is shared out
 is the start rate times two factors, which are worked out afresh each time:
@@ -17,6 +18,9 @@ is the start rate times two factors, which are worked out afresh each time:
 
 The **cut** is 0 at the target lag and 1 at STOP_S. The **climb** grows ever faster while lag stays calm, to
 find spare capacity. The start rate then rises only as far as results show that the cluster carried the load.
+
+A **freeze** of the gateways is lag too, but says nothing of their capacity. If that alone turned the control
+on, it turns off as soon as they have caught up.
 
 Priorities share the rate out from the highest down. Within one priority, submitted inputs and periodic jobs
 each get half, and either may use what the other leaves. Inputs wait in their queues. Periodic jobs get equal
@@ -33,9 +37,9 @@ import numpy as np
 from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.leading.capacity import cost_of
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.leading.turns import Turns
-from tallyhouse.rounds.replicated.state import load_of
 
 # Lags.
 CALM_S = 0.05  # under this there is room to spare
@@ -84,6 +88,8 @@ class Overload:
         self._calm_s = self._behind_s = 0.0  # for which lag has been calm, or over ONSET_S
         self._openings = math.inf  # of submitted rounds, that this entry has room for
         self._is_in_doubt = False  # pressure is building
+        self._awake_s = 0.0  # for which gateways have spoken and still lagged, with the control on
+        self._is_freeze = False  # all the pressure has come from gateways' silence
         self._throughput = _Throughput(surroundings.start_rate if self.is_on else 0.0)
         self._loads: dict[int, Counter[float]] = {}  # by priority: how many periodic jobs ask for each rate
         self._periodic: dict[int, float] = {}  # the rate that they ask for together,
@@ -100,13 +106,13 @@ class Overload:
         """Tell it of the jobs that are running."""
         self._loads, self._periodic = defaultdict(Counter), defaultdict(float)
         for spec in specs:
-            if load := load_of(spec, ROUND_SEATS):
+            if load := _load_of(spec):
                 self._loads[spec.priority][load] += 1
                 self._periodic[spec.priority] += load
 
     def started(self, spec: JobSpec, live: int) -> None:
         """A round is starting, with so many live workers. A new leader may not have heard of any yet."""
-        seats = spec.fanout + ROUND_SEATS
+        seats = cost_of(spec)
         self._throughput.expect(seats, min(spec.fanout, live) or spec.fanout)
         if spec.every is None:
             self._openings -= 1
@@ -129,19 +135,24 @@ class Overload:
         quickest_s = recent[0][1]
         self._commit_lag_s = COMMIT_WEIGHT * (took_s - quickest_s) + max(0.0, quickest_s - SLOWEST_COMMIT_S)
 
-    def follow(self, gateways_lag_s: float, clock: float) -> None:
-        """Call it for each entry, before any round starts."""
+    def follow(self, waited_s: float, clock: float, silent_s: float = 0.0) -> None:
+        """Call it for each entry, before any round starts. Most gateways have been silent for `silent_s`."""
         elapsed_s, self._looked = clock - self._looked, clock
         step_s = min(elapsed_s, LONGEST_STEP_S)
-        lag_s, self._commit_lag_s = min(max(gateways_lag_s, self._commit_lag_s), STOP_S), 0.0
+        lag_s, self._commit_lag_s = min(max(waited_s, self._commit_lag_s), STOP_S), 0.0
         self.lag_s += (lag_s - self.lag_s) * min(1.0, step_s / SMOOTHING_S)
         self._throughput.follow(elapsed_s)
         for priority in self._submitted:
             self._submitted[priority] *= math.exp(-elapsed_s / RATE_S)
-        if self.is_on:
-            self._steer(step_s)
+        if not self.is_on:
+            self._build_pressure(min(lag_s, self.lag_s), silent_s, step_s)
+        elif self._is_freeze and silent_s < ONSET_S and lag_s < TARGET_S:
+            self.lag_s = lag_s
+            self._turn_off()
         else:
-            self._build_pressure(min(lag_s, self.lag_s), step_s)
+            self._steer(step_s)
+            self._awake_s += step_s * (silent_s < ONSET_S)
+            self._is_freeze &= self._awake_s < BEHIND_FOR_S
 
     def tended(self, seals: int, has_more: bool) -> None:
         """A leader with more open rounds to look at than one entry has time for must not add to them."""
@@ -159,7 +170,7 @@ class Overload:
         if not self.is_on:
             return False
         turns, share = self._turns[spec.priority], self._periodic_share(spec)
-        return not turns.take(job_id, spec.fanout + ROUND_SEATS, share)
+        return not turns.take(job_id, cost_of(spec), share)
 
     def holds_back(self, spec: JobSpec) -> bool:
         """Whether a submitted input should stay queued."""
@@ -196,9 +207,10 @@ class Overload:
     def _holds_inputs(self) -> bool:
         return self._held_at > self._looked - RATE_S
 
-    def _build_pressure(self, lag_s: float, step_s: float) -> None:
+    def _build_pressure(self, lag_s: float, silent_s: float, step_s: float) -> None:
         """While the control is off. Pressure is in seconds of lag, and fades half as fast as it builds."""
         kept = self._kept
+        self._is_freeze = silent_s > ONSET_S and (self._is_freeze or not kept.pressure)
         kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -RELIEF * step_s))
         self._is_in_doubt = lag_s > ONSET_S and kept.pressure < SUSTAIN_S
         if kept.pressure >= SUSTAIN_S:
@@ -218,10 +230,14 @@ class Overload:
         kept.start_rate = max(self._least_rate, rate)
         self._save_up(step_s)
         if self._has_room_to_spare:
-            kept.start_rate, self._calm_s, self._behind_s = math.inf, 0.0, 0.0
-            kept.pressure = 0.9 * SUSTAIN_S  # so that it is soon on again if the climb went too far
-            self._turns.clear()
-            self._savings.clear()
+            self._turn_off()
+
+    def _turn_off(self) -> None:
+        self._kept.start_rate, self._is_freeze = math.inf, False
+        self._kept.pressure = 0.9 * SUSTAIN_S  # so that it is soon on again if that was too soon
+        self._calm_s = self._behind_s = self._awake_s = 0.0
+        self._turns.clear()
+        self._savings.clear()
 
     @property
     def _has_room_to_spare(self) -> bool:
@@ -244,7 +260,7 @@ class Overload:
         jobs = loads.total()
         for load, count in sorted(loads.items()):
             if load * jobs > left:
-                return min(1.0, left / jobs / load_of(spec, ROUND_SEATS))
+                return min(1.0, left / jobs / _load_of(spec))
             left, jobs = left - load * count, jobs - count
         return 1.0
 
@@ -254,6 +270,10 @@ class Overload:
             left = self._left_for(priority)
             allowance = max(left / 2, left - self._periodic.get(priority, 0.0))
             self._savings[priority] = min(saved + allowance * step_s, allowance * max(step_s, BURST_S))
+
+
+def _load_of(spec: JobSpec) -> float:
+    return cost_of(spec) / (spec.every or math.inf)
 
 
 class _Throughput:

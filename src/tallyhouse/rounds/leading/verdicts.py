@@ -35,10 +35,16 @@ def decide(
 ) -> Verdicts:
     """`sealing` has the rounds whose seals were begun in earlier entries."""
     allowance = Allowance(stopwatch)
+    cannot_wait = {job for report in reports for job in report.cannot_wait}
+    for job_id in cannot_wait:
+        known.pop(job_id, None)
 
     def route(key: int) -> int:
         if origin := machine.rounds.get(key):
-            goes = known.setdefault(job_of(key), {})[key] = int(destination(machine, origin))
+            goes = int(destination(machine, origin))
+            if job_of(key) in cannot_wait:
+                return Code.LATE_SHARE if goes == Code.WAIT else goes
+            known.setdefault(job_of(key), {})[key] = goes
             return goes
         job = machine.jobs.get(job_of(key))
         return Code.RETIRED if job is None or key & 0xFFFFFFFF <= job.retired else Code.UNKNOWN

@@ -1,0 +1,50 @@
+"""Promises 3 and 8: a job whose open rounds already cost its leader more than its share starts no more.
+
+Jobs take turns for looks and for seals, so a costly job delays only its own rounds. That shows in no lag of
+the shard's, and overload.py sheds nothing for it. Yet each further round would seal later than the last.
+"""
+
+import math
+
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.mesh import round_key
+
+BEHIND_S = 0.5  # for which its work may wait
+EXPLAINED_S = 3.0  # after a start was last held back, since such a job is in and out of arrears
+
+
+class Arrears:
+    def __init__(self, rounds: OpenRounds) -> None:
+        self._rounds, self._clock = rounds, -math.inf
+        self._put_off_since: dict[int, float] = {}  # by job: every entry since has lacked time for its seal
+        self._held_at: dict[int, float] = {}  # by job
+
+    def follow(self, put_off: set[int], clock: float) -> None:
+        """Call it for each entry, with the jobs whose seals it had no time to finish."""
+        self._clock, now = clock, self._rounds.looks.now
+        self._put_off_since = {job: self._put_off_since.get(job, now) for job in put_off}
+        self._held_at = {job: at for job, at in self._held_at.items() if at > clock - EXPLAINED_S}
+
+    def holds(self, job: Job) -> bool:
+        """Whether the job must start no round now."""
+        is_held = self._rounds.looks.wait_s(job.id) > BEHIND_S or self._has_seals_queued(job)
+        if is_held:
+            self._held_at[job.id] = self._clock
+        return is_held
+
+    def explain(self, job: Job) -> str:
+        if job.id not in self._held_at:
+            return ""
+        effect = "some of its starts are skipped" if job.spec.every else "its inputs wait to start"
+        return f"the shard is overloaded by this job's open rounds, so {effect}"
+
+    def _has_seals_queued(self, job: Job) -> bool:
+        """One slow seal is no queue, until the job's next round could close too."""
+        if self._rounds.looks.now - self._put_off_since.get(job.id, math.inf) <= BEHIND_S:
+            return False
+        after = self._rounds.by_key.get(round_key(job.id, job.sealed + 2))
+        if after is None:
+            return False
+        may_close_early = after.round.spec.close != "deadline"
+        return after.round.due <= self._clock or (may_close_early and after.grace_ends <= self._clock)

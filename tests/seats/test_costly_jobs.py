@@ -1,0 +1,111 @@
+"""A job whose rounds cost much to tend holds up no other job, and starts only what can be sealed on time."""
+
+import itertools
+
+import pytest
+
+from tallyhouse.aggregates import Stats, coerce
+from tallyhouse.gateway import supply
+from tallyhouse.rounds.leading.allowance import STEP_S
+from tests.seats.bench import TICK_S, Bench
+from tests.seats.test_many_rounds import LONGEST_STEP_S, TimedBench
+
+TAGS = [f"model-{n}" for n in range(64)]
+PANEL = {"panel": dict.fromkeys(TAGS, 1), "fanout": len(TAGS)}
+
+
+def why_blocked(bench, job):
+    shard = bench.shards[1]
+    return shard.leader.why_blocked(shard.machine.jobs[job])
+
+
+def run_for(bench, seconds):
+    """Counting the time that the leader's steps take."""
+    until = bench.now + seconds
+    while bench.now < until:
+        bench.run(TICK_S)
+
+
+def skipped(bench, job):
+    return bench.shards[1].machine.jobs[job].skipped
+
+
+def test_wide_panels_that_all_need_a_look_take_several_steps(monkeypatch):
+    bench = TimedBench(monkeypatch)
+    bench.job(2, input=0, every=0.1, deadline=20, **PANEL)
+    bench.run(2)
+    bench.longest_step_s = 0.0
+    bench.elect()
+    bench.submit()
+    bench.run(0.3)
+    assert [seal.status for seal in bench.seals_of(1)] == ["complete"]
+    assert bench.longest_step_s < LONGEST_STEP_S
+
+
+def test_a_burst_of_wide_panels_opens_over_several_steps(monkeypatch):
+    bench = TimedBench(monkeypatch)
+    bench.job(2, deadline=20, **PANEL)
+    bench.submit(30, job=2)
+    bench.run(0.3)
+    assert bench.shards[1].machine.jobs[2].opened == 30
+    assert bench.longest_step_s < 2 * LONGEST_STEP_S
+
+
+def test_a_gateway_counts_a_wide_panel_less_often_than_other_needs(monkeypatch):
+    bench, counted, count_supply = Bench(), [], supply.count_supply
+    bench.hire("abc", tags=TAGS)
+    bench.job(2, input=0, every=1, **PANEL)
+    bench.run(0.1)
+
+    def noting(roster, leases, needs, *more):
+        counted.extend(bool(need.panel) for need in needs)
+        return count_supply(roster, leases, needs, *more)
+
+    monkeypatch.setattr(supply, "count_supply", noting)
+    bench.run(0.5)
+    assert 0 < counted.count(True) < counted.count(False) / 5
+
+
+def test_no_grace_ends_while_a_wide_panels_count_lacks_a_worker_that_has_come(monkeypatch):
+    monkeypatch.setattr(supply, "RECOUNT_S", 0.01)
+    bench = Bench()
+    bench.job(2, input=0, every=1, deadline=2, **PANEL)
+    bench.run(0.05)
+    leader, came = bench.shards[1].leader, bench.now
+    need = bench.shards[1].machine.jobs[2].spec.need.of(TAGS[0])
+    bench.hire("a", tags=TAGS)
+    bench.run(0.3)
+    assert not leader.fleet.total(need).able and leader.sessions.outlook.greeted <= came
+    bench.run(0.6)
+    assert leader.fleet.total(need).able and leader.sessions.outlook.greeted > came
+
+
+def test_a_job_with_more_rounds_than_its_leader_can_tend_skips_starts_and_seals_on_time(monkeypatch):
+    bench = TimedBench(monkeypatch)
+    bench.job(2, input=0, every=0.01, deadline=1, **PANEL)
+    bench.job(3, input=0, every=0.5, deadline=1, needs=("own",))
+    run_for(bench, 8)
+    assert len(bench.seals_of(2)) > 50 and max(seal.elapsed for seal in bench.seals) < 2
+    assert skipped(bench, 2) and "overloaded" in why_blocked(bench, 2)
+
+
+@pytest.mark.parametrize(("every", "must_skip"), [(0.25, True), (1.5, False)])
+def test_a_job_whose_seals_take_longer_than_its_period_skips_starts(every, must_skip):
+    """Each takes about two thirds of a second."""
+    bench = Bench()
+    bench.hire("abc", work_s=0, value=dict.fromkeys(TAGS[:40], 1))
+    bench.surroundings.stopwatch = itertools.count(step=STEP_S).__next__
+    bench.job(2, input=0, every=every, deadline=2, aggregate=coerce(dict.fromkeys(TAGS[:40], Stats())))
+    bench.run(15)
+    assert len(bench.seals) > 2 and bool(skipped(bench, 2)) == must_skip
+
+
+def test_many_jobs_that_wait_for_their_turn_at_the_leader_are_overload(monkeypatch):
+    monkeypatch.setattr("tests.seats.test_many_rounds.LOOK_S", 0.001)
+    bench = TimedBench(monkeypatch)
+    for job in range(2, 602):
+        bench.job(job, input=0, every=1, deadline=1, needs=("fleet",))
+    run_for(bench, 8)
+    onset = len(bench.seals)  # these opened before any lag could show
+    run_for(bench, 12)
+    assert len(bench.seals) > onset + 1000 and max(seal.elapsed for seal in bench.seals[onset:]) < 2

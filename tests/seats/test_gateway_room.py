@@ -1,0 +1,83 @@
+"""One job's values must not use up the room in which a gateway holds every job's."""
+
+from collections import Counter
+
+from tallyhouse.aggregates import Collect
+from tallyhouse.gateway import room
+from tallyhouse.model.outcome import Code
+from tests.seats.bench import Bench
+
+VALUE = bytes(10_000)
+
+
+def shrink_room(monkeypatch):
+    for name, values in ("LATE_BYTES", 5), ("SHARED_BYTES", 10), ("CROWDED_BYTES", 20), ("FULL_BYTES", 1000):
+        monkeypatch.setattr(room, name, values * len(VALUE) + 100)
+
+
+def rejections(bench):
+    return bench.nodes["a"].gateway.connections.counters["rejected"]
+
+
+def with_late_values(count):
+    """One worker answers so many rounds after they have sealed. Returns the outcomes that it is given."""
+    bench = Bench(aggregate=Collect(), fanout=1, deadline=0.5)
+    [worker], outcomes = bench.hire("a", value=VALUE, slots=64), {}
+    answer = bench.nodes["a"].gateway.outbox.answer
+
+    def noting(rows, codes):
+        outcomes.update(zip(rows["key"].tolist(), codes.tolist(), strict=True))
+        answer(rows, codes)
+
+    bench.nodes["a"].gateway.outbox.answer = noting
+    bench.submit(count)
+    bench.run(1)
+    assert len(bench.seals) == len(worker.tasks) == count
+    for task in worker.tasks:
+        worker.answer(task)
+        bench.run(0.3)
+    return bench, outcomes
+
+
+def test_late_values_wait_while_the_next_round_could_take_them(monkeypatch):
+    shrink_room(monkeypatch)
+    bench, outcomes = with_late_values(5)
+    bench.run(5)
+    assert Counter(outcomes.values()) == {Code.WAIT: 5}
+
+
+def test_any_more_are_refused_for_good_and_no_worker_is_sent_away(monkeypatch):
+    shrink_room(monkeypatch)
+    bench, outcomes = with_late_values(40)
+    refused = [key for key, code in outcomes.items() if code == Code.LATE_SHARE]
+    assert len(refused) >= 30 and not rejections(bench)
+    sheets = bench.shards[1].machine.sheets
+    assert all(Code.LATE_SHARE.to_bytes(4, "little") in bytes(sheets[key].cells) for key in refused)
+
+
+def crowd(bench):
+    """Job 1 fills gateway a with fresh values, which get no outcomes. Job 2 has one round."""
+    bench.job(2, aggregate=Collect(), fanout=1, needs=("other",))
+    bench.submit(job=2)
+    bench.submit(30)
+    bench.nodes["a"].lag()
+    bench.run(0.05)
+
+
+def test_a_crowded_gateway_sends_away_only_the_workers_of_the_job_that_filled_it(monkeypatch):
+    shrink_room(monkeypatch)
+    bench = Bench(aggregate=Collect(), fanout=1, needs=("bulky",))
+    [bulky] = bench.hire("a", value=VALUE, slots=64, tags=["bulky"])
+    [other] = bench.hire("a", value=VALUE, tags=["other"])
+    crowd(bench)
+    for task in bulky.tasks:
+        if not rejections(bench):
+            bulky.answer(task)
+            bench.run(0.03)
+    assert rejections(bench) == 1
+    other.answer()
+    bench.run(0.05)
+    bench.nodes["a"].recover()
+    bench.run(0.5)
+    assert rejections(bench) == 1
+    assert [seal.status for seal in bench.seals if seal.job_id == 2] == ["complete"]
