@@ -69,7 +69,7 @@ class Job:
         self._shard = info.shard
         self._namings = [named]  # with one more for each update that changes the judges
         self._connection, self._caller = connection, Caller(info.id)
-        self._waiters = Waiters(self._poll, connection.deadline(None))
+        self._waiters = Waiters(self._poll, self.info, connection.deadline(None))
         self._owner = b""  # of the inputs that it maps: see sync.Run
 
     def __repr__(self) -> str:

@@ -5,20 +5,24 @@ A job's rounds seal in order, so one poll for the lowest round that is wanted se
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from tallyhouse.client.connection import Deadline
 from tallyhouse.client.mapping import PAGE
+from tallyhouse.errors import TallyhouseError
+from tallyhouse.model.job import JobInfo
 from tallyhouse.model.seal import SealRecord
 
 OWN_POLLS = 8  # so many calls ask for themselves, and the rest share a poll
+RUNS_AT_ONCE = 128  # of rounds that have sealed, whose reads do not wait
 
 Read = Callable[[int, int, Deadline], Awaitable[list[SealRecord]]]  # after a round, up to a limit
 
 
 class Waiters:
-    def __init__(self, read: Read, unlimited: Deadline) -> None:
+    def __init__(self, read: Read, info: Callable[[], Awaitable[JobInfo]], unlimited: Deadline) -> None:
         """`read` waits for the next seals, and gives none if there will never be any."""
-        self._read, self._shared = read, unlimited
+        self._read, self._info, self._shared = read, info, unlimited
         self._own_polls = 0
         self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}  # by round
         self._poll: asyncio.Task[None] | None = None
@@ -62,15 +66,35 @@ class Waiters:
 
     async def _serve(self) -> None:
         while self._waiting:
-            first = self._first = min(self._waiting)
-            limit = next(n for n in range(1, PAGE + 1) if n == PAGE or first + n not in self._waiting)
-            try:
-                seals = await self._read(first - 1, limit, self._shared)
-            except Exception as error:
-                for future in self._waiting.pop(first, ()):
-                    future.set_exception(error)
-                continue
-            for number, found in [(seal.round, [seal]) for seal in seals] or [(first, [])]:
-                for future in self._waiting.pop(number, ()):
-                    future.set_result(found)
+            runs = self._runs()
+            self._first, sealed = runs[0].start, 0
+            if len(runs) > 1:
+                with suppress(TallyhouseError, TimeoutError):  # the first read will meet it too
+                    sealed = (await self._info()).sealed
+            await asyncio.gather(
+                *map(self._read_run, [run for run in runs if run.start <= sealed] or runs[:1])
+            )
         self._poll = None
+
+    def _runs(self) -> list[range]:
+        """The first few runs of consecutive rounds that are wanted."""
+        runs: list[range] = []
+        for number in sorted(self._waiting):
+            if runs and runs[-1].stop == number and len(runs[-1]) < PAGE:
+                runs[-1] = range(runs[-1].start, number + 1)
+            elif len(runs) < RUNS_AT_ONCE:
+                runs.append(range(number, number + 1))
+            else:
+                break
+        return runs
+
+    async def _read_run(self, run: range) -> None:
+        try:
+            seals = await self._read(run.start - 1, len(run), self._shared)
+        except Exception as error:
+            for future in self._waiting.pop(run.start, ()):
+                future.set_exception(error)
+            return
+        for number, found in [(seal.round, [seal]) for seal in seals] or [(run.start, [])]:
+            for future in self._waiting.pop(number, ()):
+                future.set_result(found)
