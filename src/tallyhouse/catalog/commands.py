@@ -85,6 +85,7 @@ class Reconcile(Call, kw_only=True):
 
     shard: int
     jobs: list[Listing]
+    has_more: bool = False  # of that shard's
 
 
 class NoteTokens(Call, kw_only=True):

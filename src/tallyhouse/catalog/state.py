@@ -138,7 +138,7 @@ class Catalog:
 
     def _reconcile(self, found: Reconcile) -> list[Listing]:
         stored, superseded = self.stored, []
-        stored.unlisted = [shard for shard in stored.unlisted if shard != found.shard]
+        stored.unlisted = [shard for shard in stored.unlisted if shard != found.shard or found.has_more]
         for job in found.jobs:
             stored.last_job = max(stored.last_job, job.id)
             listed = stored.jobs.get(job.name)

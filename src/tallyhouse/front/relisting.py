@@ -13,6 +13,7 @@ from tallyhouse.front.router import Router
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.calls import ChangeJob
 
+PAGE_JOBS = 16  # in one command, since a definition can take a quarter of a megabyte
 PATIENCE_S = 15.0  # for which new names wait for a shard that has no leader, since it may have them already
 
 log = logging.getLogger(__name__)
@@ -62,8 +63,11 @@ class Relister:
 
     async def _relist(self, shard: int) -> None:
         jobs = await self._list(shard)
-        superseded = await self._router.leader(CATALOG, Reconcile(shard=shard, jobs=jobs), list[Listing])
-        self._superseded |= {job.id: job for job in superseded}
+        for start in range(0, max(1, len(jobs)), PAGE_JOBS):
+            end = start + PAGE_JOBS
+            page = Reconcile(shard=shard, jobs=jobs[start:end], has_more=end < len(jobs))
+            superseded = await self._router.leader(CATALOG, page, list[Listing])
+            self._superseded |= {job.id: job for job in superseded}
         remaining = {job.id for job in await self._list(shard)}  # one may have been deleted meanwhile
         for job in jobs:
             if job.id not in remaining:
