@@ -10,22 +10,23 @@ threads. And it had to win the GIL from every busy thread after each system call
 
 **Fix.** Logs and large conversions go to threads of their own, and handlers' threads are started by another. A command's large input is written
 by Python's encoder and not the native one, which held the GIL throughout. That left the turns of threads that compute: the count was still
-low in 61 of 354 readings. So `worker/turns.py` shortens the switch interval as threads are added, down to 0.3 ms. The count was then right in all 766 readings.
+low in 61 of 354 readings. So `worker/turns.py` shortens the switch interval as threads are added, down to 0.6 ms.
 
 | One worker, 32 threads that compute | Median gap between heartbeats | Longest | Work a second |
 | --- | --- | --- | --- |
-| Python's 5 ms | 0.37 to 0.44 s | 1.10 to 1.15 s | 11,800 to 13,500 |
-| Now | 0.27 s | 0.31 to 0.36 s | 7,400 to 8,500 |
+| Python's 5 ms | 0.29 to 0.43 s | 0.71 to 1.20 s | 12,400 to 13,300 |
+| Now | 0.27 to 0.28 s | 0.42 to 0.45 s | 6,600 to 6,900 |
 
-A range is two runs of 4 or 5 s on a busy machine, one of them held to one core.
+A range is two runs of 5 s, each held to one core of a busy machine, so the work is a rough figure.
 
 **Wrong guesses.** The first fix was a process that repeated late heartbeats. It [was removed](bug-232-stuck-worker-stays-live.md).
+Turns of 0.3 ms left gaps of up to 3 s with 64 threads on one core, where 0.6 ms left 0.64 s: each thread that waits wakes once a turn.
 Turns of 0.1 ms and less did not save a worker with 256 computing threads, and its waiting threads then burned many cores.
 
-**What is left.** The wait still grows with the threads that compute, so a worker with a hundred or more can drop out of the count.
+**What is left.** The wait still grows with the threads that compute, so a worker with 60 or more can drop out of the count. A test that is expected to fail shows it.
 A native call that holds the GIL stops heartbeats, as documented. A thread in C would mend the first, but needs a way into OpenSSL's session, and was not built.
 
 **Tests.** `tests/worker/test_heartbeats.py`.
 
-**Cost.** Handlers that compute in Python on 32 threads at once do about a third less work, as in the table, and their waiting takes up to one more core.
+**Cost.** Handlers that compute in Python on 32 threads at once do up to half less work, as in the table, and their waiting takes up to one more core.
 A command's large input takes longer to write, which was not measured.

@@ -1,6 +1,5 @@
 """A worker never stops its own heartbeats, and sends none while a native call holds its GIL."""
 
-import asyncio
 import json
 import logging
 import statistics
@@ -18,9 +17,10 @@ import pytest
 from tallyhouse import values
 from tallyhouse.model.outcome import Code
 from tallyhouse.timers import BEAT_S
+from tallyhouse.wire import worker as wire
 from tallyhouse.worker import turns
 from tallyhouse.worker.command import Lines
-from tests.worker.hosts import eventually, script, serving
+from tests.worker.hosts import script, serving
 from tests.worker.scripted import outcomes, tasks
 from tests.worker.test_commands import command
 from tests.worker.test_staying_useful import OBEY
@@ -47,20 +47,55 @@ def test_heartbeats_go_on_while_every_slot_computes(gateway, profile):
     assert statistics.median(later - at for at, later in pairwise(heard)) < 1.6 * BEAT_S
 
 
-@pytest.mark.parametrize("plain", [False, True])
-def test_turns_shorten_as_threads_are_added_and_the_programs_come_back(gateway, plain):
-    everyone, programs_s = threading.Barrier(32), sys.getswitchinterval()
+@pytest.mark.slow
+@pytest.mark.xfail(reason="the wait for the GIL grows with the threads that compute")
+def test_heartbeats_go_on_while_hundreds_of_threads_compute(gateway, profile):
+    body = """
+        import threading
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # so that other tests keep theirs
+        everyone = threading.Barrier(256, lambda: print(flush=True))
 
-    def meet(task):
-        everyone.wait(10)
-        return 1
+        @worker.handler("h")
+        def compute(task):
+            everyone.wait()
+            while True:
+                pass
+    """
+    with script(profile, body, "slots=256") as process:
+        gateway.accept()
+        gateway.send(tasks(*range(1, 257), remaining_ms=30_000))
+        process.stdout.readline()
+        gateway.socket.settimeout(3 * BEAT_S)
+        assert [gateway.frame()[0] for _ in range(24)] == [wire.BEAT] * 24
 
-    with serving(worker_of(gateway, meet if plain else lambda task: asyncio.to_thread(meet, task), slots=32)):
+
+@pytest.mark.parametrize("handler", ["meet", "lambda task: asyncio.to_thread(meet, task)"])
+def test_turns_shorten_as_threads_are_added_and_the_programs_come_back(gateway, profile, handler):
+    body = f"""
+        import threading
+        sys.setswitchinterval(0.25)
+        everyone = threading.Barrier(32)
+
+        def meet(task):
+            everyone.wait(20)
+            return sys.getswitchinterval()
+
+        worker.handler("h")({handler})
+    """
+    last = """
+        worker.run()
+        [thread.join(10) for thread in threading.enumerate() if thread.name == "tallyhouse-io"]
+        print(sys.getswitchinterval())
+    """
+    with script(profile, body, "grace=4", last=last) as process:
         gateway.accept()
         gateway.send(tasks(*range(1, 33), remaining_ms=30_000))
-        assert gateway.row()[1:] == (values.INT, 1)
-        assert sys.getswitchinterval() <= turns.ALL_TURNS_S / 32
-    eventually(lambda: sys.getswitchinterval() == programs_s)
+        assert gateway.row()[2] == pytest.approx(turns.LEAST_TURN_S)
+        for _ in range(31):
+            gateway.row()
+        gateway.send(outcomes(1, *range(1, 33)))
+        process.terminate()
+        assert float(process.communicate(timeout=20)[0].split()[-1]) == pytest.approx(0.25)
 
 
 def test_a_worker_that_is_stuck_on_the_gil_falls_silent_though_its_task_has_time(gateway, profile):

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from math import inf
 
 ALL_TURNS_S = 0.01  # for one turn of each thread
-LEAST_TURN_S = 0.0003  # each thread that waits for the GIL wakes once a turn, which costs CPU
+LEAST_TURN_S = 0.0006  # each thread that waits for the GIL wakes once a turn, which can use up a core
 
 _lock = threading.Lock()
 _hubs: set[int] = set()  # their threads
