@@ -12,6 +12,7 @@ from click.testing import CliRunner
 
 import tallyhouse as th
 from tallyhouse.cli import main
+from tests.worker.hosts import leader_of
 
 
 @pytest.fixture
@@ -171,7 +172,7 @@ def test_a_driver_killed_half_way_and_then_a_node_grade_nothing_twice(shared, cl
         driver.kill()
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as driver:
         after = [driver.stdout.readline() for _ in range(700)]
-        shared.restart(client.status().leaders[job.info().shard])
+        shared.restart(leader_of(client, job.info().shard))
         after += driver.stdout
     shared.wait()
     assert driver.returncode == 0 and after[:400] == before

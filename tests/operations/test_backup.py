@@ -19,7 +19,7 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire.backup import ExportHistory, HistoryPage
 from tests.operations.helpers import fleet, job_of, restored, run, status_of
-from tests.worker.hosts import eventually, running
+from tests.worker.hosts import eventually, leader_of, running
 
 pytestmark = pytest.mark.slow
 
@@ -186,7 +186,7 @@ def test_followers_are_read_and_a_backup_outlives_a_node(cluster, tmp_path):
         job = job_of(client, "j", 1, every=0.01, deadline=0.01, input=0)
         job.seal(200, timeout=20)
         shard = job.info().shard
-        leader = client.status().leaders[shard]
+        leader = leader_of(client, shard)
         victim = next(name for name in "bc" if name != leader)
 
         def ask(call, reply):
@@ -197,7 +197,7 @@ def test_followers_are_read_and_a_backup_outlives_a_node(cluster, tmp_path):
         file.write(tmp_path / "backup", take.parts(ask))
         ((_, kept),) = survey(tmp_path / "backup").jobs
         assert kept.sealed >= 200 and not cluster.running(victim)
-        process = cluster.pids(client.status().leaders[shard])[f"replica-{shard}"]
+        process = cluster.pids(leader_of(client, shard))[f"replica-{shard}"]
         os.kill(process, signal.SIGSTOP)
         assert client.call(ExportHistory(shard=shard, after=0), HistoryPage).records
 

@@ -7,6 +7,7 @@ import pytest
 
 import tallyhouse as th
 from tests.promises.by_hand import NOT_OFFERED, ByHand
+from tests.worker.hosts import leader_of
 
 JOB = {"handler": "h", "aggregate": th.Sum(), "fanout": 1, "deadline": 60, "late": "carry"}
 
@@ -46,7 +47,7 @@ def test_a_receipt_is_kept_when_the_job_closes_and_its_leader_dies(cluster):
         worker.answer(ticket := worker.ticket(1), 7)
         assert worker.outcome(ticket) == 1
         job.close()
-        cluster.kill(client.status().leaders[job.info().shard])
+        cluster.kill(leader_of(client, job.info().shard))
         assert [seal.value for seal in job.seals(timeout=10)] == [7]
 
 

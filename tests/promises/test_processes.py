@@ -8,6 +8,7 @@ from tests.promises import history
 from tests.promises.child import read_lines
 from tests.promises.clients import fingerprint
 from tests.promises.fleet import HANDLER, Fleet, question
+from tests.worker.hosts import leader_of
 
 WORKERS = 8
 
@@ -24,7 +25,7 @@ def test_every_receipt_is_in_one_seal_on_every_node(cluster, tmp_path):
             late="carry", input=question("same", work_s=0.3),
         )  # fmt: skip
         job.seal(10)
-        leader = client.status().leaders[job.info().shard]
+        leader = leader_of(client, job.info().shard)
         fleets[0].kill()
         fleets[1].freeze()
         cluster.kill(leader)

@@ -7,6 +7,7 @@ import pytest
 
 import tallyhouse as th
 from tests.promises.by_hand import ByHand
+from tests.worker.hosts import leader_of
 
 pytestmark = pytest.mark.slow
 
@@ -36,7 +37,7 @@ def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget
         job.update(deadline=600, close="quorum")
         job.submit("open to late work")
         resend(cluster.names)
-        leader = client.status().leaders[job.info().shard]
+        leader = leader_of(client, job.info().shard)
         cluster.kill(leader)
         resend(set(cluster.names) - {leader})
 

@@ -62,3 +62,10 @@ def script(profile, body, options="", prefix=(), last="worker.run()"):
         f"{textwrap.dedent(body)}\n{textwrap.dedent(last)}"
     )
     return running(*prefix, sys.executable, "-c", source, profile)
+
+
+def leader_of(client, group):
+    """A group has none for a moment whenever its leadership moves."""
+    seen = []
+    eventually(lambda: seen.append(client.status().leaders[group]) or seen[-1])
+    return seen[-1]
