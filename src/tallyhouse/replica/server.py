@@ -45,6 +45,9 @@ class Server(Handler):
         self._beats = Beats()
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
+        self._listened_s: dict[
+            Link, float
+        ] = {}  # for each link in vain, as leader, leaving out its own stalls
         nodes, service = self.mesh.view.groups[group], self.app.service
         self.host = Host(
             config.data,
@@ -110,6 +113,7 @@ class Server(Handler):
             now = monotonic()
             if now - before > period_s + STALL_S:
                 self._listening_since = now
+            self._note_silences(before, min(now - before, period_s))
             if self.app.leading is not None:
                 self.app.beat()
                 for link in self.links:
@@ -180,6 +184,16 @@ class Server(Handler):
     def _unheard_s(self) -> float:
         return UNHEARD_S + self.mesh.patience.extra_s
 
+    def _note_silences(self, since: float, listened_s: float) -> None:
+        """They add up across stalls. A gateway keeps its workers while any leader claims to hear it."""
+        silent = (link for link in self.links if link.heard < since) if self._told is not None else ()
+        self._listened_s = {link: self._listened_s.get(link, 0.0) + listened_s for link in silent}
+
+    def _hears(self, link: Link) -> bool:
+        silent_s = monotonic() - link.heard
+        listened_s = max(monotonic() - self._listening_since, self._listened_s.get(link, 0.0))
+        return min(silent_s, listened_s) < self._unheard_s
+
     def _is_due(self, link: Link, period_s: float, now: float) -> bool:
         """Readers wait behind a front, so it must miss a shard's leader quickly. Others need not."""
         role = link.greeting.role
@@ -191,7 +205,7 @@ class Server(Handler):
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
-            hears = monotonic() - max(link.heard, self._listening_since) < self._unheard_s
+            hears = self._hears(link)
             (self._unheard.discard if hears else self._unheard.add)(link)
             link.send(Lead(self._told or 0, self._told is not None and hears, self._told_resting))
 
