@@ -216,6 +216,10 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [182](bug-182-slow-create.md) | A slow create shifted a job's whole schedule |
 | [183](bug-183-http-conversions.md) | Over HTTP, one job's costly seal held up another job's |
 | [183](bug-183-long-job-list.md) | A long list of jobs failed other drivers' calls |
+| [183](bug-183-waiting-late-values.md) | One job's waiting late values made gateways throw out every job's workers |
+| [183](bug-183-wide-panels.md) | One job with a wide panel made another job's seals late and skipped its starts |
+| [184](bug-184-overload.md) | Past its capacity the cluster opened rounds that it could not seal on time |
+| [185](bug-185-costly-seals.md) | The costliest legal rounds seal late |
 | [186](bug-186-no-count-on-a-well-node.md) | A well node with a majority had no live count |
 | [187](bug-187-kept-values.md) | Kept values never expired if the aggregate had a `Collect` |
 | [188](bug-188-frozen-stream.md) | An HTTP stream goes silent while its node's front is frozen |
@@ -242,3 +246,24 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [220](bug-220-tied-to-draining-version.md) | The fix for bug 210 tied inputs to a draining version |
 | [221](bug-221-false-overloaded-at-create.md) | Drivers that created one large job at the same time got a false `Overloaded` |
 | [222](bug-222-one-task-two-strikes.md) | The fix for bug 132 made one unanswered task two strikes |
+| [223](bug-223-no-count-after-recovery.md) | After a forced recovery the live count was unknown for good, and dead nodes could not be replaced |
+| [224](bug-224-endless-split-after-recovery.md) | After a forced recovery, rounds waited out their deadlines for workers that did not exist |
+| [225](bug-225-idle-workers-on-trial.md) | The fix for bug 132 struck idle workers in rounds that nobody answered |
+| [226](bug-226-renamed-job-over-http.md) | After a recovery renamed a job, one node went on serving it under its old name |
+| [227](bug-227-relisting-too-large.md) | After a recovery of the catalog, no job could be created if one shard's definitions passed 80 MiB |
+| [230](bug-230-one-slot-two-threads.md) | With one slot, a plain handler ran on two threads in turn |
+| [231](bug-231-background-task-keeps-a-slot.md) | A background task that an async handler started kept that task's slot for good |
+| [232](bug-232-stuck-worker-stays-live.md) | A worker that was stuck on the GIL stayed live, and made other jobs' rounds short |
+| [233](bug-233-shared-value-stays-locked.md) | A cancel while an isolated handler set a `multiprocessing.Value` hung all later tasks |
+| [234](bug-234-two-descriptors-a-worker.md) | Each worker took two descriptors, so 700 in one process no longer fitted a limit of 1,024 |
+| [235](bug-235-command-runs-twice.md) | With `attempts=1`, a command that exited with status 0 and no reply ran twice for one seat |
+| [236](bug-236-queue-with-a-new-thread.md) | A `queue.Queue` whose thread was started again after each fork failed every isolated task |
+| [237](bug-237-record-like-the-header.md) | A record with the header's words in another order refused its file, even with `--header` |
+| [240](bug-240-roll-and-two-tags.md) | A worker with two of a panel's tags kept a vacant seat unknown, so the round was `partial` |
+| [241](bug-241-panel-waits-for-old-version.md) | The fix for bug 142 made calls hang in a panel's roll-out |
+| [242](bug-242-stretch-handed-on.md) | The fix for bug 182 handed a long deadline on from round to round |
+| [243](bug-243-expired-current-input.md) | With `keep`, a key that had gone back from B to A gave B's grade once A's seal expired |
+| [244](bug-244-early-opening-taken-for-chosen-start.md) | The fix for bug 219 put off a new period that came just before a start |
+| [245](bug-245-backlog-behind-stragglers.md) | A backlog opens at once behind stragglers, and seals short (open) |
+| [246](bug-246-stalling-leader-hears-everyone.md) | In a one-way cut, a leader that was short of CPU kept a node's workers from leaving it |
+| [247](bug-247-gapped-reads-one-at-a-time.md) | The fix for bug 209 read sealed rounds one at a time |

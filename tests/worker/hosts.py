@@ -66,6 +66,4 @@ def script(profile, body, options="", prefix=(), last="worker.run()"):
 
 def leader_of(client, group):
     """A group has none for a moment whenever its leadership moves."""
-    seen = []
-    eventually(lambda: seen.append(client.status().leaders[group]) or seen[-1])
-    return seen[-1]
+    return eventually(lambda: client.status().leaders[group])

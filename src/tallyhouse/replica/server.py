@@ -45,9 +45,7 @@ class Server(Handler):
         self._beats = Beats()
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
-        self._listened_s: dict[
-            Link, float
-        ] = {}  # for each link in vain, as leader, leaving out its own stalls
+        self._listened_s: dict[Link, float] = {}  # in vain, as leader, leaving out its own stalls
         nodes, service = self.mesh.view.groups[group], self.app.service
         self.host = Host(
             config.data,
