@@ -11,15 +11,19 @@ demo: .venv/.runtime
 test: lint
 	$(PYTEST) -m "not slow" --ignore tests/known
 
-# All the rest, in four steps. The first needs only CPU. The second runs real processes, with cores to spare.
-# The third has bounds on speed, and so little beside it. The last shows the known issues, as expected failures.
+# All the rest, in five steps. The first needs only CPU. The second runs real processes, with cores to spare.
+# The next two have bounds on speed, and so little beside them. The last shows the known issues, as expected failures.
 SIMULATED_TESTS := tests/consensus tests/search tests/seats tests/sim
 SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py tests/fuzz/test_ports.py \
 	tests/operations/test_large_states.py
+# 690 of its workers share one process, which needs most of a core to keep their beats.
+LONE_TEST := tests/promises/test_faults.py::test_a_wave_of_silence_then_nearly_all_then_a_new_fleet
 test-slow: .venv/.dev
 	$(PYTEST) --maxprocesses 32 -m slow $(SIMULATED_TESTS)
-	$(PYTEST) --maxprocesses 10 -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known)
+	$(PYTEST) --maxprocesses 10 -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known) \
+		--deselect $(LONE_TEST)
 	$(PYTEST) --maxprocesses 3 -m slow $(SPEED_TESTS)
+	$(BIN)/pytest -q $(LONE_TEST)
 	$(PYTEST) --maxprocesses 4 tests/known
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
