@@ -9,6 +9,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.limits import MIB
+from tests.faults.rig import SHARD
 
 ROOM_BYTES = 2048 * MIB  # memory is used only for what is stored
 
@@ -116,6 +117,22 @@ def test_when_all_disks_fill_nothing_is_confirmed_until_there_is_room(rig):
     rig.cut_power("abc")
     rig.cluster.start()
     rig.settle()
+    rig.audit()
+
+
+@pytest.mark.parametrize("spares_leader", [False, True])
+def test_calls_name_the_cause_when_too_few_disks_take_writes(rig, spares_leader):
+    volumes = {name: Volume(rig, name) for name in "abc"}
+    full = [name for name in "abc" if not spares_leader or name != rig.leader()]
+    for name in full:
+        volumes[name].fill()
+    rig.until(lambda: sum(alarmed(rig, name, f"shard {SHARD}: cannot write the log") for name in full) >= 2)
+    with rig.connect(timeout=2) as client, pytest.raises(TimeoutError, match="disk"):
+        client.job(rig.job.name)
+    for name in full:
+        volumes[name].free()
+    rig.settle()
+    rig.client.job(rig.job.name)
     rig.audit()
 
 

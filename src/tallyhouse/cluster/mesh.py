@@ -77,6 +77,7 @@ class Mesh(Handler):
         self._noting: asyncio.Task[None] | None = None
         self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
         self._leaders: dict[int, tuple[int, Link]] = {}
+        self._jams: dict[Link, str] = {}  # as each replica last said
         self._complained_at: dict[str, float] = {}  # by node
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
         self._resting: set[int] = set()  # the groups whose leaders last said so
@@ -158,7 +159,10 @@ class Mesh(Handler):
                     calls.discard(timeout)
         except TimeoutError:
             what = "the catalog" if group == CATALOG else f"shard {group}"
-            raise Unavailable(f"node {self.config.name} reaches no leader of {what}") from None
+            jams = (f": {jam}" for link, jam in self._jams.items() if jam and link.greeting.group == group)
+            raise Unavailable(
+                f"node {self.config.name} reaches no leader of {what}{next(jams, '')}"
+            ) from None
 
     def opened(self, link: Link) -> None:
         self.links[link.greeting.group, link.greeting.to] = link
@@ -167,6 +171,7 @@ class Mesh(Handler):
     def closed(self, link: Link) -> None:
         group = link.greeting.group
         del self.links[group, link.greeting.to]
+        self._jams.pop(link, None)
         self._depose(group, link)
         self.on_closed(group, link)
 
@@ -174,8 +179,10 @@ class Mesh(Handler):
         self, link: Link, message: Lead | NewView | Update | WorkerCounts | Probe | ViaFollower
     ) -> None:
         group = link.greeting.group
-        if isinstance(message, Lead) and message.term and monotonic() - link.sent > ECHO_S:
-            link.beat()
+        if isinstance(message, Lead):
+            self._jams[link] = message.jam
+            if message.term and monotonic() - link.sent > ECHO_S:
+                link.beat()
         if isinstance(message, NewView):
             self.learn(message.view)
         elif isinstance(message, Probe):

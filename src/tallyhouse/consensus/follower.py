@@ -87,13 +87,15 @@ class Follower:
             self.incoming = None
         self.unfinished = self.incoming
 
-    def reply(self, identity: int, fit: bool, cramped: int) -> Appended | None:
+    def reply(self, identity: int, fit: bool, cramped: int, is_jammed: bool) -> Appended | None:
         match = 0 if self.diverged else min(self._verified, self._log.synced)
         if match <= self._reported and not self._reply_due:
             return None
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
-        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, self.diverged, cramped)
+        return Appended(
+            self._term, identity, match, self._sent_at, fit, rewind_to, self.diverged, cramped, is_jammed
+        )
 
     def _extend(self, message: Append) -> None:
         log, index = self._log, message.prev_index

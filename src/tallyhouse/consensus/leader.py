@@ -85,6 +85,17 @@ class Leader:
             self._excused_until = self._stalled_at + self._tuning.stall_s
         return now < self._excused_until
 
+    def jammed(self, is_jammed: bool, now: float) -> list[str]:
+        """The nodes whose writes fail, its own if `is_jammed`, when the others make no quorum."""
+        peers, is_live = self.replication.peers, self.replication.is_live
+        nodes = [self._placement.me] * is_jammed + [node for node, peer in peers.items() if peer.is_jammed]
+        if (
+            nodes
+            and self._quorum_value(lambda peer: is_live(peer, now) and not peer.is_jammed, not is_jammed) <= 0
+        ):
+            return sorted(nodes)
+        return []
+
     def step(self, now: float) -> None:
         self._commit()
         self._machine.apply(now)

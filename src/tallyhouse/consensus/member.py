@@ -216,6 +216,14 @@ class Member:
             contact_age=now - self._contact_at,
         )
 
+    def jam(self, now: float) -> str:
+        """Whose failed writes keep it from committing, or from being elected. Empty if nobody's do."""
+        me, error = self._placement.me, self._writer.error
+        if not self._leader:
+            return error and f"node {me} {error}; check its disk"
+        nodes = self._leader.jammed(bool(error), now)
+        return f"the log cannot be written on {' or '.join(nodes)}; check the disk space" if nodes else ""
+
     @property
     def confirmed_at(self) -> float:
         """While it leads: a time at which no later leader can have existed."""
@@ -312,7 +320,9 @@ class Member:
         may_lead, term = self._may_lead(now), self._term
         if follower := self._follower:
             fit = may_lead and not self._writer.state.lost and self._machine.backlog <= CAUGHT_UP_ENTRIES
-            if reply := follower.reply(self._identity, fit, self._placement.cramped):
+            if reply := follower.reply(
+                self._identity, fit, self._placement.cramped, bool(self._writer.error)
+            ):
                 self._output.sends.append((follower.leader, reply))
         if self._apply_due(now):
             self._machine.apply(now)

@@ -46,6 +46,7 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
     rewind_to: int | None = None  # the Append did not fit: try after this index
     diverged: bool = False  # a forced recovery dropped entries that it has applied
     cramped: int = 0  # see Placement
+    is_jammed: bool = False  # its last write failed
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):

@@ -22,6 +22,7 @@ class Peer:
     fit: bool = False
     diverged: bool = False
     cramped: int = 0
+    is_jammed: bool = False
     heard_at: float = -math.inf
     contact_at: float = -math.inf  # when the last Append that it answered was sent
     beat_at: float = -math.inf
@@ -64,7 +65,7 @@ class Replication:
             peer.identity, peer.match = reply.identity, 0
         peer.match = max(peer.match, reply.match)
         peer.fit, peer.diverged, peer.heard_at = reply.fit, reply.diverged, now
-        peer.cramped = reply.cramped
+        peer.cramped, peer.is_jammed = reply.cramped, reply.is_jammed
         peer.contact_at = max(peer.contact_at, reply.sent_at)
         peer.sent = max(peer.sent, peer.match)
         peer.window_start = max(peer.window_start, peer.match)

@@ -7,7 +7,7 @@ from typing import Any, Protocol
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.consensus.service import Service
-from tallyhouse.errors import TallyhouseError
+from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.replica.host import Host
 from tallyhouse.wire.calls import ReplicaStatus
@@ -37,6 +37,8 @@ class App:
 
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
+        self.jam = ""  # why no entry can be committed now, if disks are the cause
+        self._logging: set[asyncio.Future[Any]] = set()
 
     @property
     def leading(self) -> int | None:
@@ -72,11 +74,22 @@ class App:
     def describe(self, status: ReplicaStatus) -> None:
         """Fill in its own fields."""
 
+    def note_jam(self, jam: str) -> None:
+        """Callers are told the cause rather than left to wait. Their entries may yet be committed."""
+        self.jam = jam
+        for future in self._logging if jam else ():
+            if not future.done():
+                future.set_result(Unavailable(jam))
+
     async def through_log(self, submit: Callable[[Callable[[Any], None]], None]) -> Any:
         """Call `submit` with a callback for the service's reply, and wait for that. An error is raised."""
+        if self.jam:
+            raise Unavailable(self.jam)
         future = asyncio.get_running_loop().create_future()
         submit(lambda reply: None if future.done() else future.set_result(reply))
         self.replica.host.poke()
+        self._logging.add(future)
+        future.add_done_callback(self._logging.discard)
         reply = await future
         if isinstance(reply, TallyhouseError):
             raise reply

@@ -131,6 +131,10 @@ class Host:
     def status(self) -> MemberStatus:
         return self._member.status(time.monotonic())
 
+    def jam(self, now: float) -> str:
+        """Whose failed writes keep it from committing, or from being elected. Empty if nobody's do."""
+        return self._member.jam(now)
+
     @property
     def confirmed_at(self) -> float:
         """While it leads: a time at which no later leader can have existed."""

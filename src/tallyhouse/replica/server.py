@@ -164,13 +164,14 @@ class Server(Handler):
     def _flush(self) -> None:
         self.mesh.patience.look(monotonic())
         self.mesh.patience.slack_s = self.host.slack_s
-        term = self.app.leading
+        term, jam = self.app.leading, self.host.jam(monotonic())
         is_resting = term is not None and self.host.slack_s > 0
         if term != self._told:
             log.info("following" if term is None else f"leading in term {term}")
             self._listening_since = monotonic()
-        if (term, is_resting) != (self._told, self._told_resting):
+        if (term, is_resting, jam) != (self._told, self._told_resting, self.app.jam):
             self._told, self._told_resting = term, is_resting
+            self.app.note_jam(jam)
             for link in self.links:
                 self._tell(link)
             if term is not None:
@@ -205,7 +206,9 @@ class Server(Handler):
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
             hears = self._hears(link)
             (self._unheard.discard if hears else self._unheard.add)(link)
-            link.send(Lead(self._told or 0, self._told is not None and hears, self._told_resting))
+            link.send(
+                Lead(self._told or 0, self._told is not None and hears, self._told_resting, self.app.jam)
+            )
 
 
 async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:
