@@ -12,7 +12,7 @@ A cancel first shuts out earlier submits, and then withdraws only up to the roun
 
 **Weighed and dropped.** One stamp for all settings: a driver that sets its input in a loop would have starved an operator's `pause`. Each setting has its own.
 
-**What is left.** Over HTTP the node is the caller, so a request that lay unread in a frozen node is dropped only if its connection has been closed.
+**What is left.** Over HTTP the node is the caller: see [bug-111-http.md](bug-111-http.md).
 A `cancel` that timed out may still withdraw an input that was queued before it, even if that was submitted again since.
 
 **Tests.** `tests/client/test_late_copies.py` and `tests/rounds/test_stamps.py`.

@@ -1,6 +1,7 @@
 """The front's process: the clients' listener and the HTTP one, over one router."""
 
 import asyncio
+import signal
 from contextlib import closing
 
 from tallyhouse.cluster.mesh import Mesh
@@ -24,6 +25,7 @@ async def main(config: NodeConfig, stop: asyncio.Event) -> None:
         web.cut_revoked()
 
     mesh.on_view = cut_revoked
+    signal.signal(signal.SIGCONT, lambda *_: web.site.stalls.note())  # however brief the stop
     http = await web.listen(config.listen(HTTP_PORT))
     server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)
     with closing(server), closing(http):

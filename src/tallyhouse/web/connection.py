@@ -8,6 +8,7 @@ from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from tallyhouse.errors import Invalid
 from tallyhouse.web.replies import refusal
+from tallyhouse.web.stalls import Stalls
 
 CONNECTIONS = 4000
 STRANGERS = 512  # connections that have shown no token yet; one more pushes out the oldest
@@ -24,6 +25,7 @@ class Connections:
     def __init__(self) -> None:
         self.open: set[Connection] = set()
         self.strangers: dict[Connection, None] = {}  # oldest first
+        self.stalls = Stalls()
 
 
 class Connection(web.RequestHandler):
@@ -40,6 +42,7 @@ class Connection(web.RequestHandler):
             auto_decompress=False,
         )
         self._others = others
+        self._arrival: float | None = None
         self._timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -60,8 +63,18 @@ class Connection(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         """aiohttp would go on parsing after bad HTTP, and keep each further read in an error."""
+        self._arrival = self.arrival
         if not self._messages or isinstance(self._messages[-1][0], RawRequestMessage):
             super().data_received(data)
+
+    @property
+    def arrival(self) -> float:
+        """The earliest that its present request may have begun to reach this machine."""
+        return self._others.stalls.earliest_arrival() if self._arrival is None else self._arrival
+
+    def answered(self) -> None:
+        if not self._messages:  # which may have come along with that request
+            self._arrival = None
 
     def keep(self) -> None:
         """An authorised request has begun, and watches the time itself."""

@@ -17,6 +17,7 @@ from tallyhouse.web.replies import EVENTS, HEADERS, Refused
 from tallyhouse.web.site import Site
 from tallyhouse.wire.api import ApiCall, Forward, Forwarded
 from tallyhouse.wire.caller import Ask
+from tallyhouse.wire.calls import FindVersions, Submit, SubmitMany
 from tallyhouse.wire.link import decoder
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
@@ -38,8 +39,8 @@ class Exchange:
     query: Any
     body: Any
 
-    def __init__(self, site: Site, request: web.BaseRequest) -> None:
-        self.site, self.request = site, request
+    def __init__(self, site: Site, request: web.BaseRequest, arrival: float) -> None:
+        self.site, self.request, self._arrival = site, request, arrival
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         self.token = token.strip() if scheme.lower() == "bearer" else ""
         self.response = web.StreamResponse(headers=HEADERS)
@@ -79,13 +80,28 @@ class Exchange:
         self.site.load.resize(self._held_bytes, 0)
         self._held_bytes = 0
 
+    def check_prompt(self) -> None:
+        """Before each step that could undo a later request."""
+        if self.site.stalls.has_held_up(self._arrival):
+            raise Unavailable(
+                "this node stood still while the request waited, so it might undo a later one; "
+                "send it again if you still want it"
+            )
+
     async def ask(self, call: ApiCall) -> Any:
         return await self.site.front.answer(self.token, call)
 
     def shard_of(self, job: JobInfo) -> Ask:
-        """For the job's Caller. A request whose connection closes is cancelled, and so is not made afresh."""
+        """For the job's Caller. A request whose connection closes is cancelled, and so is not made afresh.
+
+        The shard itself refuses a late submit, if the count that it carries is older than its request.
+        """
+        caller = self.site.caller(job.id)
 
         async def ask(call: Forwarded, reply: Any) -> Any:
+            is_guarded = isinstance(call, Submit | SubmitMany) and caller.seen_at < self._arrival
+            if not is_guarded and not isinstance(call, FindVersions):
+                self.check_prompt()
             answer = await self.ask(Forward(shard=job.shard, call=call))
             return decoder(reply).decode(answer) if isinstance(answer, Raw) else answer
 

@@ -6,11 +6,12 @@ from typing import Any
 
 from msgspec import to_builtins
 from msgspec.json import encode
+from msgspec.structs import replace
 
 from tallyhouse.errors import NotFound
 from tallyhouse.model.job import JobInfo
 from tallyhouse.web.exchange import Exchange
-from tallyhouse.wire.api import AllJobs, DeleteJob, OpenJob
+from tallyhouse.wire.api import UNSEEN, AllJobs, DeleteJob, OpenJob
 
 INFO_BYTES = 600  # roughly, of one job
 
@@ -55,7 +56,10 @@ async def create_job(x: Exchange) -> JobInfo:
     """Create the job, or attach to it. Another definition under the same name is a conflict."""
     new = x.body
     call = OpenJob(name=x.path.job, spec=new.spec, input=new.input, start_in=new.start_in, paused=new.paused)
-    job: JobInfo = await x.ask(call)
+    job: JobInfo | int = UNSEEN
+    while isinstance(job, int):
+        x.check_prompt()
+        job = await x.ask(replace(call, seen=job))
     x.site.remember(job)
     return job
 
@@ -80,11 +84,13 @@ async def change_job(x: Exchange, job: JobInfo) -> Any:
 @on_job
 async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
     """Withdraw the inputs that have not started. Their rounds seal as `cancelled`."""
+    x.check_prompt()  # another request's call may carry its keys
     return await x.site.caller(job.id).cancel(x.body.keys, x.shard_of(job))
 
 
 async def delete_job(x: Exchange) -> JobInfo:
     """Drop the job and its history, and free its name. The reply is the job as it was."""
     job = await find(x)
+    x.check_prompt()
     await x.ask(DeleteJob(name=job.name, job=job.id))
     return job

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import traceback
+from functools import partial
 from importlib.resources import files
 
 from aiohttp import web
@@ -30,8 +31,10 @@ class Web:
 
     async def listen(self, where: tuple[str, int]) -> asyncio.Server:
         server = web.Server(self._handle, handler_cancellation=True)
-        tls = self.site.front.config.server_tls()
-        return await serve(where, lambda: Connection(server, self.site.connections), tls, GREET_S, STRANGERS)
+        connect = partial(Connection, server, self.site.connections)
+        listener = await serve(where, connect, self.site.front.config.server_tls(), GREET_S, STRANGERS)
+        self.site.stalls.watch(listener)
+        return listener
 
     def cut_revoked(self) -> None:
         for x in self._authorized:
@@ -41,8 +44,9 @@ class Web:
                 x.allow(0, error)
 
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
-        x, connection, name = Exchange(self.site, request), request.protocol, "none"
+        connection = request.protocol
         assert isinstance(connection, Connection)
+        x, name = Exchange(self.site, request, connection.arrival), "none"
         raw_path, _, raw_query = request.raw_path.partition("?")
         response, trusted, last_s = x.response, False, GREET_S
         try:
@@ -63,6 +67,7 @@ class Web:
         except ConnectionError:
             connection.cut()
         finally:
+            connection.answered()
             self.site.answered[name, response.status] += 1
         if not trusted or not request.content.is_eof():
             response.force_close()

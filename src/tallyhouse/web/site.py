@@ -48,6 +48,7 @@ class Site:
         self.front = front
         self.load = Load()
         self.connections = Connections()
+        self.stalls = self.connections.stalls
         self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
         self.jobs: dict[str, tuple[JobInfo, float]] = {}  # and when each was found, which takes two commits
         self.caller: Callable[[int], Caller] = lru_cache(KNOWN_JOBS)(Caller)  # by job id

@@ -6,6 +6,7 @@ shard finds it stale: see rounds/replicated/stamps.py. Nothing that only passes 
 
 import asyncio
 import itertools
+import math
 import os
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -33,7 +34,7 @@ class Caller:
 
     def __init__(self, job: int) -> None:
         self._job, self._client, self._serials = job, os.urandom(16), itertools.count(1)
-        self._seen = 0
+        self._seen, self.seen_at = 0, -math.inf
         self._reading, self._changing, self._cancelling = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
         self._cancels: dict[_Cancel, None] = {}  # that have yet to return, in order
 
@@ -73,7 +74,7 @@ class Caller:
         async with self._changing:
             call = ChangeJob(job=self._job, client=self._client, serial=next(self._serials), **fields)
             while True:
-                seen = self._seen = await ask(ReadCount(job=self._job), int)
+                seen = await self._read_count(ask)
                 start_in = call.start_in and max(0.0, call.start_in - (monotonic() - began))
                 try:
                     info: JobInfo = await ask(replace(call, seen=seen, start_in=start_in), JobInfo)
@@ -118,7 +119,12 @@ class Caller:
     async def _renew(self, stale: int | None, ask: Ask) -> None:
         async with self._reading:
             if self._seen == stale:
-                self._seen = await ask(ReadCount(job=self._job), int)
+                await self._read_count(ask)
+
+    async def _read_count(self, ask: Ask) -> int:
+        count: int = await ask(ReadCount(job=self._job), int)
+        self._seen, self.seen_at = count, monotonic()
+        return count
 
 
 def _is_stale(answer: int | Refusal) -> bool:
