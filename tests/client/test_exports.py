@@ -67,6 +67,19 @@ def test_a_change_to_any_field_fails(crew):
         verify(line | {"unchecked_value": 9})
 
 
+@pytest.mark.parametrize("keep_values", [False, True])
+def test_a_workers_name_is_covered_though_the_result_names_nobody(crew, keep_values):
+    crew.hire(lambda task, number: 1, 2)
+    job = crew.job(th.Sum(), fanout=2, quorum=1, deadline=20, keep_values=keep_values)
+    job.submit(0).result(20)
+    line = line_of(job)
+    first, second = line["contributors"]
+    assert {first["worker"], second["worker"]} == {"w0", "w1"} and "contributors" in verify(line)
+    for name in "another", first["id"], second["worker"]:
+        with pytest.raises(Invalid, match="names do not have their hash"):
+            verify(edited(line, ("contributors", 0, "worker"), name))
+
+
 def test_edges_changed_in_the_value_and_the_aggregate_fail(crew):
     line = line_of(graded(crew, th.Histogram([0, 5, 10]), [1]))
     line["value"]["edges"] = line["aggregate"]["edges"] = [0.0, 2.0, 10.0]
@@ -87,7 +100,7 @@ def test_ties_between_nans_verify_also_as_earlier_releases_exported_them(crew):
     items = [{"gain": -0.5}, {"gain": math.copysign(math.nan, -1)}]
     job = graded(crew, {"best": th.TopK(1)}, [{"best": th.Scored(1, item)} for item in items])
     assert "result" in verify(line_of(job))
-    old = replace(job.seal(1).record, aggregate_hash=None, values_hash=None)
+    old = replace(job.seal(1).record, aggregate_hash=None, values_hash=None, names_hash=None)
     line = line_of(job, replace(old, digest=digest_of(old)))
     del line["kept"]
     assert "result" in verify(line)

@@ -84,7 +84,7 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
 @click.command()
 @click.argument("name", metavar="JOB")
 @click.argument("round", type=click.IntRange(1), required=False)
-@click.option("--key", help="Explain this key's latest round under the job's version and needs.")
+@click.option("--key", help="Explain this key's current input, under the job's version and needs.")
 @profile_option
 @json_option
 def explain(name: str, round: int | None, key: str | None, profile: str | None, as_json: bool) -> None:
@@ -156,7 +156,7 @@ def verify(file: Path, as_json: bool) -> None:
         if old:
             click.echo(
                 f"The seals of {counted(old, 'round')} are of an earlier release, and hold no hash of the "
-                "aggregate or the values. Compare `aggregate` with `tallyhouse job show`."
+                "aggregate, the values or the workers' names. Compare `aggregate` with `tallyhouse job show`."
             )
     if failures:
         raise SystemExit(1)

@@ -15,7 +15,15 @@ from tallyhouse.aggregates import Aggregate, Fields, TopK, Values
 from tallyhouse.errors import Invalid
 from tallyhouse.model.contributors import contributors_of, kept_values
 from tallyhouse.model.outcome import SIZE_REFUSALS
-from tallyhouse.model.seal import CONTRIBUTOR, SEAT_STATES, Detail, KeptValues, SealRecord, digest_of
+from tallyhouse.model.seal import (
+    CONTRIBUTOR,
+    SEAT_STATES,
+    Detail,
+    KeptValues,
+    SealRecord,
+    digest_of,
+    name_lines,
+)
 from tallyhouse.values import Scored
 
 _COUNTS = "fresh", "late", "quorum", "floor", "fanout"
@@ -96,7 +104,7 @@ def verify(line: Any) -> list[str]:
 
 
 def is_of_old_seal(line: dict[str, Any]) -> bool:
-    """Whether a verified line's seal is too old to hold hashes of its aggregate and values."""
+    """Whether a verified line's seal is too old to hold hashes of its aggregate, values and names."""
     return msgspec.msgpack.decode(base64.b64decode(line["record"]), type=SealRecord).aggregate_hash is None
 
 
@@ -118,6 +126,8 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     for each in contributors:  # one whose name has expired goes by its id
         name = seal.names.get(int(each.id, 16), each.worker)
         _check(each.worker in (name, each.id), f"worker {each.id} is named {name!r} in the sealed record")
+    names_hash = hashlib.sha256(name_lines(each.worker for each in contributors)).digest()
+    _check(seal.names_hash in (None, names_hash), "the contributors' names do not have their hash")
     if all(each.value is UNSET for each in contributors):
         _check(evidence.kept is None or not contributors, "it has `kept` values that its contributors lack")
         return ["digest", "contributors"]

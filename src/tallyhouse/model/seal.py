@@ -1,6 +1,7 @@
 """The unchangeable record of a round, and its contributor list."""
 
 import hashlib
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -79,6 +80,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     aggregate_hash: bytes | None = None  # of the definition, without which the result cannot be read
     values_hash: bytes | None = None  # of its contributors' values, if the job keeps them
     retrying: int = 0  # the running seats whose tasks had asked to retry
+    names_hash: bytes | None = None  # of its contributors' names: see `name_lines`
 
     @property
     def short_tags(self) -> list[str]:
@@ -111,6 +113,11 @@ _FORMAT_3_DEFAULTS = _FORMAT_1_DEFAULTS[_FORMAT_3_END - _DIGEST_AT :]
 def reference_to(result_hash: bytes) -> bytes:
     """What a seal is stored with in place of a result past RESULT_BYTES."""
     return _APART + result_hash
+
+
+def name_lines(names: Iterable[str]) -> bytes:
+    """What a seal's `names_hash` is the SHA-256 of, in the contributors' order. It must not change."""
+    return "\n".join([*names, ""]).encode()
 
 
 def digest_of(seal: SealRecord) -> bytes:

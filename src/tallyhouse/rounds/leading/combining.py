@@ -14,9 +14,10 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.model._packing import pack
-from tallyhouse.model.seal import SealRecord, reference_to
+from tallyhouse.model.seal import SealRecord, name_lines, reference_to
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import gathering
 from tallyhouse.wire.mesh import round_key
 
@@ -54,13 +55,29 @@ def _combine(
         seal = replace(seal, values_hash=(yield from values.hashing()))
     if people:
         result = yield from _stored_form(aggregate.pieces(values, draft.fanout - draft.fresh))
-        seal = replace(seal, result=result, names={})
+        names_hash = yield from _hashing_names(values.worker.tolist(), entry.names, machine.names)
+        seal = replace(seal, result=result, names={}, names_hash=names_hash)
         named = sorted(set(values.worker.tolist())) if seal.is_stored_apart else aggregate.workers(result)
         for start in range(0, len(named), PIECE_NAMES):
             yield b""
             for worker in named[start : start + PIECE_NAMES]:
                 seal.names[worker] = entry.names.get(worker) or machine.names.get(worker)[0]
     return Combined(seal, pack(people))
+
+
+def _hashing_names(
+    workers: list[int], just_told: dict[int, str], told: Names
+) -> Generator[bytes, None, bytes | None]:
+    """None if one is unknown, since a reader might be given it later."""
+    running = hashlib.sha256()
+    for start in range(0, len(workers), PIECE_NAMES):
+        if start:
+            yield b""
+        names = [just_told.get(each) or told.known(each) for each in workers[start : start + PIECE_NAMES]]
+        if not all(names):
+            return None
+        running.update(name_lines(names))
+    return running.digest()
 
 
 def _stored_form(pieces: Iterable[bytes]) -> Generator[bytes, None, bytes]:

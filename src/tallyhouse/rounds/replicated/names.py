@@ -18,6 +18,11 @@ class Names(Struct, array_like=True):
     def get(self, worker: int) -> tuple[str, float]:
         return self.newer.get(worker) or self.older.get(worker) or (f"{worker:016x}", 0.0)
 
+    def known(self, worker: int) -> str:
+        """Its name, or an empty string."""
+        found = self.newer.get(worker) or self.older.get(worker)
+        return found[0] if found else ""
+
     def tell(self, names: dict[int, str], clock: float) -> list[tuple[int, str, float]]:
         """Returns the names to store, and until when."""
         needed = clock + self.keep + GENERATION_S
