@@ -27,4 +27,4 @@
 
 **Not fixed.**
 - A long run of bad inputs still takes 3 s for each (c20). Its rounds look exactly like an outage's. Only a call for an input known to be good could tell them apart, and that pays for a grade twice.
-- b35 stays. A handler that fails on a 429 gives no sign of the cause, and a thinned panel is a valid grade that `retry="thin"` asks again. An HTTP batch has no later step in which to try another version.
+- b35 stays. A handler that fails on a 429 gives no sign of the cause, and a thinned panel is a valid grade that `retry="thin"` asks again.

@@ -26,8 +26,20 @@ def new_on_top(count):
 
 @pytest.mark.parametrize(
     ("inputs", "window"),
-    [(lambda: slowly(new_on_top(1)), None), (lambda: new_on_top(1), 1), (lambda: new_on_top(20), None)],
-    ids=["slow source", "window of one", "many new"],
+    [
+        (lambda: slowly(new_on_top(1)), None),
+        (lambda: new_on_top(1), 1),
+        (lambda: new_on_top(20), None),
+        (lambda: iter(new_on_top(20).items()), 16),
+        (lambda: slowly(new_on_top(1)), 1),
+    ],
+    ids=[
+        "slow source",
+        "window of one",
+        "many new",
+        "many new from an iterator",
+        "one new in an iterator's window",
+    ],
 )
 def test_new_records_on_top_do_not_move_a_file(crew, release, inputs, window):
     job, old, new = panel(crew), release("r1", gives(1)), release("r2", gives(2))
@@ -36,6 +48,43 @@ def test_new_records_on_top_do_not_move_a_file(crew, release, inputs, window):
     seals = list(job.map(inputs(), window=window))
     assert set(grades(seals)) == {("r1", 1)} and sum(seal.reused for seal in seals) == 60
     assert all(old.inputs[n] == 3 and not new.inputs[n] for n in range(60))
+
+
+def test_a_dicts_items_are_looked_up_as_the_dict_is(crew, release):
+    job, _, other = panel(crew, deadline=20), release("r1", gives(1)), release("r2", gives(2))
+    list(job.map(ITEMS, version="r1"))
+    list(job.map({f"other-{n}": 1000 for n in range(120)}, version="r2"))
+    assert grades(job.map(new_on_top(20).items())) == {("r1", 1): 80} and set(other.inputs) == {1000}
+
+
+def broken_if_asked_first(release):
+    is_broken = {}
+
+    def answer_as(version):
+        return lambda task: (raises if is_broken.setdefault(version, not is_broken) else gives(1))(task)
+
+    release("r1", answer_as("r1")), release("r2", answer_as("r2"))
+    return is_broken
+
+
+def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(shared, crew, release):
+    job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
+    rounds = [{"key": str(n), "input": n} for n in range(8)]
+    batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
+    seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
+    assert [(seal.key, seal.status) for seal in seals] == [(str(n), "complete") for n in range(8)]
+    assert {seal.version for seal in seals} == {batch["version"]} and not is_broken[batch["version"]]
+
+
+@pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 11)])
+def test_bad_rows_on_top_of_an_http_batch_cost_no_second_grade(shared, crew, release, bad, rounds):
+    both = [release(name, lambda task: raises(task) if task.input < bad else 1) for name in ("r1", "r2")]
+    job, inputs = panel(crew, deadline=20), [{"key": str(n), "input": n} for n in range(8)]
+    batch = Api(shared)("POST", JOB + "/batch", {"rounds": inputs}, job=job.name)
+    seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
+    assert [seal.status == "short" for seal in seals] == [n < bad for n in range(8)]
+    assert {seal.version for seal in seals} == {batch["version"]} and job.info().submitted <= rounds
+    assert all(sum(n in each.inputs for each in both) == 1 for n in range(bad, 8))
 
 
 @pytest.mark.parametrize("call", ["map", "submit", "seal"])

@@ -1,12 +1,8 @@
-import pytest
-
 from tallyhouse import values
-from tests.client.test_questions import gives, panel, raises
 from tests.known.symptom import known, shows
 from tests.seats import provider_model
 from tests.seats.bench import FAIL, Bench, counts
 from tests.seats.test_throttles import why
-from tests.web.api import JOB, Api
 
 
 @known("a long run of bad inputs looks like an outage")
@@ -41,20 +37,3 @@ def test_an_input_that_kills_workers_thins_no_other_panel():
     [seal] = [seal for seal in bench.seals if seal.job_id == 1]
     shows((seal.status, counts(seal)) == ("complete", {"fresh": 4, "silent": 1}))
     assert counts(seal) == {"fresh": 5}
-
-
-@pytest.mark.slow
-@known("an HTTP batch has no later step in which to try another version")
-def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(shared, crew, release):
-    job, is_broken = panel(crew, deadline=20), {}
-
-    def answer_as(version):
-        """Whichever is asked first is the broken one."""
-        return lambda task: (raises if is_broken.setdefault(version, not is_broken) else gives(1))(task)
-
-    release("r1", answer_as("r1")), release("r2", answer_as("r2"))
-    rounds = [{"key": str(n), "input": n} for n in range(4)]
-    batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
-    statuses = {job.seal(number, timeout=30).status for number in batch["rounds"]}
-    shows(statuses == {"short"} and is_broken == {batch["version"]: True})
-    assert statuses == {"complete"}

@@ -164,7 +164,11 @@ class Mapper:
     async def _choose_judges(self, keys: list[str]) -> None:
         """On a change, every input that has not been handed over starts again. Its old round runs on."""
         call = FindVersions(
-            job=self._job_id, keys=keys, until=self._rounds_before, **self._options.named._asdict()
+            job=self._job_id,
+            keys=keys,
+            until=self._rounds_before,
+            has_more=self._judges.version == UNDECIDED and not self._options.known_keys,
+            **self._options.named._asdict(),
         )
         try:
             found: Versions = await self._ask(call, Versions)

@@ -17,6 +17,8 @@ MOST_BYTES = 1024 * limits.MIB  # of inputs. Each is kept until its seal, in cas
 READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for
 FURTHER_KEYS = 48  # that are looked up beside the first, to find which version has graded a file
 
+_DICT_ITEMS: type[Any] = type({}.items())
+
 Keyed = Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 
@@ -28,7 +30,7 @@ def known_keys(inputs: object) -> list[str]:
     """The first keys and a spread of the rest, if the inputs are all at hand. Bad ones fail in their turn."""
     if isinstance(inputs, dict):
         keys = list(inputs)
-    elif isinstance(inputs, list | tuple):
+    elif isinstance(inputs, list | tuple | _DICT_ITEMS):
         keys = [pair[0] for pair in inputs if isinstance(pair, tuple | list) and pair]
     else:
         return []

@@ -115,10 +115,13 @@ class Intake:
         def merit(version: str | None) -> tuple[int, ...]:
             return first[version], every[version], version == job.last_version
 
-        await self._await_judges(job, call, sorted(_graders(job, rounds), key=merit, reverse=True))
+        others = Counter(await keys.sample_graders(self._archive, job) if call.has_more and not every else ())
+        graders = sorted(_graders(job, rounds), key=merit, reverse=True)
+        await self._await_judges(job, call, graders or [version for version, _ in others.most_common()])
         graded = {version: (first[version], every[version]) for version in every}
-        if served := self._leader().fleet.for_a_run(job, graded):
-            return Versions(served, served[0] if served[0] in graded else UNDECIDED, tags, submitted)
+        if served := self._leader().fleet.for_a_run(job, graded, others):
+            best, is_proven = served[0], served[0] in (*graded, job.last_version)
+            return Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
         is_unattributed = (
             sum(asked.has_grade for asked in rounds if asked.version == UNDECIDED) > every.total()

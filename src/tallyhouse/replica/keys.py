@@ -8,7 +8,7 @@ that are in memory, which is why the leader looks before it logs.
 
 from msgspec.structs import replace
 
-from tallyhouse import values
+from tallyhouse import limits, values
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
@@ -20,6 +20,9 @@ from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
+
+SAMPLE_ROUNDS = 32
+SAMPLE_BYTES = 2 * limits.MIB
 
 
 async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
@@ -63,6 +66,20 @@ async def all_rounds(
     if displaced and displaced.round != order[0] and (current := dict(sealed).get(order[0])):
         rounds.append(Asked(order[0], current, b"", displaced.version, "expired", displaced.needs))
     return sorted(rounds, key=lambda asked: _place(asked.round, order))
+
+
+async def sample_graders(archive: Archive, job: Job) -> list[str | None]:
+    """The versions of some grades of keys under the job's needs, from evenly spread rounds."""
+    graders, size = [], 0
+    for number in range(1, job.sealed + 1, job.sealed // SAMPLE_ROUNDS + 1):
+        [body] = await archive.get([records.seal_key(job.id, number)])
+        if body is not None:
+            seal = records.seal_decoder.decode(body)
+            if seal.key and seal.status != "short" and seal.needs in (None, job.spec.need.tags):
+                graders.append(seal.graded_by)
+            if (size := size + len(body)) > SAMPLE_BYTES:
+                break
+    return [version for version in graders if version not in (ANY_VERSION, UNDECIDED)]
 
 
 def _place(number: int, order: list[int]) -> tuple[int, int]:

@@ -17,7 +17,7 @@ from tallyhouse.web.replies import EVENTS, HEADERS, Refused
 from tallyhouse.web.site import Site
 from tallyhouse.wire.api import ApiCall, Forward, Forwarded
 from tallyhouse.wire.caller import Ask
-from tallyhouse.wire.calls import FindVersions, Submit, SubmitMany
+from tallyhouse.wire.calls import FindVersions, ReadSeals, Submit, SubmitMany
 from tallyhouse.wire.link import decoder
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
@@ -100,7 +100,7 @@ class Exchange:
 
         async def ask(call: Forwarded, reply: Any) -> Any:
             is_guarded = isinstance(call, Submit | SubmitMany) and caller.seen_at < self._arrival
-            if not is_guarded and not isinstance(call, FindVersions):
+            if not is_guarded and not isinstance(call, FindVersions | ReadSeals):
                 self.check_prompt()
             answer = await self.ask(Forward(shard=job.shard, call=call))
             return decoder(reply).decode(answer) if isinstance(answer, Raw) else answer

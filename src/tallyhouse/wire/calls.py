@@ -123,6 +123,7 @@ class FindVersions(Insisting, kw_only=True):
 
     keys: Annotated[list[str], Meta(max_length=BATCH_INPUTS)]
     until: int | None = None  # the last round from before the run, whose own say nothing of the file
+    has_more: bool = False  # keys that cannot be seen yet. If these are new, the job's other grades decide.
 
 
 class Versions(Struct, array_like=True):
@@ -130,6 +131,7 @@ class Versions(Struct, array_like=True):
     stored: str | None  # the best, if it has graded any of these keys or none is served; or UNDECIDED
     needs: tuple[str, ...]
     submitted: int  # the job's highest round so far
+    is_proven: bool = True  # the best has graded some of these keys, or gave the job's latest grade
 
 
 def new_requests(count: int) -> list[bytes]:

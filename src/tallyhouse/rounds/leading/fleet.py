@@ -70,15 +70,18 @@ class Fleet:
         at_floor = [version for version in live if live[version] >= job.spec.floor_count]
         return at_floor or [version for version in live if live[version]]
 
-    def for_a_run(self, job: Job, graded: Mapping[str | None, tuple[int, int]]) -> list[str | None]:
-        """The served versions, the best first, given how many first keys and keys each has graded."""
+    def for_a_run(
+        self, job: Job, graded: Mapping[str | None, tuple[int, int]], others: Counter[str | None]
+    ) -> list[str | None]:
+        """The served versions, the best first, given how many first keys, keys and others each has graded."""
         sound = [need.version for need in self.sound(job, job.spec)]
         live = self.live_by_version(job.spec)
 
         def merit(version: str | None) -> tuple[int, ...]:
             works = not self.setbacks.is_broken(job.id, version, self._machine.clock)
             first, every = graded.get(version, (0, 0))
-            return first, every, works, version in sound, version == job.last_version, live[version]
+            is_last = version == job.last_version
+            return first, every, works, version in sound, others[version], is_last, live[version]
 
         return sorted(self.served(job), key=merit, reverse=True)
 
