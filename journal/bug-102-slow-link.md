@@ -18,4 +18,12 @@ The same kind: a damaged history file was deleted at once if the disk had no roo
 
 **Cost.** A peer whose disk fails for good must be stopped before a gap can be given up. A leader holds a snapshot for a silent follower for 30 s.
 
-**Left.** If the leader cuts its log past a snapshot that is still on its way, the follower needs another. A second damaged file still replaces the first, or is dropped for it.
+## Two more ways, found by reading
+
+**A slow follower never caught up beside deletions.** Each purge cut the log past the snapshot that was on its way, so the follower needed another.
+Putting off the purge would break the promise that deleted data leaves the disk in 4 minutes. So the leader holds the entries in memory (`Log.hold`).
+If some were already only on disk, the first snapshot is wasted and the second is enough. It costs the leader up to the snapshot's size plus 128 MiB of memory.
+The tests are in `tests/consensus/test_slow_links.py`.
+
+**A second damaged history file cost the first.** There was one place for such a file, and the smaller of two was deleted. Now each is kept and salvaged.
+Only a file that is known to hold nothing is deleted. It costs disk until the gaps are filled. The test is `tests/storage/test_repeated_damage.py`.

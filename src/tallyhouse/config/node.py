@@ -144,8 +144,9 @@ class NodeConfig:
 
     def files(self, group: int) -> list[Path]:
         """All that a replica of this group may have stored."""
-        damaged = self.history(group).with_suffix(".damaged")
-        return [self.founding(group), self.log(group), self.history(group), damaged, self.anchor(group)]
+        history = self.history(group)
+        damaged = sorted(history.parent.glob(f"{history.name}.damaged*"))
+        return [self.founding(group), self.log(group), history, *damaged, self.anchor(group)]
 
     def allow_founding(self, group: int, members: Sequence[str]) -> None:
         """Write the one-use file that lets this node's replica start that group from nothing."""

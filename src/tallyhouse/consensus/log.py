@@ -1,5 +1,6 @@
 """The log in memory: every entry's term and size, and the contents of only the recent ones."""
 
+import math
 from bisect import bisect_right
 
 from tallyhouse.consensus.membership import Membership
@@ -10,7 +11,12 @@ ENTRY_OVERHEAD_BYTES = 64
 
 class Log:
     def __init__(self, start: Position) -> None:
+        self.hold()
         self.reset(start)
+
+    def hold(self, after: float = math.inf, most_bytes: int = 0) -> None:
+        """Keep these entries in memory for a follower, even once a purge has taken them off the disk."""
+        self._held_after, self._held_bytes = after, most_bytes
 
     def reset(self, start: Position) -> None:
         """Hold nothing but what a snapshot covers."""
@@ -19,6 +25,7 @@ class Log:
         self.synced = start.index
         self.writing = start.index  # synced, once the write in flight is done
         self.evicted = start.index  # entries up to here are only on disk
+        self._cut_to = start.index  # the base, but for a hold
         self._terms = [start.term]  # these three lists begin at the base
         self._ends = [0]
         self._entries: list[Entry | None] = [None]
@@ -77,8 +84,9 @@ class Log:
         self.writing = min(self.writing, last)
 
     def cut(self, base: int) -> None:
-        """Drop the applied entries up to `base`, as far as they are synced."""
-        base = min(base, self.synced)
+        """Drop the applied entries up to `base`, as far as they are synced and not held."""
+        self._cut_to = max(self._cut_to, min(base, self.synced))
+        base = int(min(self._cut_to, max(self._held_after, self.evicted)))
         if base <= self.base:
             return
         later = [(at, found) for at, found in self._memberships if at > base]
@@ -91,5 +99,9 @@ class Log:
     def evict(self, applied: int, keep_bytes: int) -> None:
         last = min(applied, self.synced)
         while self.evicted < last and self.size_bytes(self.evicted, last) > keep_bytes:
+            if self.evicted >= self._held_after and self.size_bytes(self.evicted, last) <= self._held_bytes:
+                break
             self.evicted += 1
             self._entries[self.evicted - self.base] = None
+        if self._cut_to > self.base:
+            self.cut(self._cut_to)

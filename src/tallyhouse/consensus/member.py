@@ -284,6 +284,7 @@ class Member:
             self._machine.settled_at = now + self._tuning.settle_s
         leader, self._leader, self._follower = self._leader, None, None
         if leader:
+            self._log.hold()
             self._election.postpone(None, now)
             if leader.serving:
                 self._machine.service.follow(now)

@@ -28,6 +28,7 @@ class Peer:
     beat_at: float = -math.inf
     rewound_at: float = -math.inf
     outgoing: Outgoing | None = None
+    held_bytes: int = 0  # of entries that may wait in memory for it, once it has needed a snapshot
 
 
 class Replication:
@@ -100,7 +101,7 @@ class Replication:
     def send(self, contact_age: float, now: float) -> None:
         for node, peer in self.peers.items():
             if now - peer.heard_at > self._tuning.give_up_s:
-                peer.outgoing = None
+                peer.outgoing, peer.held_bytes = None, 0
             if peer.outgoing:
                 self._output.sends += [(node, chunk) for chunk in peer.outgoing.chunks(now)]
             elif self._needs_snapshot(peer):
@@ -112,6 +113,14 @@ class Replication:
                 self._append(node, peer, [], contact_age, now)
         if not any(self._was_read(peer.sent + 1) for peer in self.peers.values()):
             self._read = None
+        self._hold_entries()
+
+    def _hold_entries(self) -> None:
+        """Or each purge during a slow transfer would call for another."""
+        if slow := [peer for peer in self.peers.values() if peer.held_bytes]:
+            self._log.hold(min(peer.match for peer in slow), max(peer.held_bytes for peer in slow))
+        else:
+            self._log.hold()
 
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
@@ -159,3 +168,5 @@ class Replication:
             if self._needs_snapshot(peer) and not peer.outgoing and self.is_live(peer, now):
                 self._transfers += 1
                 peer.outgoing = Outgoing(self._term, self._transfers, snapshot, self._tuning, now)
+                # Enough for any link that is faster than the log grows.
+                peer.held_bytes = len(snapshot.data) + self._tuning.snapshot_bytes

@@ -4,6 +4,7 @@ Everything that this replica cannot vouch for is a gap in `held`, whatever the c
 old or missing file, a damaged row, a forced recovery. So there is one way to heal, which is to copy the gaps.
 """
 
+import itertools
 import logging
 import shutil
 import threading
@@ -35,14 +36,13 @@ class History:
     def __init__(self, folder: Path, owner: str = "") -> None:
         self.head = 0
         self.doubted: Spans = ()
-        self.lacks_room = False  # to salvage the file that was set aside
+        self.lacks_room = False  # to salvage the files that were set aside
         self.pending_bytes = 0
         self.damage = ""
         self._folder, self._owner = folder, owner
         self._cuts = NO_CUTS  # the state machine's, or the file's while the machine replays its way to those
         self._followed = 0  # the machine's last number, as of its cuts
         self._logged = 0  # and as of its records. The log will give any above it.
-        self._aside = folder.with_name(folder.name + ".damaged")
         self._lock = threading.Lock()
         self._pending: list[Record] = []
         self._queued: Spans = ()  # the numbers in `_pending`
@@ -51,8 +51,9 @@ class History:
         self._file: HistoryFile | None = None
         self._applied = 0  # how many of `_pending` are in the file's open transaction
         self._blank = HistoryReply()  # as of then: a later head would show a gap that is not there
-        self._salvage_from = 0
-        self._is_salvaged = False  # nothing more that is wanted can be read from the file set aside
+        self._is_empty = False  # the file is known to hold nothing
+        self._salvage_from: dict[Path, int] = {}  # by file set aside
+        self._salvaged: set[Path] = set()  # nothing more that is wanted can be read from these
         self._skips = self._swept_skips = 0  # each skip may pass a drop order, and so calls for a sweep
         self._sweep_from: bytes | None = b""
 
@@ -119,7 +120,7 @@ class History:
 
     def beyond_help(self) -> Spans:
         """The gaps that neither this replica's log nor a file that it set aside can fill."""
-        if self._aside.exists() and not self._is_salvaged:
+        if not self._salvaged.issuperset(_asides_of(self._folder)):
             return ()
         with self._lock:
             return spans.gaps(spans.union(self._stored, self._queued, self._shed), self._logged)
@@ -186,35 +187,18 @@ class History:
         return self._sweep_from is not None
 
     def salvage(self) -> bool:
-        """Copy some of what is still sound from a file that was set aside. Returns whether it may have more.
+        """Copy some of what is still sound from the files set aside. Returns whether they may have more.
 
-        The file is deleted only when it has nothing that is wanted, since a disk's errors can pass.
+        A file is deleted only when it has nothing that is wanted, since a disk's errors can pass.
         """
-        if not self._aside.exists():
-            self.lacks_room = False
-            return False
-        wanted_bytes = _bytes_in(self._aside) - _bytes_in(self._folder)
-        self.lacks_room = bool(self.gaps()) and wanted_bytes > _free_bytes(self._aside)
-        if self.lacks_room:
-            return False
-        try:
-            with closing(HistoryFile(self._aside, self._owner)) as old:
-                if self._is_on_its_way_to(old.state.cuts):
-                    return False  # the log has yet to show whether its rows still count
-                copied = self._read_aside(old)
-        except Damaged:
-            self._is_salvaged = True
-            if self.gaps():
-                return False
-            copied = None
-        if copied is None:
-            self.discard_damaged()
-        elif copied.held or copied.doubts:
-            self._absorb(copied, copied.doubts)
-        return True
+        asides = _asides_of(self._folder)
+        wanted_bytes = sum(map(_bytes_in, asides)) - _bytes_in(self._folder)
+        self.lacks_room = bool(asides and self.gaps()) and wanted_bytes > _free_bytes(self._folder.parent)
+        return not self.lacks_room and any(map(self._salvage, asides))
 
     def discard_damaged(self) -> None:
-        shutil.rmtree(self._aside)
+        for aside in _asides_of(self._folder):
+            shutil.rmtree(aside)
         self.lacks_room = False
 
     def cut_back(self, cuts: Cuts, seq: int) -> None:
@@ -231,7 +215,7 @@ class History:
         self.close()
         with self._lock:
             self._forget_above(0)
-        for folder in self._folder, self._aside:
+        for folder in self._folder, *_asides_of(self._folder):
             shutil.rmtree(folder, ignore_errors=True)
 
     def close(self) -> None:
@@ -267,7 +251,24 @@ class History:
             self._skips += 1
         self._use(step)
 
-    def _read_aside(self, old: HistoryFile) -> HistoryReply | None:
+    def _salvage(self, aside: Path) -> bool:
+        try:
+            with closing(HistoryFile(aside, self._owner)) as old:
+                if self._is_on_its_way_to(old.state.cuts):
+                    return False  # the log has yet to show whether its rows still count
+                copied = self._read_aside(aside, old)
+        except Damaged:
+            self._salvaged.add(aside)
+            if self.gaps():
+                return False
+            copied = None
+        if copied is None:
+            shutil.rmtree(aside)
+        elif copied.held or copied.doubts:
+            self._absorb(copied, copied.doubts)
+        return True
+
+    def _read_aside(self, aside: Path, old: HistoryFile) -> HistoryReply | None:
         """The next rows that are wanted. If the file passes a cut, those before it are only doubted."""
         state, blank = old.state, self.no_evidence()
         last = int(min(state.head, agreed(blank.cuts, state.cuts)))
@@ -279,7 +280,7 @@ class History:
         unsure = spans.without(spans.common(gaps, spans.union(state.held, state.doubted)), self.doubted)
         if not (sure or unsure):
             return None
-        done = ((0, self._salvage_from),)
+        done = ((0, self._salvage_from.get(aside, 0)),)
         is_sure = bool(spans.without(sure, done))
         if not (wanted := spans.without(sure if is_sure else unsure, done)):
             raise Damaged("the rest cannot be read")
@@ -290,7 +291,7 @@ class History:
                 continue
             blank = replace(blank, head=last, rows=rows)
             return replace(blank, held=part) if is_sure else replace(blank, doubts=part)
-        self._salvage_from = wanted[0][0] + 1
+        self._salvage_from[aside] = wanted[0][0] + 1
         return HistoryReply()
 
     def _use(self, step: Callable[[HistoryFile], T], with_pending: bool = True) -> T:
@@ -334,6 +335,7 @@ class History:
             self._commit(file)
         with self._lock:
             self._stored, self.doubted = file.state.held, file.state.doubted
+        self._is_empty = not (self._stored or self.doubted)
         return file
 
     def _apply(self, file: HistoryFile) -> None:
@@ -355,6 +357,7 @@ class History:
             del self._pending[: self._applied]
             self._queued = _spans_of(self._pending)
             self._stored, self.doubted, self._applied = state.held, state.doubted, 0
+        self._is_empty = not (self._stored or self.doubted)
 
     def _forget(self, file: HistoryFile, seq: int) -> None:
         file.delete(seq)
@@ -363,14 +366,20 @@ class History:
         self._commit(file)
 
     def _set_aside(self) -> None:
-        """Start a new file. The old one is kept for salvage."""
+        """Start a new file. The old one is kept for salvage, beside any earlier ones."""
         with self._lock:
-            self._stored, self.doubted, self._salvage_from, self._is_salvaged = (), (), 0, False
-        if _bytes_in(self._aside) > _bytes_in(self._folder):  # a disk that goes on failing must not cost both
+            self._stored, self.doubted, self._salvage_from, self._salvaged = (), (), {}, set()
+        if self._is_empty:  # or a disk that goes on failing would fill with them
             shutil.rmtree(self._folder)
             return
-        shutil.rmtree(self._aside, ignore_errors=True)
-        self._folder.rename(self._aside)
+        suffixes = (f".damaged-{number}" if number > 1 else ".damaged" for number in itertools.count(1))
+        self._folder.rename(next(itertools.filterfalse(Path.exists, map(self._folder.with_suffix, suffixes))))
+        self._is_empty = True
+
+
+def _asides_of(folder: Path) -> list[Path]:
+    """The folders of this history's damaged files."""
+    return sorted(folder.parent.glob(f"{folder.name}.damaged*"))
 
 
 def _free_bytes(folder: Path) -> int:
