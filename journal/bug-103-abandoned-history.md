@@ -19,4 +19,11 @@ A file from before cuts cannot be compared, so `disown` still erases that one ki
 
 **Cost.** History's format is 2. A replica that passed a cut copies its whole history, as before, and is not ready while the only peers that might have better are down.
 
-**Left.** A waiting driver compares only the key of a keyed round. It would take the seal if, after the recovery, the same key with another input got the same number.
+## The same key with another input
+
+**Found by** reading. A driver compared only the key of a keyed round, and a waiting HTTP submit compared no input at all.
+
+**Fix.** Both now check the seal's `question`, which hashes the input. A round that opened in format 1 has a question that only the input itself could check.
+So a seal of an earlier release passes on its key, as no recovery that a driver of this release sees can have made it. Such a round that seals now gets a question of the usual kind.
+
+**Test.** `tests/faults/test_lost_rounds.py`, `tests/web/test_lost_rounds.py` and `tests/replica/test_old_rounds.py`. It costs a hash or two for each seal.

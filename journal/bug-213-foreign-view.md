@@ -6,8 +6,12 @@
 
 **Cause.** The saved view named no cluster, and the sweep went by it alone.
 
-**Fix.** The view's checksum covers the cluster's id (bug 120). A view of an earlier release has none, so the sweep also removes nothing while any log in the folder is another cluster's. Such a view that is copied alone into a new folder cannot be told from the node's own, and is still believed.
+**Fix.** The view's checksum covers the cluster's id (bug 120). A view of an earlier release has none, so the sweep also removes nothing while any log in the folder is another cluster's.
 
-**Test.** `test_another_clusters_files_are_never_swept`.
+Such a view that is copied alone names nothing, so the folder must vouch for it. `init`, `restore`, `node add` and the first start leave the file `data/cluster-ID`, and from then on
+a view with no checksum counts as lost. At the first start on an earlier release's folder, `node/old_view.py` keeps the view only if this cluster's log is there for a replica
+that it gives the node. If it gives none, it must share a node's name and address with `node.toml`.
+
+**Test.** `tests/node/test_saved_view.py`.
 
 **Cost.** One record of each log is read before a sweep.

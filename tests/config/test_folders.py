@@ -126,7 +126,7 @@ def test_a_damaged_view_gives_way_to_the_first(root):
 def test_a_later_node_founds_nothing(root):
     first = load_node(root / "a")
     config = load_node(init_node(root, first.view(), "d", "127.0.0.1:7300", gateway_only=True))
-    assert list(config.data.iterdir()) == []
+    assert [path.name for path in config.data.iterdir()] == [f"cluster-{config.cluster}"]
     assert not config.view().nodes["d"].replicas
     assert first.authorize(config.node_token, first.view(), "node")
     with pytest.raises(Invalid, match="no TLS"):

@@ -8,6 +8,7 @@ from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
 from tallyhouse.errors import Unavailable
 from tallyhouse.model.view import NodeInfo
+from tallyhouse.node.old_view import judge_old_view
 from tallyhouse.node.sweep import _departed, keep_sweeping
 from tallyhouse.node.watcher import give_up_lost_shards
 from tallyhouse.storage.record import Format
@@ -31,16 +32,60 @@ def test_no_flipped_bit_in_the_saved_view_is_believed(config):
         assert config.view() == first
 
 
-def test_a_view_that_an_earlier_release_saved_is_read_and_given_a_checksum(config):
-    view = replace(config.view(), version=3, revoked=["t"])
+def save_as_an_earlier_release(config, view):
     fields = {name: getattr(view, name) for name in ("version", "nodes", "groups", "revoked", "shards")}
-    path = config.data / "view.json"
-    path.write_bytes(msgspec.json.encode(fields))
-    assert config.view() == view
-    config.add_checksum()
-    assert config.view() == view
+    (config.data / "view.json").write_bytes(msgspec.json.encode(fields))
+
+
+def write_log(config, cluster):
+    header, _ = Format(cluster, 1).header(1, b"body")
+    config.log(1).mkdir()
+    (config.log(1) / "log-1").write_bytes(header + b"body")
+
+
+@pytest.fixture
+def old(config):
+    """A folder that this release has neither made nor run."""
+    (config.data / f"cluster-{config.cluster}").unlink()
+    return config
+
+
+@pytest.mark.parametrize("holds_replicas", [True, False])
+def test_a_view_that_an_earlier_release_saved_is_read_and_given_a_checksum(old, holds_replicas):
+    view, path = replace(old.view(), version=3, revoked=["t"]), old.data / "view.json"
+    if holds_replicas:
+        write_log(old, old.cluster)
+    else:
+        view = replace(view, groups=[["b"], ["b"]])
+    save_as_an_earlier_release(old, view)
+    assert old.view() == view
+    judge_old_view(old)
+    assert old.view() == view
     path.write_bytes(path.read_bytes().replace(b'["t"]', b'["u"]'))
-    assert config.view().version == 0
+    assert old.view().version == 0
+
+
+def test_an_earlier_releases_view_is_not_believed_in_a_folder_that_this_one_made(config):
+    own = config.view()
+    write_log(config, config.cluster)  # as a restore does
+    save_as_an_earlier_release(config, replace(own, version=3, revoked=["admin"]))
+    judge_old_view(config)
+    assert config.view() == own
+
+
+@pytest.mark.parametrize("case", ["no log", "foreign log", "other nodes", "copied later"])
+def test_an_earlier_releases_view_is_not_believed_in_a_folder_that_it_does_not_fit(old, case):
+    own = old.view()
+    foreign = replace(own, version=3, revoked=["admin"])
+    if case != "no log":
+        write_log(old, "other" if case == "foreign log" else old.cluster)
+    if case == "other nodes":
+        foreign = replace(foreign, nodes={"x": NodeInfo("x.test:7000")}, groups=[["x"], ["x"]])
+    if case == "copied later":
+        judge_old_view(old)
+    save_as_an_earlier_release(old, foreign)
+    judge_old_view(old)
+    assert old.view() == own
 
 
 def test_the_settings_give_a_nodes_address_unless_it_is_that_of_one_that_left(config):

@@ -7,7 +7,7 @@ from msgspec.msgpack import decode
 
 from tallyhouse import values
 from tallyhouse.model.job import UNDECIDED
-from tallyhouse.model.question import hash_of_input
+from tallyhouse.model.question import hash_of_input, is_seal_of
 from tallyhouse.replica import keys, questions
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
@@ -68,3 +68,10 @@ def test_a_key_that_is_open_at_the_upgrade_is_not_asked_again(upgraded):
     assert upgraded.seals[0].status == "complete"
     assert round_for(upgraded) == round_for(upgraded, version="v1", is_chosen=True) == (1, UNDECIDED)
     assert round_for(upgraded, version="v1") is None
+
+
+def test_the_seal_of_a_round_that_is_open_at_the_upgrade_is_known_by_its_input(upgraded):
+    upgraded.send(1, range(10))
+    upgraded.run(0.5)
+    assert is_seal_of(upgraded.seals[0], "k", hash_of_input(values.encode(0)))
+    assert not is_seal_of(upgraded.seals[0], "k", hash_of_input(values.encode(1)))

@@ -191,5 +191,6 @@ def _write_node(root: Path, settings: NodeSettings, secret: bytes, pair: Pair, t
     write_file(folder / settings.tls_key, pair.key)
     config = NodeConfig(folder, settings, secret)
     config.data.mkdir(mode=0o700)
+    config.require_checksum()
     write_toml(folder / SETTINGS_FILE, settings)
     return config

@@ -72,6 +72,7 @@ class NodeConfig:
         self.marks = folder / (settings.marks or f"/dev/shm/tallyhouse-{self.cluster}-{self.name}")
         self.node_token = tokens.issue(secret, self.cluster, "node", f"node-{self.name}")
         self.accepted: set[Token] = set()  # the clients' and workers' tokens that this process has let in
+        self._claim = self.data / f"cluster-{self.cluster}"
         self._listen = settings.listen or settings.nodes[self.name]
         self._view_damage = ""  # as last logged
         self._server = self._client = None
@@ -114,13 +115,23 @@ class NodeConfig:
         write_file(self.data / "view.json", self._with_checksum(msgspec.json.encode(view)[:-1]))
 
     def add_checksum(self) -> None:
-        """To a view that an earlier release saved, which could otherwise go without one for good."""
-        if (view := self.view()).version and b'"checksum":' not in (self.data / "view.json").read_bytes():
+        """To a view that an earlier release saved here. It must be known to be this cluster's."""
+        if (view := self.view()).version:
             self.save_view(view)
+
+    def require_checksum(self) -> None:
+        """From now on, a view with none was put here from somewhere else."""
+        write_file(self._claim, "")
+
+    @property
+    def requires_checksum(self) -> bool:
+        return self._claim.exists()
 
     def _read_view(self) -> View:
         data = (self.data / "view.json").read_bytes()
         *fields, checksum = msgspec.structs.astuple(msgspec.json.decode(data, type=_SavedView))
+        if checksum is None and self.requires_checksum:
+            raise ValueError("it has no checksum, so it may be another cluster's")
         if checksum is not None and data != self._with_checksum(data.rpartition(b',"checksum":')[0]):
             raise ValueError("it fails its checksum")
         return View(*fields)

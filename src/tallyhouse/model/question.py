@@ -37,9 +37,21 @@ def is_of_unknown_version(version: str | None, question: bytes, input_hash: byte
 
 
 def is_seal_of(seal: SealRecord, key: str | None, input_hash: bytes) -> bool:
-    """A forced recovery may give a round's number to another input. One with no key is known by its hash."""
-    questions = (question_of(input_hash, None, version) for version in (seal.version, UNDECIDED))
-    return seal.key == key and (key is not None or seal.question in questions)
+    """A forced recovery may give a round's number to another input, even under the same key.
+
+    A seal from before format 4 may have a question of format 1, which cannot be checked from a hash.
+    """
+    is_old = key is not None and seal.aggregate_hash is None
+    return seal.key == key and (is_old or _asks(seal.question, input_hash, key, seal.version))
+
+
+def checkable(question: bytes, input_hash: bytes, key: str | None, version: str | None) -> bytes:
+    """For a round's seal. If it opened in format 1, it is one that `is_seal_of` knows."""
+    return question if _asks(question, input_hash, key, version) else question_of(input_hash, key, UNDECIDED)
+
+
+def _asks(question: bytes, input_hash: bytes, key: str | None, version: str | None) -> bool:
+    return any(question == question_of(input_hash, key, each) for each in (version, UNDECIDED))
 
 
 def lost_round(seal: SealRecord) -> str:

@@ -21,6 +21,7 @@ from tallyhouse.node.binding import choose_host
 from tallyhouse.node.children import Children
 from tallyhouse.node.lock import locked
 from tallyhouse.node.logs import log_as
+from tallyhouse.node.old_view import judge_old_view
 from tallyhouse.node.ports import check_free
 from tallyhouse.node.process import Main
 from tallyhouse.replica import server as replica
@@ -107,6 +108,8 @@ def _prepare(config: NodeConfig) -> None:
         if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
             raise Invalid(f"this user cannot write to {folder}")
     _sync_given_files(config)
+    with suppress(OSError):  # the disk is failing, and says so elsewhere
+        judge_old_view(config)
 
 
 def _choose_address(config: NodeConfig) -> bool:

@@ -16,7 +16,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View
 from tallyhouse.node.speed import keep_timing
-from tallyhouse.node.sweep import has_foreign_log, keep_sweeping
+from tallyhouse.node.sweep import keep_sweeping
 from tallyhouse.storage.store import mark_name
 from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import NewView
@@ -47,9 +47,6 @@ class _Door(Handler):
 
 
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
-    with suppress(OSError):  # the disk is failing, and says so elsewhere
-        if not has_foreign_log(config):
-            config.add_checksum()
     mesh = Mesh(config, "watcher")
     with closing(listen_as_group(config.listen(REPLICA_PORT), WATCHER, config.server_tls(), _Door(mesh))):
         async with running(mesh.run(), _follow(config, mesh), keep_sweeping(config), keep_timing(mesh)):

@@ -20,7 +20,7 @@ from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.api import OnBehalf
 from tallyhouse.wire.calls import ForceRecover, PassLead, ReplicaCall, ReplicaStatus
-from tallyhouse.wire.frames import decode
+from tallyhouse.wire.frames import MOST_FRAME_BYTES, decode
 from tallyhouse.wire.link import Handler, Link, decoder, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
 
@@ -69,6 +69,10 @@ class Server(Handler):
             raise Unauthorized(f"this is node {self.config.name}, not {greeting.to}; check the addresses")
         if greeting.born != self.mesh.born(self.group):
             raise Unavailable(f"node {self.config.name} holds another shard {self.group}")
+
+    def frame_limit(self, link: Link) -> int:
+        """An entry travels in one frame, and those of formats before 4 have no bound."""
+        return MOST_FRAME_BYTES if link.greeting.role == "replica" else self.frame_bytes
 
     def opened(self, link: Link) -> None:
         for old in [

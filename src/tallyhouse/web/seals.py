@@ -14,7 +14,7 @@ from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, summary
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.progress import Progress
-from tallyhouse.model.question import has_judges, lost_round, other_judges
+from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
 from tallyhouse.web.batches import as_submit, named_version
@@ -167,7 +167,7 @@ def _json(seal: SealRecord, job: JobInfo) -> bytes:
 
 
 def _json_if_judged(seal: SealRecord, job: JobInfo, call: Submit | FindKey) -> bytes:
-    if seal.key != call.key:
+    if seal.key != call.key or (isinstance(call, Submit) and not is_seal_of(seal, call.key, call.input_hash)):
         raise Conflict(lost_round(seal))
     if not has_judges(seal, call.version, call.needs):
         raise Conflict(other_judges(seal))

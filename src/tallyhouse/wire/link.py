@@ -58,6 +58,10 @@ class Handler:
     def admit(self, link: "Link") -> None:
         """Check `link.greeting` on a server, raising a TallyhouseError to refuse."""
 
+    def frame_limit(self, link: "Link") -> int:
+        """For a link that it has admitted."""
+        return self.frame_bytes
+
     def opened(self, link: "Link") -> None: ...
 
     def closed(self, link: "Link") -> None: ...
@@ -89,6 +93,7 @@ class Link(asyncio.Protocol):
         self._timer: asyncio.TimerHandle | None = None
         self._serial = 0
         self._unsent: list[bytes] = []
+        self._oversize_bytes = 0  # its largest frame past the usual limit, which the backlog must hold too
         self._asked: dict[int, asyncio.Future[Raw]] = {}
         self._answering: dict[int, asyncio.Task[None]] = {}
 
@@ -225,7 +230,7 @@ class Link(asyncio.Protocol):
             check_protocol(payload, LINK_PROTOCOL)
             self.greeting = decode(decoder(Greeting), payload)
             self.handler.admit(self)
-            self._splitter.limit = self.handler.frame_bytes
+            self._splitter.limit = self.handler.frame_limit(self)
             self._transport.write(frame(READY))
         self.open = True
         self._settle()
@@ -251,12 +256,14 @@ class Link(asyncio.Protocol):
     def _write(self, kind: int, message: Any) -> None:
         if not self.open or self._transport.is_closing():
             return
-        if self.backlog > BACKLOG_BYTES:
+        if self.backlog > BACKLOG_BYTES + self._oversize_bytes:
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
             self.sent = monotonic()
             self._unsent.append(frame(kind, encode(message)))
-            if kind == NOTICE or len(self._unsent[-1]) > GATHER_BYTES:
+            if (size := len(self._unsent[-1])) > limits.LINK_FRAME_BYTES:
+                self._oversize_bytes = max(self._oversize_bytes, size)
+            if kind == NOTICE or size > GATHER_BYTES:
                 self._flush()
             elif len(self._unsent) == 1:
                 asyncio.get_running_loop().call_soon(self._flush)

@@ -5,6 +5,7 @@ import math
 from msgspec.structs import force_setattr, replace
 
 from tallyhouse.model.outcome import BLAMELESS, Code
+from tallyhouse.model.question import checkable
 from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status, TagSeats, digest_of
 from tallyhouse.rounds.leading.combining import Combined
 from tallyhouse.rounds.leading.fleet import Fleet
@@ -107,7 +108,7 @@ def draft_seal(
         job_id=job_of(round_.key),
         round=round_.number,
         key=round_.asked.key,
-        question=round_.question,
+        question=checkable(round_.question, round_.asked.input_hash, round_.asked.key, round_.version),
         status=status,
         closed_by=cause,
         fanout=spec.fanout,
