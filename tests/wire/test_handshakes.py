@@ -18,6 +18,7 @@ from tallyhouse.node.ports import free_block
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.metrics import serve_metrics
 from tallyhouse.web import connection, server
+from tallyhouse.web.stalls import Stalls
 from tallyhouse.wire import link, preamble
 from tests.relay.bench import LINK_HELLO
 
@@ -52,7 +53,9 @@ def test_one_handshake_too_many_pushes_out_the_oldest(port, tmp_path, monkeypatc
     async def main():
         if port == "http":
             web = object.__new__(server.Web)
-            web.site = SimpleNamespace(front=SimpleNamespace(config=config), connections=None)
+            web.site = SimpleNamespace(
+                front=SimpleNamespace(config=config), connections=None, stalls=Stalls()
+            )
             listener = await web.listen(where)
         else:
             listener = await link.listen(where, config.server_tls(), None)
