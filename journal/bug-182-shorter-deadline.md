@@ -11,3 +11,5 @@
 **Tests.** The shorter deadline in `tests/rounds/test_shared_limits.py`.
 
 **Cost.** A shorter deadline takes full effect only once the rounds that had the longer one have sealed. A rule of format 4.
+
+[Bug 229](bug-229-tasks-told-the-old-deadline.md) replaced this fix.

@@ -11,3 +11,5 @@
 **Test.** The last of `tests/rounds/test_shared_limits.py`.
 
 **Cost.** Such a round's tasks were told of more time than they get, though never less than the job's deadline. A rule of format 4.
+
+[Bug 229](bug-229-tasks-told-the-old-deadline.md) replaced this fix.

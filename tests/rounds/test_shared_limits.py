@@ -114,3 +114,28 @@ def test_a_shorter_deadline_holds_as_soon_as_the_rounds_with_the_longer_one_have
     bench.send(1, range(10))
     bench.run(1.1)
     assert [seal.deadline for seal in bench.seals] == [30, 1, 1]
+
+
+def test_tasks_are_told_the_shorter_deadline_while_rounds_overlap():
+    bench = Bench(input=0, every=0.5, deadline=100)
+    bench.change(spec={"deadline": 2})
+    bench.run(3)
+    bench.send(1, range(10))
+    bench.run(5)
+    told = [order.terms.due - order.terms.start for order in bench.fills if order.terms]
+    assert told[0] == pytest.approx(100) and told[1:] == pytest.approx([2] * (len(told) - 1))
+    assert len(told) > 10 and all(seal.elapsed < seal.deadline + 0.1 for seal in bench.seals)
+    assert bench.seals[1].deadline > 2 and bench.seals[-1].deadline == 2
+
+
+def test_a_round_that_waited_for_a_longer_one_counts_arrivals_by_the_deadline_that_it_states():
+    bench = Bench(deadline=4)
+    bench.submit()
+    bench.change(spec={"deadline": 1})
+    bench.submit()
+    bench.run(0.7)
+    bench.send(2, range(10))
+    bench.run(4)
+    first, second = bench.seals
+    assert second.started + second.deadline == pytest.approx(first.started + 4)
+    assert second.arrivals[3] == 10

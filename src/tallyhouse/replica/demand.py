@@ -162,7 +162,7 @@ class Demand:
             key=round_.asked.key,
             state="open",
             elapsed=clock - round_.started,
-            deadline=round_.deadline,
+            deadline=round_.spec.deadline,
             seats={label: seats.bit_count() for label, seats in labels._asdict().items()},
             cause=self.leader.fleet.throttles.slowdown(job),
         )

@@ -122,7 +122,7 @@ def draft_seal(
         late=0,
         started=round_.started + round_.stood_still,
         elapsed=0.0,
-        deadline=float(round_.deadline),
+        deadline=float(spec.deadline),
         skipped=round_.skipped,
         eligible=round_.eligible,
         arrivals=[],
@@ -160,10 +160,22 @@ def count_by_tag(open_round: OpenRound, labels: Labels, fleet: Fleet) -> dict[st
 
 def add_seal(combined: Combined, round_: Round, entry: Entry, wall_time: float) -> SealRecord:
     seal = replace(combined.seal, elapsed=entry.clock - round_.started, sealed_at=wall_time)
+    previous = next((each for each in reversed(entry.seals) if each.job_id == seal.job_id), None)
+    held_s = round_.held_by(previous, entry.clock) if previous else round_.held_s
+    if held_s > seal.deadline:
+        seal = _with_deadline(seal, held_s)
     force_setattr(seal, "digest", digest_of(seal))
     entry.contributors.append(combined.contributors)
     entry.seals.append(seal)
     return seal
+
+
+def _with_deadline(seal: SealRecord, deadline: float) -> SealRecord:
+    """Rounds seal in order, so one behind a round with a longer deadline had that much more time."""
+    arrivals = [0] * len(seal.arrivals)
+    for place, count in enumerate(seal.arrivals):
+        arrivals[int(place * seal.deadline / deadline)] += count
+    return replace(seal, deadline=deadline, arrivals=arrivals)
 
 
 def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_ended: bool) -> Sealed:

@@ -155,7 +155,9 @@ class Machine:
         for round_ in sealing:
             spec = round_.spec
             for_outcomes = spec.late_window + records.OUTCOME_MEMORY_S
-            keep = round_.deadline + max(for_outcomes, min(spec.keep_contributors, spec.keep or math.inf))
+            keep = max(spec.deadline, round_.held_s) + max(
+                for_outcomes, min(spec.keep_contributors, spec.keep or math.inf)
+            )
             self._store_names(self.names.keep_for(keep, self.clock))
         if any(round_.due + RETELL_S < self.clock for round_ in sealing):
             self._store_names(self.names.retell(self.clock))
@@ -167,7 +169,8 @@ class Machine:
             round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
 
     def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool) -> None:
-        self._end_stretch(round_key(seal.job_id, seal.round + 1))
+        if self.jobs.format > 3 and (following := self.open.get(round_key(seal.job_id, seal.round + 1))):
+            following.held_s = following.held_by(seal, self.clock)
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
         kept = None
@@ -269,11 +272,6 @@ class Machine:
         job.skipped += skip.starts
         job.unreported_skips += skip.starts
 
-    def _end_stretch(self, key: int) -> None:
-        """The round before has sealed, so this one need not outlast its job's deadline any further."""
-        if (round_ := self.open.get(key)) and round_.stretched:
-            round_.stretched = max(round_.spec.deadline, min(round_.stretched, self.clock - round_.started))
-
     def _open(self, opening: Open) -> None:
         job = self.jobs[opening.job]
         asked = self.jobs.next_input(job)
@@ -289,9 +287,6 @@ class Machine:
         round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
         round_.version, round_.stood_still = version, self.stood_still
         job.awaits_workers &= self.jobs.format > 3 and asked.is_withdrawn  # which needs no workers
-        previous = self.open.get(key - 1) if self.jobs.format > 3 else None
-        if previous and previous.deadline > round_.deadline and previous.due > round_.due:
-            round_.stretched = previous.due - round_.started  # it cannot seal before that one does
         self.admit(round_, Image(), bytes(job.spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
 

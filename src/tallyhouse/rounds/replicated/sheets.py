@@ -45,7 +45,7 @@ def new_sheet(round_: Round, image: Image, cells: bytes) -> RoundResults:
     room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
     rules = low, high, *room, aggregate.growth(0), aggregate.passed
     contents = cells, image.others, image.accepted_runs
-    return RoundResults(contents, round_.sealed, (round_.started, round_.deadline, round_.expires), rules)
+    return RoundResults(contents, round_.sealed, (round_.started, spec.deadline, round_.expires), rules)
 
 
 def image_of(sheet: RoundResults) -> Image:

@@ -11,6 +11,7 @@ from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec, describe_version
 from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.outcome import Code
+from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds.replicated.stamps import Stamps
 
 ERROR_SAMPLES = 3  # of one round
@@ -189,7 +190,7 @@ class Round(Struct, array_like=True):
     stood_still: float = 0.0  # the shard's clock had, for this long in all, when it opened
     pages: int = 0  # of its values that are in history already
     shelved_bytes: int = 0  # of its input, once that has moved to history
-    stretched: float = 0.0  # its deadline, if an earlier round's ends after its job's would
+    held_s: float = 0.0  # see `held_by`
 
     @property
     def number(self) -> int:
@@ -202,13 +203,14 @@ class Round(Struct, array_like=True):
         offered = np.unpackbits(np.frombuffer(self.seats, "u1"))  # format 1 has the highest bit first
         return SeatLog({"": np.packbits(offered, bitorder="little").tobytes()})
 
-    @property
-    def deadline(self) -> float:
-        return self.stretched or self.spec.deadline
+    def held_by(self, previous: SealRecord, clock: float) -> float:
+        """For how long the round before, which seals now, has kept this one open within a longer deadline."""
+        overdue_s = max(0.0, previous.elapsed - previous.deadline)
+        return clock - overdue_s - self.started if previous.deadline > self.spec.deadline else 0.0
 
     @property
     def due(self) -> float:
-        return self.started + self.deadline
+        return self.started + self.spec.deadline
 
     @property
     def expires(self) -> float:
