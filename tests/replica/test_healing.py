@@ -228,3 +228,18 @@ async def test_a_damaged_file_gives_back_nothing_abandoned(shard, _):
     a = start(shard, "a", FORCED, others(2, first=11))
     await shard.run_until(lambda: a.whole)
     assert await everything(a) == pairs(COMMON + others(2, first=11))
+
+
+@in_loop
+async def test_a_replica_that_returns_after_a_recovery_fills_a_gap_that_only_it_has(shard, _):
+    new = others(2, first=11)
+    a = start(shard, "a", FORCED, COMMON[5:] + new)
+    a.skip_to(12)
+    c = start(shard, "c", FIRST, COMMON + records(5, first=11))
+    c.flush()
+    c.follow(FORCED, 12)
+    c.skip_to(12)
+    c.healer.go_on_without(["b"])
+    await shard.run_until(lambda: a.whole and c.whole)
+    shard.stop("c")
+    assert await everything(a) == pairs(COMMON + new)

@@ -172,7 +172,7 @@ class Catalog:
             if call.seen is not None:  # or a late copy could make the job that was refused
                 stored.last_job = stored.last_deleted = min(stored.last_job + 1, LAST_JOB)
             raise Overloaded(f"every shard has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
-        shard = min(shards, key=self._burden)
+        shard = min(shards, key=lambda shard: (shard in call.unreached, self._burden(shard)))
         self._expect_excess(shard)
         stored.last_job += 1
         job = stored.jobs[call.name] = Listing(

@@ -294,7 +294,7 @@ class Job:
 
     async def delete(self) -> None:
         """Drop the job and its history, and free its name."""
-        await self._connection.call(DeleteJob(name=self.name, job=self.id), None)
+        await self._connection.call(DeleteJob(name=self.name, job=self.id, shard=self._shard), None)
 
     @property
     def _named(self) -> Named:

@@ -94,7 +94,7 @@ class Front:
             case api.OpenJob():
                 return await self.jobs.open(call)
             case api.DeleteJob():
-                return await self.jobs.delete(call.name, call.job)
+                return await self.jobs.delete(call.name, call.job, call.shard)
             case api.AllJobs():
                 return await self.jobs.all()
             case api.ReadJobs():

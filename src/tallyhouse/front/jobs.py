@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 from time import monotonic
 
@@ -15,7 +16,17 @@ from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import UNSEEN, OpenJob, ReadJobs, SomeJobs, read_all_jobs
-from tallyhouse.wire.calls import ChangeJob, CreateJob, DescribeJob, Listed, ListJobs, ListNames, NamedJob
+from tallyhouse.wire.calls import (
+    ChangeJob,
+    ConfirmUnlisted,
+    CreateJob,
+    DescribeJob,
+    Listed,
+    ListJobs,
+    ListNames,
+    NamedJob,
+    ReadClock,
+)
 
 SHARDS_AT_ONCE = 32  # whose pages of jobs share a reply
 TRIES = 8  # an open starts over when it meets a job that is being deleted, and to learn what is `seen`
@@ -33,6 +44,7 @@ class Jobs:
         since, is_own = monotonic(), call.seen is None
         call = replace(call, seen=UNSEEN) if is_own else call
         for _ in range(TRIES):
+            call = replace(call, unreached=() if call.seen == UNSEEN else await self._unreached())
             try:
                 job: Listing | int = await self._router.leader(CATALOG, call, Listing | int, since)
             except Unavailable:
@@ -60,23 +72,34 @@ class Jobs:
                 await self._router.leader(CATALOG, Weigh(name=info.name, job=info.id, load=load_of(info)))
         return info
 
-    async def delete(self, name: str, id: int) -> None:
-        for listed_as in name, spare_name(name, id):
-            if job := await self._mark(Mark(name=listed_as, job=id, event="deleting")):
-                await self.drop(job)
-                return
+    async def delete(self, name: str, id: int, shard: int | None) -> None:
+        if shard is not None and shard <= CATALOG:
+            raise Invalid(f"shards are numbered from 1, not {shard}")
+        try:
+            for listed_as in name, spare_name(name, id):
+                if job := await self._mark(Mark(name=listed_as, job=id, event="deleting")):
+                    await self.drop(job)
+                    return
+        except Unavailable:
+            if shard is None or self._router.mesh.leader(CATALOG):
+                raise
+            with contextlib.suppress(NotFound):
+                await self._router.leader(shard, _deletion(id, still_listed=True))
 
     async def all(self) -> list[JobInfo]:
         return await read_all_jobs(self.some)
 
     async def some(self, call: ReadJobs) -> SomeJobs:
-        rest = dict(call.rest or {})
-        if not rest:
+        """It gives what this node can reach. In a split, the client gets the rest from another."""
+        if not call.rest:
             view = await self._router.view()
-            rest = {shard: 0 for shard in range(1, len(view.groups)) if shard not in view.founding}
-        elif min(rest) <= CATALOG:
-            raise Invalid(f"shards are numbered from 1, not {min(rest)}")
-        calls = {shard: ListJobs(after=rest.pop(shard)) for shard in list(rest)[:SHARDS_AT_ONCE]}
+            founded = (shard for shard in range(1, len(view.groups)) if shard not in view.founding)
+            return SomeJobs([], dict.fromkeys(founded, 0))
+        if min(call.rest) <= CATALOG:
+            raise Invalid(f"shards are numbered from 1, not {min(call.rest)}")
+        rest = dict(call.rest)
+        shards = list(filter(self._router.mesh.leader, rest)) or list(rest)
+        calls = {shard: ListJobs(after=rest.pop(shard)) for shard in shards[:SHARDS_AT_ONCE]}
         pages = await asyncio.gather(*(self._router.leader(*each, Listed[JobInfo]) for each in calls.items()))
         rest |= {shard: page.last for shard, page in zip(calls, pages, strict=True) if page.last is not None}
         return SomeJobs([job for page in pages for job in page.jobs], rest)
@@ -92,9 +115,13 @@ class Jobs:
     async def drop(self, job: Listing) -> None:
         """Delete it in its shard, and then free its name if that is still its own."""
         with contextlib.suppress(NotFound):
-            change = ChangeJob(job=job.id, client=b"delete", serial=1, state="deleted")
-            await self._router.leader(job.shard, change)
+            await self._router.leader(job.shard, _deletion(job.id))
         await self._mark(Mark(name=job.name, job=job.id, event="gone"))
+
+    async def unlist(self, shard: int, id: int, name: str) -> None:
+        """Finish a delete that only the shard heard of."""
+        await self._mark(Mark(name=name, job=id, event="gone"))
+        await self._router.leader(shard, ConfirmUnlisted(job=id))
 
     async def settle(self) -> None:
         """End the creates and deletes that their callers left half way. It deletes nothing that is there."""
@@ -108,6 +135,19 @@ class Jobs:
                 await self.drop(job)
             elif job.state == "deleting":
                 await self._mark(Mark(name=job.name, job=job.id, event="kept"))
+
+    async def _unreached(self) -> tuple[int, ...]:
+        """The shards that show no leader in the time that an election takes."""
+
+        async def is_unreached(shard: int) -> bool:
+            with contextlib.suppress(Unavailable):
+                await self._router.leader(shard, ReadClock())
+                return False
+            return True
+
+        mesh = self._router.mesh
+        unled = [shard for shard in range(1, len(mesh.view.groups)) if not mesh.leader(shard)]
+        return tuple(itertools.compress(unled, await asyncio.gather(*map(is_unreached, unled))))
 
     async def _find_in_shards(self, name: str) -> NamedJob | None:
         """A job is there while its shard has it, so a node that is cut off from the catalog can attach."""
@@ -159,6 +199,10 @@ class Jobs:
 def spare_name(name: str, id: int) -> str:
     """For a job whose name a newer one has taken, after a forced recovery."""
     return f"{name[: limits.NAME_CHARS - len(str(id)) - 1]}~{id}"
+
+
+def _deletion(id: int, still_listed: bool = False) -> ChangeJob:
+    return ChangeJob(job=id, client=b"delete", serial=1, state="deleted", still_listed=still_listed)
 
 
 def _attach(call: OpenJob, first: JobSpec, info: JobInfo) -> JobInfo:

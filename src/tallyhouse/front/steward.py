@@ -70,6 +70,7 @@ class _Steward:
             await self._relister.look()
         await Jobs(self._router).settle()
         replicas = await survey(self._router)
+        await self._unlist_deleted(view, replicas)
         self._balancer.observe(view, replicas, monotonic())
         after = view if layout.resting(view) else await self._next_layout(view, replicas)
         if catalog := replicas.get((CATALOG, self._router.mesh.config.name)):
@@ -81,6 +82,13 @@ class _Steward:
         for move in self._balancer.moves(view, monotonic()):
             await self._hand_over(move)
         await self._tell_loads()
+
+    async def _unlist_deleted(self, view: View, replicas: Survey) -> None:
+        jobs = Jobs(self._router)
+        for shard, leader in enumerate(leaders_of(view, replicas)):
+            deleted = replicas[shard, leader].still_listed if leader else {}
+            with contextlib.suppress(TallyhouseError):
+                await asyncio.gather(*(jobs.unlist(shard, id, name) for id, name in deleted.items()))
 
     async def _next_layout(self, view: View, replicas: Survey) -> View:
         live = await count_live(self._router, CountLive(detail=True, in_reach=True))

@@ -1,6 +1,7 @@
 """A shard replica's application: carries gateways' reports and clients' commands to the pure shard."""
 
 import asyncio
+import itertools
 import math
 import random
 import time
@@ -51,6 +52,7 @@ from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
     ConfirmJob,
+    ConfirmUnlisted,
     CreateJob,
     DescribeJob,
     DescribeRound,
@@ -80,6 +82,7 @@ from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 CLOCK_S = 0.1
 STRAIN_S = 0.4
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
+TOLD_DELETIONS = 32  # in one status
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 
@@ -203,6 +206,9 @@ class ShardApp(App):
             case ChangeJob():
                 async with self._changing.setdefault(call.job, asyncio.Lock()):
                     return await self._change(call)
+            case ConfirmUnlisted():
+                await self._commit([call])
+                return None
             case ReadCount():
                 return await self._intake.count(call.job)
             case DescribeJob():
@@ -241,6 +247,7 @@ class ShardApp(App):
         status.alarm = status.alarm or self.archive.alarm or self._disk_refusal()
         status.jobs = sum(not job.ended for job in machine.jobs.values())
         status.load = sum(job.load for job in machine.jobs.values())
+        status.still_listed = dict(itertools.islice(machine.jobs.still_listed.items(), TOLD_DELETIONS))
         gauges: dict[str, float] = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
         if leader := self.service.leader:
             gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
@@ -249,7 +256,7 @@ class ShardApp(App):
 
     async def _create(self, call: CreateJob) -> JobInfo:
         if call.job not in self.service.machine.jobs:
-            self._leader().check_room(call.spec, None, call.job)
+            self._leader().check_room(call.job, call.spec)
         return await self._log([call])
 
     async def _change(self, call: ChangeJob) -> JobInfo:
@@ -264,8 +271,8 @@ class ShardApp(App):
             stamping.append(Answered(job.id, [(label, b"", call.seen) for label in labels]))
         spec = changed_spec(job.spec, call)
         try:
-            if call.spec:
-                self._leader().check_room(spec, job.spec)
+            if call.spec and not job.ended:
+                self._leader().check_room(job.id, spec)
         except Overloaded:
             if stamping:
                 await self._commit([*stamping, None])

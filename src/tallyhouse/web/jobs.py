@@ -92,5 +92,5 @@ async def delete_job(x: Exchange) -> JobInfo:
     """Drop the job and its history, and free its name. The reply is the job as it was."""
     job = await find(x)
     x.check_prompt()
-    await x.ask(DeleteJob(name=job.name, job=job.id))
+    await x.ask(DeleteJob(name=job.name, job=job.id, shard=job.shard))
     return job

@@ -70,6 +70,7 @@ class OpenJob(Call, kw_only=True):
     start_in: float = 0.0  # seconds to a periodic job's first start
     paused: bool = False
     seen: int | None = None  # with None, the front is the caller
+    unreached: tuple[int, ...] = ()  # the front fills in the shards that it could not make the job on
 
 
 class Forward(Call, kw_only=True):
@@ -86,6 +87,7 @@ class DeleteJob(Call, kw_only=True):
 
     name: str
     job: int  # its id, so that a delayed retry spares a later job of the same name
+    shard: int | None = None  # its shard, which a node that is cut off from the catalog needs
 
 
 class AllJobs(Call, kw_only=True):

@@ -174,6 +174,7 @@ class ChangeJob(JobCall, kw_only=True):
     owner: Owner = b""  # and only if this run alone has been given them
     seen: int | None = None  # from ReadCount. Stale if what it sets has been set since.
     resent: bool = False  # as in Submit
+    still_listed: bool = False  # a delete that the catalog does not know of, and so might undo with a create
 
 
 def as_resent(call: Any) -> Any:
@@ -181,6 +182,10 @@ def as_resent(call: Any) -> Any:
     if isinstance(call, SubmitMany):
         return replace(call, submits=list(map(as_resent, call.submits)))
     return replace(call, resent=True) if isinstance(call, Submit | ChangeJob) else call
+
+
+class ConfirmUnlisted(JobCall, kw_only=True):
+    """None. The catalog has dropped a job that was deleted while it was `still_listed`."""
 
 
 class ReadCount(JobCall, kw_only=True):
@@ -296,6 +301,7 @@ class ReplicaStatus(Struct, kw_only=True):
     jobs: int = 0  # that are not closed
     load: float = 0.0  # seats a second that its jobs ask for
     counters: dict[str, float] = {}  # totals since the process started
+    still_listed: dict[int, str] = {}  # of a shard: some deleted jobs that the catalog has yet to hear of
     gateway_nodes: list[str] = []  # of the catalog: the nodes from which it hears a gateway
     chores_s: dict[str, float] = {}  # of the catalog: each node's latest wire.mesh.ChoreTime
 
@@ -328,6 +334,7 @@ ShardCall = (
     | FindKey
     | FindVersions
     | ChangeJob
+    | ConfirmUnlisted
     | ConfirmJob
     | ReadCount
     | DescribeJob

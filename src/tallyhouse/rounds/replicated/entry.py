@@ -8,7 +8,7 @@ from msgspec.msgpack import Decoder
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds.replicated.state import Earlier, SeatLog
-from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
+from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 
 FORMAT = 4  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
@@ -56,7 +56,7 @@ class Answered(Struct, tag=True):
     calls: list[tuple[bytes, bytes, int]]
 
 
-Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered
+Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered | ConfirmUnlisted
 
 
 class Entry(Struct, array_like=True):

@@ -41,6 +41,7 @@ class Jobs(dict[int, Job]):
         self.seats_held = 0  # by the rounds in memory
         self.seats: Counter[int] = Counter()  # the same, by job
         self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
+        self.still_listed: dict[int, str] = {}  # names of deleted jobs that the catalog might make again
 
     def find(self, job_id: int) -> Job:
         job = self.get(job_id)
@@ -49,7 +50,7 @@ class Jobs(dict[int, Job]):
         return job
 
     def create(self, call: CreateJob, clock: float) -> Job:
-        if call.job in self:
+        if call.job in self or call.job in self.still_listed:
             job = self.find(call.job)
             if call.spec not in (job.spec, job.first_spec):
                 raise Conflict(
@@ -130,7 +131,12 @@ class Jobs(dict[int, Job]):
             raise Overloaded(refusal)
 
     def standing_refusal(self, job: Job, rounds: int = 1) -> str:
-        """Why so many more rounds may not open on its standing input. A job with none open may open one."""
+        """Why so many more rounds may not open on its standing input. A job with none open may open one.
+
+        Any periodic job is also held back while it has too many sealed rounds in memory.
+        """
+        if job.spec.every and (count := self.unretired[job.id]) >= limits.SEALED_ROUNDS:
+            return f"job {job.name!r} has {count:,} sealed rounds open to late work; shorten late_window"
         if job.queue or job.input is None or job.opened - job.sealed + rounds <= 1:
             return ""
         return self.held.refusal(job, rounds * cost_of(job.input))
@@ -210,6 +216,8 @@ class Jobs(dict[int, Job]):
             del job.serials[next(iter(job.serials))]
         if job.ended:
             self._drop_inputs(job, rounds)
+        if call.still_listed and job.state == "deleted":
+            self.still_listed[job.id] = job.name
         return job
 
     def _count_undeleted(self) -> int:
@@ -336,6 +344,17 @@ def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
     if changed.need.panel != spec.need.panel:  # its keys' grades would pass for those of the new judges
         raise Invalid("a panel's seats can be changed, but not which tags it has; create another job")
     return replace(changed, aggregate=spec.aggregate)
+
+
+def fitted(spec: JobSpec, data: bytes) -> JobSpec:
+    """With no more seats than the input allows. A restore asks open rounds again, after any update."""
+    most = limits.FANNED_INPUT_BYTES // max(len(data), 1)
+    if spec.fanout <= most:
+        return spec
+    if not spec.panel:
+        return replace(spec, fanout=most)
+    spare = most - len(spec.panel)
+    return replace(spec, fanout=0, panel={tag: 1 + n * spare // spec.fanout for tag, n in spec.panel.items()})
 
 
 def is_repeat(job: Job, call: ChangeJob) -> bool:

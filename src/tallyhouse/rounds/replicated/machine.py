@@ -26,7 +26,7 @@ from tallyhouse.model.seal import VALUES_APART, Detail, SealRecord
 from tallyhouse.rounds.replicated import _sheet, pages, records
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Entry, Open, Reuse, Skip
 from tallyhouse.rounds.replicated.inputs import SHELF_S
-from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.jobs import Jobs, fitted
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
@@ -39,12 +39,13 @@ from tallyhouse.rounds.replicated.state import (
     SeatLog,
     labels_for,
 )
-from tallyhouse.wire.calls import CreateJob
+from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import RETELL_S, Survivors, job_of, round_key
 
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
+MANY_ROUNDS = 4000  # sealed and in memory: more than any period gives with the default late_window
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
 KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
@@ -248,7 +249,8 @@ class Machine:
         if self.jobs.format > 3 and (seal.cancelled or self.jobs[seal.job_id].state == "deleted"):
             return self.clock
         is_spent = not round_.carries or seal.fresh == seal.fanout
-        if self.jobs.format > 1 and round_.spec.every is None and is_spent:
+        has_many = self.jobs.format > 3 and self.jobs.unretired[seal.job_id] >= MANY_ROUNDS
+        if self.jobs.format > 1 and is_spent and (round_.spec.every is None or has_many):
             return min(round_.expires, self.clock + RESEND_S)
         return round_.expires
 
@@ -284,10 +286,11 @@ class Machine:
         else:
             question = question_of(asked.input_hash, asked.key, version)
         key, skipped = round_key(job.id, job.opened), job.unreported_skips
-        round_ = Round(key, job.spec, asked, question, opening.started, opening.eligible, skipped)
+        spec = fitted(job.spec, asked.input) if self.jobs.format > 3 else job.spec
+        round_ = Round(key, spec, asked, question, opening.started, opening.eligible, skipped)
         round_.version, round_.stood_still = version, self.stood_still
         job.awaits_workers &= self.jobs.format > 3 and asked.is_withdrawn  # which needs no workers
-        self.admit(round_, Image(), bytes(job.spec.fanout * SEAT_OUTCOME.itemsize))
+        self.admit(round_, Image(), bytes(spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
 
     def _submit(self, command: CheckedSubmit) -> int:
@@ -306,6 +309,9 @@ class Machine:
                 return self.jobs.reuse(command, self.clock)
             if isinstance(command, Answered):
                 return self.jobs.answered(command)
+            if isinstance(command, ConfirmUnlisted):
+                self.jobs.still_listed.pop(command.job, None)
+                return command.job
             if isinstance(command, CreateJob):
                 job = self.jobs.create(command, self.clock)
             else:

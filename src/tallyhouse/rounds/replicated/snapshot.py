@@ -66,6 +66,7 @@ class _Live(Struct, array_like=True):
     retiring: list[tuple[float, int]]
     stood_still: float = 0.0
     cuts: Cuts = NO_CUTS
+    still_listed: dict[int, str] = {}
 
 
 class _Body(Struct, array_like=True):
@@ -119,6 +120,7 @@ def restore(data: bytes) -> Machine:
     machine = Machine()
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
+    machine.jobs.still_listed = live.still_listed
     machine.jobs.update((job.id, job) for job in jobs)
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
         if not at % PIECE_ROUNDS:
@@ -187,6 +189,7 @@ def _without_inputs(machine: Machine) -> _Live:
         machine.retiring,
         machine.stood_still,
         machine.cuts,
+        machine.jobs.still_listed,
     )
 
 

@@ -1,0 +1,13 @@
+# Bug 270: updates that came together passed the limit on seats a second
+
+**Found by** an independent model tester of guards, by reading.
+
+**How it showed.** Two jobs could each be raised to 408,000 seats a second, on a shard whose limit is 700,000.
+
+**Cause.** `Leader.check_room` counted only creates that were still queued. It missed updates, and anything in the entry in flight.
+
+**Fix.** The leader notes each definition that it lets through, until its command is applied. A job counts as the heavier of its present and coming definitions.
+
+**Test.** `tests/rounds/test_room.py`.
+
+**Cost.** None.
