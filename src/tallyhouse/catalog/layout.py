@@ -11,7 +11,7 @@ from tallyhouse.model.view import CATALOG, GROUPS, NodeInfo, View
 
 def add(view: View, name: str, info: NodeInfo) -> View:
     """The node gets no replicas yet: `step` gives it some once it runs."""
-    if view.nodes.get(name) == info:
+    if name in view.nodes and replace(view.nodes[name], joined=info.joined) == info:
         return view
     if name in view.nodes:
         raise Conflict(f"there is already a node {name}, at {view.nodes[name].address}")

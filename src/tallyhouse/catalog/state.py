@@ -103,7 +103,8 @@ class Catalog:
             case AddNode() | RemoveNode() if command.seen not in (None, view.version):
                 return view.version
             case AddNode():
-                stored.view = layout.add(view, command.name, NodeInfo(command.address, command.replicas))
+                info = NodeInfo(command.address, command.replicas, joined=command.joined)
+                stored.view = layout.add(view, command.name, info)
             case RemoveNode():
                 stored.view = layout.remove(view, command.name)
             case IssueToken():

@@ -230,7 +230,10 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     view: View = _call(admin, api.ReadView(), View)
     folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only)
     try:
-        _change_nodes(admin, api.AddNode(name=name, address=address, replicas=not gateway_only))
+        joined = view.version + 1  # as in its folder
+        _change_nodes(
+            admin, api.AddNode(name=name, address=address, replicas=not gateway_only, joined=joined)
+        )
     except BaseException:
         shutil.rmtree(folder)  # so that the command can be run again
         raise

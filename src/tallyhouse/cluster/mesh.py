@@ -8,7 +8,7 @@ import socket
 import ssl
 from collections.abc import Callable
 from time import monotonic
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Raw
 
@@ -54,6 +54,12 @@ _PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # 
 log = logging.getLogger(__name__)
 
 
+class _Aim(NamedTuple):
+    addresses: list[str]
+    born: int
+    joined: int
+
+
 class Mesh(Handler):
     """The role picks the groups: a watcher attaches to the catalog, a replica to its own group too."""
 
@@ -71,7 +77,8 @@ class Mesh(Handler):
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
         self._role, self._index = role, index
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
-        self._aims: dict[tuple[int, str], tuple[str, int]] = {}  # each dialer's address and `born`
+        self._aims: dict[tuple[int, str], _Aim] = {}  # of each dialer
+        self._reached_at: dict[str, str] = {}  # by node: the address at which it last answered
         self._own_born = {index: self.view.born.get(index, 0)} if role == "replica" else {}
         self._noted: set[Token] = set()  # those that the catalog has been told of, in this epoch
         self._noting: asyncio.Task[None] | None = None
@@ -120,6 +127,10 @@ class Mesh(Handler):
     def born(self, group: int) -> int:
         """Which shard of that number it means. A replica stays with the one that its files belong to."""
         return self._own_born.get(group, self.view.born.get(group, 0))
+
+    def address_of(self, node: str) -> str:
+        addresses, reached_at = self.config.addresses_of(node, self.view), self._reached_at.get(node, "")
+        return reached_at if reached_at in addresses else addresses[0]
 
     def epoch(self, group: int) -> int | None:
         """That of the group's leader, if it has been heard lately."""
@@ -277,7 +288,7 @@ class Mesh(Handler):
         wanted = {(group, node) for group in groups if group in every for node in self.view.holders(group)}
         if self._role == "replica":
             wanted.discard((self._index, self.config.name))
-        aims = {key: (self.config.address_of(key[1], self.view), self.born(key[0])) for key in wanted}
+        aims = {key: self._aim_at(*key) for key in wanted}
         for key in sorted(key for key in self._dialers if self._aims[key] != aims.get(key)):
             self._dialers.pop(key).cancel()
         self._aims = aims
@@ -285,9 +296,13 @@ class Mesh(Handler):
         for key in sorted(wanted - self._dialers.keys()):
             self._dialers[key] = asyncio.create_task(self._keep(*key))
 
+    def _aim_at(self, group: int, node: str) -> _Aim:
+        info = self.view.nodes.get(node)
+        return _Aim(self.config.addresses_of(node, self.view), self.born(group), info.joined if info else 0)
+
     async def _keep(self, group: int, node: str) -> None:
         role = "watcher" if self._role == "replica" and group != self._index else self._role
-        config, (address, born) = self.config, self._aims[group, node]
+        config, (addresses, born, joined) = self.config, self._aims[group, node]
         greeting = Greeting(
             token=config.node_token,
             role=role,
@@ -296,12 +311,17 @@ class Mesh(Handler):
             to=node,
             group=group,
             born=born,
+            joined=(config.settings.joined, joined),
         )
+        untried: list[str] = []
         while True:
+            untried = untried or sorted(addresses, key=lambda each: each != self._reached_at.get(node))
+            address = untried.pop(0)
             self._dialled_at[group, node] = monotonic()
             try:
                 link = await dial(endpoint(address, REPLICA_PORT), config.client_tls(), greeting, self, group)
                 self.obstacles.pop(node, None)
+                self._reached_at[node], untried = address, []
                 with contextlib.closing(link):
                     await asyncio.shield(link.ended)
             except TallyhouseError as error:

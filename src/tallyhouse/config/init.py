@@ -104,6 +104,7 @@ def init_node(
     settings = NodeSettings(
         name=name,
         cluster=admin.cluster,
+        joined=view.version + 1,
         gateways=_gateways(gateways),
         tls=admin.force_tls,
         gateway_only=[*bare, name] if gateway_only else bare,

@@ -37,6 +37,7 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
 
     name: str
     cluster: Annotated[str, Meta(pattern="^[A-Za-z0-9_-]{1,64}$")]
+    joined: Annotated[int, Meta(ge=0)] = 0  # tells it from earlier nodes of its name
     gateways: Annotated[int, Meta(ge=1, le=MAX_GATEWAYS)] | None = None
     listen: str | None = None
     marks: str | None = None
@@ -95,6 +96,13 @@ class NodeConfig:
         """
         listed = self.settings.nodes.get(node)
         return listed if listed and listed not in view.former.get(node, ()) else view.nodes[node].address
+
+    def addresses_of(self, node: str, view: View) -> list[str]:
+        """To try in turn. If the node joined after node.toml was written, its line may be old or new."""
+        first, info = self.address_of(node, view), view.nodes.get(node)
+        if info is None or info.joined <= self.settings.joined:
+            return [first]
+        return list(dict.fromkeys([first, info.address, self.settings.nodes.get(node, first)]))
 
     def view(self) -> View:
         """The last view saved, or else the one that this folder was made with."""

@@ -147,15 +147,8 @@ class Front:
                 return await read_sighting(self.router)
 
     def _check_address(self, call: api.AddNode, view: View) -> None:
-        config, name = self.config, call.name
-        check_layout({other: config.address_of(other, view) for other in view.nodes} | {name: call.address})
-        if name not in view.nodes and any(name in nodes for nodes in config.settings.groups):
-            listed = config.settings.nodes[name]
-            if listed not in (call.address, *view.former.get(name, ())):
-                raise Conflict(
-                    f"node {config.name} would dial {name} at {listed}, as its node.toml says; "
-                    "change that line on every node and restart it, or choose another name"
-                )
+        others = {other: self.config.address_of(other, view) for other in view.nodes}
+        check_layout(others | {call.name: call.address})
 
     async def _issue(self, call: api.IssueToken) -> str:
         limits.check_size("the note", len(call.note), limits.NAME_CHARS, "characters")

@@ -24,9 +24,10 @@ class Introducer:
 
     async def _tell(self, view: View, node: str) -> None:
         config = self._config
-        where = endpoint(config.address_of(node, view), REPLICA_PORT)
         greeting = Greeting(token=config.node_token, role="front", node=config.name, to=node, group=WATCHER)
-        with contextlib.suppress(TallyhouseError):
-            link = await dial(where, config.client_tls(), greeting, Handler(), WATCHER)
-            link.send(NewView(view))
-            link.close()
+        for address in config.addresses_of(node, view):
+            with contextlib.suppress(TallyhouseError):
+                where = endpoint(address, REPLICA_PORT)
+                link = await dial(where, config.client_tls(), greeting, Handler(), WATCHER)
+                link.send(NewView(view))
+                link.close()

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.front.detours import Detours
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import OnBehalf, OpenJob, ReadView
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals, as_resent
@@ -37,18 +38,20 @@ def on_behalf_of(token_id: str) -> Iterator[None]:
 
 class Router:
     def __init__(self, mesh: Mesh) -> None:
-        self.mesh = mesh
+        self.mesh, self.detours = mesh, Detours(mesh)
         self._ignored: WeakKeyDictionary[Link, float] = WeakKeyDictionary()  # when it last left us waiting
 
     async def leader(self, group: int, call: Any, reply: Any = Raw, since: float | None = None) -> Any:
         """The leader's reply. The call's own times count from `since`, or from now."""
         now = monotonic()
-        give_up = None if self.mesh.leader(group) else now + PATIENCE_S
+        give_up = None if self.mesh.leader(group) or group in self.detours.open else now + PATIENCE_S
         attempt = call if since is None else _aged(call, now - since)
         since = since or now
         while True:
             try:
                 patience_s = give_up - now if give_up else PATIENCE_S
+                if not self.mesh.leader(group) and (detour := self.detours.open.get(group)):
+                    return await detour.call(_with_caller(attempt), reply)
                 return await self.mesh.call(group, _with_caller(attempt), reply, patience_s)
             except Unavailable:
                 failed = monotonic()

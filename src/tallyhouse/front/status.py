@@ -32,7 +32,7 @@ async def read_status(router: Router) -> Status:
         _withhold_advice(view, replicas, router.mesh.obstacles)
     nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
     for node in nodes:
-        node.address = config.address_of(node.name, view)
+        node.address = router.mesh.address_of(node.name)
         if obstacle := router.mesh.obstacles.get(node.name):
             node.alarms.append(obstacle)
         if node.name == config.name and node.state == "unreachable":

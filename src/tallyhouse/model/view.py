@@ -20,6 +20,7 @@ class NodeInfo(Struct, frozen=True):
     address: str  # HOST:PORT
     replicas: bool = True  # False for a node that holds gateways only
     leaving: bool = False  # being removed: its workers and replicas move away
+    joined: int = 0  # as in its node.toml, and higher than that of any earlier node of its name
 
 
 class View(Struct, frozen=True):

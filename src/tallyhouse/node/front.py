@@ -29,5 +29,5 @@ async def main(config: NodeConfig, stop: asyncio.Event) -> None:
     http = await web.listen(config.listen(HTTP_PORT))
     server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)
     with closing(server), closing(http):
-        async with running(mesh.run(), clients.run(), tend(front.router)):
+        async with running(mesh.run(), clients.run(), tend(front.router), front.router.detours.run()):
             await stop.wait()

@@ -11,17 +11,17 @@ from tallyhouse.cluster.tasks import Beats, linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.config.tokens import check_unrevoked
 from tallyhouse.consensus.messages import Message, Order, Vote
-from tallyhouse.errors import Unauthorized, Unavailable
+from tallyhouse.errors import NotLeader, Unauthorized, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
 from tallyhouse.replica.catalog import CatalogApp
 from tallyhouse.replica.host import Host
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
-from tallyhouse.wire.api import OnBehalf
+from tallyhouse.wire.api import OnBehalf, ToLeader
 from tallyhouse.wire.calls import ForceRecover, PassLead, ReplicaCall, ReplicaStatus
 from tallyhouse.wire.frames import MOST_FRAME_BYTES, decode
-from tallyhouse.wire.link import Handler, Link, decoder, listen_as_group
+from tallyhouse.wire.link import Greeting, Handler, Link, decoder, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
 
 HAND_OVER_S = 3.0
@@ -39,7 +39,10 @@ class Server(Handler):
         self.mesh = Mesh(config, "replica", group)
         self.mesh.on_view = self._view_changed
         self.app: App = CatalogApp(self) if group == CATALOG else ShardApp(self)
-        self.notices, self.calls = Message | self.app.notices, ReplicaCall | OnBehalf | self.app.calls
+        self.notices, self.calls = (
+            Message | self.app.notices,
+            ReplicaCall | OnBehalf | ToLeader | self.app.calls,
+        )
         self._told: int | None = None
         self._told_resting = False
         self._beats = Beats()
@@ -69,6 +72,10 @@ class Server(Handler):
             raise Unauthorized(f"this is node {self.config.name}, not {greeting.to}; check the addresses")
         if greeting.born != self.mesh.born(self.group):
             raise Unavailable(f"node {self.config.name} holds another shard {self.group}")
+        if greeting.joined[1] > self.config.settings.joined:
+            raise Unavailable(f"this is an earlier node {self.config.name}, which has left")
+        if refusal := _refusal_of(greeting, self.mesh.view):
+            raise refusal
 
     def frame_limit(self, link: Link) -> int:
         """An entry travels in one frame, and those of formats before 4 have no bound."""
@@ -98,6 +105,10 @@ class Server(Handler):
             self.app.notice(link, message)
 
     def answer(self, link: Link, call: Any) -> Awaitable[Any]:
+        if isinstance(call, ToLeader):
+            if to_leader := self.mesh.links.get((self.group, self.host.status().leader or "")):
+                return to_leader.call(call.call)
+            raise NotLeader(f"node {self.config.name} follows no leader")
         if isinstance(call, OnBehalf):
             check_unrevoked(call.token_id, self.mesh.view.revoked)
             call = decode(decoder(self.calls), call.call)
@@ -158,6 +169,9 @@ class Server(Handler):
     def _view_changed(self, view: View) -> None:
         if self.group < len(view.groups):
             self.host.set_nodes(view.groups[self.group])
+        for link in list(self.links):
+            if refusal := _refusal_of(link.greeting, view):
+                link.close(refusal)
 
     def _send(self, node: str, message: Message) -> None:
         if link := self.mesh.links.get((self.group, node)):
@@ -213,6 +227,17 @@ class Server(Handler):
             link.send(
                 Lead(self._told or 0, self._told is not None and hears, self._told_resting, self.app.jam)
             )
+
+
+def _refusal_of(greeting: Greeting, view: View) -> Unauthorized | None:
+    """A node that has left may start again after another has taken its name."""
+    info = view.nodes.get(greeting.node)
+    if info is None or greeting.joined[0] >= info.joined:
+        return None
+    return Unauthorized(
+        f"it has left, and another node {greeting.node} was added at {info.address}; switch this one off. "
+        f"If this is that node, its node.toml must have `joined = {info.joined}`"
+    )
 
 
 async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:

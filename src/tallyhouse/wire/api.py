@@ -261,6 +261,7 @@ class AddNode(Call, kw_only=True):
     name: str
     address: str
     replicas: bool = True
+    joined: int = 0  # see NodeInfo
     seen: int | None = None
 
 
@@ -303,6 +304,12 @@ class OnBehalf(Call, kw_only=True):
     """The call's reply. A front sends a client's call to a replica in this, as its own view may be old."""
 
     token_id: str
+    call: Raw
+
+
+class ToLeader(Call, kw_only=True):
+    """The call's reply. A follower passes it on, for a front that is cut off from the leader."""
+
     call: Raw
 
 

@@ -41,6 +41,7 @@ class Greeting(Struct, kw_only=True):
     to: str = ""  # the node that it means to reach, if it cares
     group: int = 0  # and which of its replicas
     born: int = 0  # and which shard of that number, as in the view
+    joined: tuple[int, int] = (0, 0)  # which nodes of their names the caller and `to` are, as in the view
 
 
 @cache
