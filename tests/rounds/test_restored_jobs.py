@@ -79,6 +79,20 @@ def test_workers_of_another_version_do_not_end_the_wait():
     assert job.opened == 0 and "version 'v1'" in job.restored_wait
 
 
+@pytest.mark.parametrize("way_out", ["a served input", "a cancel"])
+def test_a_version_that_is_gone_does_not_hold_a_job_for_ever(way_out):
+    bench, job = restored(2, 1, version="v1")
+    assert job.opened == 0
+    if way_out == "a cancel":
+        bench.change(cancel=True)
+    else:
+        submission = bench.submission(4, key="k4")
+        submission.call.version = None
+        bench.command(submission)
+    bench.run(1)
+    assert job.opened >= 2 and not job.restored_wait
+
+
 def test_inputs_past_the_limits_leave_room_for_other_jobs_and_count_down_to_nothing():
     machine, spec, data = Machine(), spec_of(fanout=1), bytes(limits.MIB)
     for number in 1, 2:

@@ -44,7 +44,7 @@ def restore(
     with _drafting(root) as draft:
         contents = survey(path)
         for _, job in contents.jobs:
-            job.awaits_workers = not job.ended
+            job.awaits_workers, job.was_cancelled = not job.ended, False
             job.held |= paused and not job.ended
         for machine in contents.machines.values():
             excuse_excess(machine.jobs.values())

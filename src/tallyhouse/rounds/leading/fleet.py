@@ -115,12 +115,12 @@ class Fleet:
         return Counter({need.version: _usable_by(spec, need, count) for need in needs})
 
     def lacks_floor(self, job: Job) -> bool:
-        """Whether it is a restored job whose workers have yet to come, of the version that it needs next."""
+        """Whether it is a restored job whose workers have yet to come, of any version that it awaits."""
         if not job.awaits_workers:
             return False
-        bound = _bound_version(job, 0)
-        live = self.eligible(job.spec) if bound == UNDECIDED else self.live_by_version(job.spec).get(bound, 0)
-        return live < job.spec.floor_count
+        live = self.live_by_version(job.spec)
+        counts = (self.eligible(job.spec) if v == UNDECIDED else live.get(v, 0) for v in job.awaited_versions)
+        return max(counts) < job.spec.floor_count
 
     def is_uncounted(self, spec: JobSpec) -> bool:
         """Whether some gateway has yet to say how many workers it has for a new job."""

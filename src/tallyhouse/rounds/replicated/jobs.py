@@ -227,6 +227,7 @@ class Jobs(dict[int, Job]):
         """Each input keeps its round's number, which a caller may be waiting on. A key is left as it was."""
         keys = None if isinstance(call.cancel, bool) else set(call.cancel)
         count = len(job.queue) if call.until is None else max(0, call.until - job.opened)
+        job.was_cancelled |= self.format > 3 and job.awaits_workers and keys is None and not call.owner
         freed = set()
         for place, queued in enumerate(job.queue[:count]):
             if place < job.to_reopen or queued.is_withdrawn or (keys is not None and queued.key not in keys):

@@ -16,6 +16,7 @@ from tallyhouse.rounds.replicated.stamps import Stamps
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
+LATEST_INPUTS = 256  # of a restored job, whose versions can end its wait
 
 Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 
@@ -73,6 +74,7 @@ class Job(Struct, array_like=True):
     withdrawn: int = 0  # sealed rounds whose inputs were cancelled, counted from format 4
     recent_deadlines: list[float] = []  # of the last of `recent`, likewise
     opened_by_epoch: tuple[tuple[int, int], ...] = ()  # `opened`, as each of the last few epochs ended
+    was_cancelled: bool = False  # as a whole, while it awaited workers, so any version's will do
 
     @property
     def ended(self) -> bool:
@@ -99,13 +101,21 @@ class Job(Struct, array_like=True):
         return min(self.room, self.to_reopen) if self.state == "paused" else self.room
 
     @property
+    def awaited_versions(self) -> set[str | None]:
+        """Those whose workers end a restored job's wait. No input waits for ever behind another version's."""
+        if self.spec.version is not None or self.was_cancelled or not self.queue:
+            return {UNDECIDED}
+        latest = (each for each in self.queue[-LATEST_INPUTS:] if not each.is_withdrawn)
+        return {each.bound_version for each in (self.queue[0], *latest)}
+
+    @property
     def restored_wait(self) -> str:
         if self.held:
             return "it was restored with --paused, and waits to be resumed"
         if not self.awaits_workers or not self.has_input:
             return ""
-        bound = self.queue[0].bound_version if self.queue and self.spec.version is None else UNDECIDED
-        version = "" if bound == UNDECIDED else f" of {describe_version(bound)}"
+        awaited = self.awaited_versions
+        version = "" if UNDECIDED in awaited else f" of {' or '.join(sorted(map(describe_version, awaited)))}"
         return f"it was restored, and waits for enough workers{version} to reach its floor"
 
     @property
