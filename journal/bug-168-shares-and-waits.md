@@ -16,4 +16,21 @@ then deleted before anybody read their seals, and the checker dated each opening
 
 **Cost.** While some worker is stuck, a gateway reads all of its open rounds' holds four times a second. Not measured apart.
 
-**Left.** A stuck worker that has *answered* a seat of a round which is still open counts as busy until that round seals.
+## Later
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| An input waited for a hung worker, for as long as a round that it had answered stayed open. | A hold outlasts its result. | `stuck.py` keeps busy workers' answers to open rounds, and leaves those seats out. |
+| A wide round was `partial`, after narrow inputs had passed it. | It started once they had taken as many slots as it needed, though they were the same few slots each time. | Gateways say how long workers have ended no task. It starts only if it can do without those that have been held since it came, by tasks that could outlast its deadline. |
+
+Waiting for every held worker, whatever its task's deadline, cut a wide job's share of the slots to a third.
+`tests/seats/test_held_slots.py` shows both. A gateway now keeps 32 bytes for each such answer. The time that takes was not measured.
+
+## Still open: a higher priority gets half of the slots
+
+A job needs 10 of 12 workers of two slots, its tasks take 2.5 to 3.3 s, and its deadline is 6 s. It can get more in two ways, and each breaks a promise.
+
+- It can start sooner, and wait at gateways. Its rounds that do so today take 4.7 s or more, and four of nine in one run reached their deadline.
+- Free slots can be saved for it for longer than 0.75 s. But an input whose own slots are free must start promptly.
+
+So nothing was changed. `tests/known/test_168_waits.py` shows it.

@@ -1,13 +1,18 @@
-# Bug 245: a backlog opens at once behind stragglers, and seals short (open)
+# Bug 245: a backlog opened at once behind stragglers, and sealed short
 
 **Found by** an independent model tester of the core. `a7829e1` has it too.
 
-**How it shows.** Six workers of one slot run a plain handler, for a job with `fanout=3`, `quorum=0.6` and `deadline=10`. Five rounds close at their quorum, and each leaves a task of 9 s running.
-All 20 inputs behind them opened within 2.8 s, and 19 sealed `short` (one run). They should have waited for slots.
+**How it showed.** Six workers of one slot ran a plain handler, for a job with `fanout=3`, `quorum=0.6` and `deadline=10`. Five rounds closed at their quorum, and each left a task of 9 s running.
+All 20 inputs behind them opened within 2.8 s, and 19 sealed `short` (one run). One hung worker did the same to a backlog of `fanout=1`.
 
-**Cause,** by reading. At a seal, the gateway sets such a worker's `busy_until` to now, so `supply.py` counts its slot as room. `admission._lacking` counts untried seats against
-that room, but not blocked ones. So each further input is given the same slots again.
+**Cause.** No input should wait for a task whose round has sealed, so its slot counts as room. Admission set only untried seats against
+that room. Once a seat had been tried and found to wait, the next input was given the same slot again.
 
-**Not fixed,** for lack of time: no fix was tried. Counting blocked seats against such room should open one round for each slot, and not the backlog.
+**Fix.** Gateways say how many such workers they have, and `admission._lacking` sets waiting seats against them.
 
-**Test.** `tests/known/test_245_behind_stragglers.py`, which is expected to fail.
+**A trap.** That alone makes a backlog wait for a hung worker which every round needs, against promise 3. So gateways also count those
+whose tasks are past their deadlines, and a round that cannot do without them still has their slots.
+
+**Tests.** `tests/seats/test_held_slots.py`.
+
+**Cost.** Inputs wait longer behind stragglers. The one input that starts on the prospect of such a slot can still seal short, on each shard. `Supply` has two more counts.

@@ -7,7 +7,7 @@ import pytest
 from tallyhouse.aggregates import Stats, coerce
 from tallyhouse.gateway import supply
 from tallyhouse.rounds.leading.allowance import STEP_S
-from tests.seats.bench import TICK_S, Bench
+from tests.seats.bench import TICK_S, Bench, counts
 from tests.seats.test_many_rounds import LONGEST_STEP_S, TimedBench
 
 TAGS = [f"model-{n}" for n in range(64)]
@@ -109,3 +109,32 @@ def test_many_jobs_that_wait_for_their_turn_at_the_leader_are_overload(monkeypat
     onset = len(bench.seals)  # these opened before any lag could show
     run_for(bench, 12)
     assert len(bench.seals) > onset + 1000 and max(seal.elapsed for seal in bench.seals[onset:]) < 2
+
+
+def with_idle_wide_panels(jobs=60):
+    bench, tags = Bench(fanout=6, floor=0.5, deadline=3, needs=("plain",)), list("stuvwxyz")
+    for job in range(2, 2 + jobs):
+        bench.job(job, fanout=0, panel=dict.fromkeys(tags, 1), needs=(f"pool{job}",), deadline=0.5)
+    bench.run(0.5)
+    return bench, tags
+
+
+def test_idle_wide_panels_lengthen_no_other_job_s_graces():
+    bench, tags = with_idle_wide_panels()
+    workers = bench.hire("abcabc", work_s=0.3, tags=["plain"])
+    bench.submit()
+    for worker in workers[:2]:
+        worker.hang_up()
+    for node in "abc" * 7:
+        bench.hire(node, tags=[tags[0], *(f"pool{job}" for job in range(2, 62))])
+    assert [(seal.status, counts(seal)) for seal in bench.seals] == [("complete", {"fresh": 4, "silent": 2})]
+
+
+def test_one_of_many_wide_panels_has_its_new_workers_at_once():
+    bench, tags = with_idle_wide_panels()
+    for job in 2, 31, 61:
+        for tag in tags:
+            bench.hire("a", work_s=0, tags=[tag, f"pool{job}"])
+        bench.submit(job=job)
+        bench.run(0.5)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 8}] * 3

@@ -47,6 +47,7 @@ class Intake:
         greet: Callable[[list[Greeting], float], None],
     ) -> None:
         self.room = Room()  # the owner reviews it from time to time
+        self.answers: list[bytes] = []  # RESULT rows; the owner takes them
         self.heard: list[Column] = []  # connections; the owner takes them
         self.hellos: list[Greeting] = []  # of strangers; likewise
         self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
@@ -184,6 +185,7 @@ class Intake:
             self._session(shard).assignments.release(rows, attempt, now)
         elif shard:
             self._session(shard).results.add((rows, blobs))
+            self.answers.append(rows.tobytes())
             if blobs and len(brought := inventories.brought(rows)):  # these may wait for a grant
                 self._session(shard).assignments.adopt(brought, attempt, came, now)
         elif not note:

@@ -58,6 +58,8 @@ class Roster:
         self.done = np.zeros(size, "u2")  # modulo 65,536
         self.received = np.zeros(size, "u2")  # of `given`, as the worker last said; likewise
         self.busy_until = np.zeros(size)  # the last deadline among its tasks since it was last idle
+        self.straggling_until = np.zeros(size)  # likewise, among those that outlasted their rounds
+        self.held_for = np.zeros(size, "i8")  # the last place in `Supply.held` that counts it, plus one
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
         self.benching = Benching(size)
         self.claims = Claims()
@@ -90,6 +92,7 @@ class Roster:
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
         self.heard_within[connections] = RELAY_LOOK_S  # until it is heard directly
         self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
+        self.straggling_until[connections] = self.held_for[connections] = 0
         for kind, members in by_kind.items():
             self._last_pool += 1
             self._pool[members] = self._pools.setdefault(kind, self._last_pool)
@@ -174,6 +177,13 @@ class Roster:
             self.benching.note_further_tasks(need, key, connections, are_busy, self.done, due, now)
         self.given[connections] += 1
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
+        self.straggling_until[connections] *= are_busy
+        self.held_for[connections] = 0
+
+    def note_stragglers(self, connections: Column, due: float) -> None:
+        """Their tasks have outlasted a round with this deadline."""
+        if due < math.inf:
+            self.straggling_until[connections] = np.maximum(self.straggling_until[connections], due)
 
     def describe(self, census: LiveWorkers, listed: Column) -> None:
         """Fill in its zones and its bench, and the pools of the workers in a mask."""

@@ -8,6 +8,7 @@ a round as soon as one of these holds:
 - Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
   keeps slots from idling between tasks.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
+  That counts only once enough workers for its quorum have had a slot come free meanwhile.
 - It can save free slots no longer, a lower priority would take them, and its own open rounds will free the
   rest in time. Its seats then wait at gateways, which give each slot to the highest priority.
 
@@ -42,13 +43,14 @@ from tallyhouse.rounds.leading.schedule import may_start
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.mesh import ROOM_DEPTHS, Claim, Supply
+from tallyhouse.wire.mesh import HELD_S, ROOM_DEPTHS, Claim, Supply
 
 ENTRY_OPENS = 200  # rounds, or panels' tags
 QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
 SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
 TURNOVER_S = 0.25  # over which turnover is measured
 SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
+HELD_NEWS_S = 0.2  # by which `Supply.held` may be behind
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
 
 
@@ -68,6 +70,7 @@ class _Flow:
     given: float = math.inf  # the last reading of Supply.given, which falls when workers leave
     taken: float = 0.0  # the sum of its rises
     turn_at: float = math.inf  # of `taken`, at which the head has waited its turn
+    head_since: float = math.inf  # when the head began to wait for these slots
     sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
     turnover: float = 0.0  # slots a second
 
@@ -106,7 +109,7 @@ class _Line:
         heapq.heappop(self.jobs)
         self.saving_since = math.inf
         for flow in self.flows.values():
-            flow.turn_at = math.inf
+            flow.turn_at = flow.head_since = math.inf
 
 
 class Admission:
@@ -256,7 +259,7 @@ class Admission:
         line.claims = []
         for tag, part, supply in parts:
             demand = self._demand.get(part.untimed, Demand())
-            is_short = _lacking(_needed(specs[tag], supply), demand, supply.room) > 0
+            is_short = _lacking(specs[tag], supply, demand, supply.room) > 0
             enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
             slots = rivals.ALL_SLOTS if is_short else enough
             saves = slots if line.is_saving(clock) else 0
@@ -340,7 +343,8 @@ class Admission:
                 if supply.claims and (ahead := self._ahead_of(job, part, line)):
                     may_open &= _has_slots_to_spare(specs[tag], supply, demand, ahead)
                 elif not (line and self._takes_what_it_saved(job, part, demand, line, clock)):
-                    may_open &= _may_open(job, specs[tag], supply, demand, line.flows[tag] if line else None)
+                    flow = line.flows[tag] if line else None
+                    may_open &= _may_open(job, specs[tag], supply, demand, flow, clock)
             if may_open:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
@@ -379,8 +383,21 @@ def _needed(spec: JobSpec, supply: Supply) -> int:
     return min(seats, spec.quorum_count(seats))
 
 
-def _lacking(needed: int, demand: Demand, room: Sequence[int]) -> float:
-    return demand.untried + needed - _room_at(demand.rounds + 1, room)
+def _lacking(spec: JobSpec, supply: Supply, demand: Demand, room: Sequence[int]) -> float:
+    """A stalled worker's slot is room for one round, and not for each of a backlog in turn.
+
+    But a round that cannot do without overdue workers would be waiting for them, and so has their slots.
+    """
+    needed = _needed(spec, supply)
+    indispensable = max(0, needed - (supply.able - supply.overdue))
+    spoken_for = min(demand.blocked, supply.stalled - indispensable)
+    return demand.untried + spoken_for + needed - _room_at(demand.rounds + 1, room)
+
+
+def _held(supply: Supply, seconds: float) -> int:
+    """The workers whose slots have all been held for so long, and some that have for half as long."""
+    place = math.floor(math.log2(seconds / HELD_S)) if seconds >= HELD_S else math.inf
+    return supply.held[int(place)] if place < len(supply.held) else 0
 
 
 def _room_at(depth: int, room: Sequence[int]) -> float:
@@ -398,22 +415,27 @@ def _has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: li
     left_free = supply.room[-1] - demand.untried - needed
     leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
     room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
-    return not needed or _lacking(needed, demand, room) <= 0
+    return not needed or _lacking(spec, supply, demand, room) <= 0
 
 
-def _may_open(job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: _Flow | None) -> bool:
+def _may_open(
+    job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: _Flow | None, clock: float
+) -> bool:
     """`spec` is the job's, or that of one tag in its panel."""
     seats, needed = min(spec.fanout, supply.able), _needed(spec, supply)
-    lacking = _lacking(needed, demand, supply.room)
+    lacking = _lacking(spec, supply, demand, supply.room)
     if lacking <= 0 or not seats:
         return True
     if flow is None:
         return False
     queue_limit = max(seats, min(supply.able, flow.turnover * QUEUE_S))
-    if _has_spare_time(job) and demand.blocked + lacking <= queue_limit:
+    spare = supply.able - needed
+    may_queue = _has_spare_time(job) and demand.blocked + lacking <= queue_limit
+    if may_queue and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare:
         return True
     flow.turn_at = min(flow.turn_at, flow.taken + demand.blocked + demand.untried + needed)
-    return flow.taken >= flow.turn_at
+    flow.head_since = min(flow.head_since, clock)
+    return flow.taken >= flow.turn_at and _held(supply, clock - flow.head_since - HELD_NEWS_S) <= spare
 
 
 def _share_workers(need: Need, other: Need) -> bool:

@@ -3,7 +3,7 @@
 import random
 from collections import Counter
 from collections.abc import Callable, Mapping
-from itertools import takewhile
+from itertools import takewhile, zip_longest
 from operator import attrgetter
 
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
@@ -49,6 +49,9 @@ class Fleet:
                 given=sum(supply.given for supply in every),
                 excused=sum(supply.excused for supply in every),
                 claims=tuple(claim for supply in prompt for claim in supply.claims),
+                stalled=sum(supply.stalled for supply in prompt),
+                overdue=sum(supply.overdue for supply in prompt),
+                held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
             )
         return self._totals[need]
 

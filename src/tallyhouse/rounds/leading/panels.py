@@ -11,6 +11,7 @@ import numpy as np
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.attempts import Counts
+from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.labels import Evidence, Labels
 from tallyhouse.rounds.leading.outlook import Outlook
 from tallyhouse.rounds.leading.seat_table import SeatTable, Share
@@ -40,6 +41,10 @@ class PartTable:
 
     def withdraw(self, session: int, seats: Bitmap, clock: float) -> None:
         self._table.withdraw(session, seats, clock)
+
+    def has_others_queued(self, session: int) -> bool:
+        share = self._table.shares.get(session)
+        return bool(share and share.queued & ~self.seats)
 
     def _narrow(self, share: Share, seated: int | None) -> Share:
         """Until a gateway has counted by tag, any of its seated workers may have this one."""
@@ -72,6 +77,11 @@ class Part:
     round: Round  # whose spec has this tag's seats as its fan-out
     seats: PartTable
     need: Need
+    whole_need: Need
+
+    def is_rivalled_at(self, session: Session) -> bool:
+        """Whether other tags' seats wait there, which may need the same workers."""
+        return self.seats.has_others_queued(session.number) and bool(session.offers(self.whole_need).pools)
 
     def of(self, labels: Labels) -> Labels:
         return Labels(*(seats & self.seats.seats for seats in labels))
@@ -95,7 +105,8 @@ class Panel:
         parts = []
         for tag, seats in self.seats.items():
             seated = {session: counts[tag] for session, counts in self.seated.items()}
-            parts.append(Part(tag, self._rounds[tag], PartTable(self._table, seats, seated), need.of(tag)))
+            table = PartTable(self._table, seats, seated)
+            parts.append(Part(tag, self._rounds[tag], table, need.of(tag), need))
         return parts
 
     def shortfall(self, fresh: Bitmap) -> int:

@@ -1,0 +1,53 @@
+"""A panel is filled whenever its workers could fill it, however their tags overlap."""
+
+import itertools
+from random import Random
+
+import pytest
+
+from tallyhouse.model.matching import match
+from tests.seats.test_panels import panel_bench
+from tests.seats.test_roll_call import outcome
+
+
+def test_a_panel_is_filled_by_just_enough_workers_whose_tags_overlap():
+    bench = panel_bench(dict.fromkeys("wxyz", 1), deadline=2)
+    for node, tags in zip("abca", ["xy", "yz", "zw", "wx"], strict=True):
+        bench.hire(node, work_s=0, tags=list(tags))
+    bench.submit()
+    bench.run(3)
+    assert outcome(bench) == [("complete", {"fresh": 4})]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_workers_that_could_just_fill_a_panel_fill_each_round_of_a_backlog(seed):
+    rng = Random(seed)
+    panel = {tag: rng.randint(1, 2) for tag in "vwxyz"}
+    bench = panel_bench(panel, deadline=2, floor=1.0)
+    seats = [tag for tag, count in panel.items() for _ in range(count)]
+    for tag in rng.sample(seats, len(seats)):
+        tags = sorted({tag, *rng.sample(list(panel), rng.randint(0, 2))})
+        bench.hire(rng.choice("abc"), work_s=rng.uniform(0, 0.2), tags=tags, slots=1 + seed % 3)
+    bench.submit(6)
+    bench.run(3)
+    assert outcome(bench) == [("complete", {"fresh": len(seats)})] * 6
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_a_matching_is_as_large_as_any(seed):
+    """By Hall's theorem, it lacks as many workers as the worst-off set of tags does."""
+    rng, tags = Random(seed), range(5)
+    wanted = [rng.randint(0, 6) for _ in tags]
+    pools = [rng.sample(tags, rng.randint(1, 3)) for _ in range(6)]
+    sizes = [rng.randint(0, 4) for _ in pools]
+    taken = match(wanted, pools, [[size // 2 for size in sizes], sizes])
+    for pool, size in enumerate(sizes):
+        assert sum(taken[tag][pool] for tag in pools[pool]) == sum(each[pool] for each in taken) <= size
+    assert all(taken[tag].total() <= wanted[tag] for tag in tags)
+
+    def lack(some):
+        workers = sum(size for pool, size in zip(pools, sizes, strict=True) if set(pool) & set(some))
+        return sum(wanted[tag] for tag in some) - workers
+
+    subsets = (some for count in range(6) for some in itertools.combinations(tags, count))
+    assert sum(wanted) - sum(each.total() for each in taken) == max(map(lack, subsets))
