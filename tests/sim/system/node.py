@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from functools import partial
+from types import SimpleNamespace
 
 from msgspec.msgpack import Decoder
 
@@ -47,9 +48,13 @@ class Config:
 
     cluster, secret, node_token, marks = "sim", b"secret", "token", None
     anchor = NodeConfig.anchor
+    settings = SimpleNamespace(joined=0)
 
     def __init__(self, name, data, view):
         self.name, self.data, self.view = name, data, lambda: view
+
+    def addresses_of(self, node, view):
+        return [self.address_of(node, view)]
 
     def authorize(self, token, view, role): ...
 
