@@ -20,6 +20,7 @@ from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.confirming import Confirmer
+from tallyhouse.replica.crowding import Crowding
 from tallyhouse.replica.demand import Demand
 from tallyhouse.replica.exports import Exports
 from tallyhouse.replica.intake import Intake
@@ -122,6 +123,7 @@ class ShardApp(App):
         self._routes: Routes = Routes(replica, shard)
         self._demand: Demand | None = None
         self._changing = WeakValueDictionary[int, asyncio.Lock]()  # by job, so that a burst delays no other
+        self._crowding = Crowding()
         self._starvation = Starvation()
 
     @property
@@ -358,6 +360,8 @@ class ShardApp(App):
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
         self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
         self._surroundings.blocked = blocked
+        trips = {link.greeting.node: took_s for link in self._peers() if (took_s := link.round_trip_s)}
+        self._surroundings.network_lag_s = self._crowding.lag_s(trips, monotonic())
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         view = self.replica.mesh.view
         self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 import ssl
+import struct
 from collections.abc import Awaitable, Callable
 from functools import cache
 from time import monotonic
@@ -26,6 +27,8 @@ NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If 
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
 CALLS = 20_000  # being answered for one peer
+
+_TCP_INFO = struct.Struct("2xB65xI")  # resends, and the round trip in microseconds
 
 log = logging.getLogger(__name__)
 
@@ -105,12 +108,18 @@ class Link(asyncio.Protocol):
     @property
     def resends(self) -> int:
         """How often in a row the kernel has sent the same bytes again, each time after twice the wait."""
+        return self._ask_kernel()[0]
+
+    @property
+    def round_trip_s(self) -> float:
+        """The kernel's running mean, or 0 if it has none."""
+        return self._ask_kernel()[1] / 1e6
+
+    def _ask_kernel(self) -> tuple[int, ...]:
         if self._transport.is_closing():
-            return 0
-        info: bytes = self._transport.get_extra_info("socket").getsockopt(
-            socket.IPPROTO_TCP, socket.TCP_INFO, 3
-        )
-        return info[2]
+            return 0, 0
+        sock = self._transport.get_extra_info("socket")
+        return _TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
 
     @property
     def answering(self) -> int:

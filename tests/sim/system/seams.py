@@ -301,6 +301,7 @@ def simulated(ticking=False, large=False):
         (link, "GroupListener", _group_listener),
         (link.Link, "__hash__", serial),
         (link.Link, "resends", 0),  # there is no kernel to ask
+        (link.Link, "round_trip_s", 0.0),
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
         (log, "propagate", False),

@@ -5,7 +5,8 @@ job is periodic, or `holds_back` if the input was submitted. Nothing here touche
 
 Capacity is not known beforehand. What is measured is **lag**: how long ago most gateways last had no work
 waiting, as the leader hears them, or how long jobs wait for their turn at the leader, or else how much longer
-than usual its entries take to commit. Lag that is brief, or is a minority's, sheds nothing. Lag that lasts
+than usual its entries take to commit or its packets to cross the network.
+Lag that is brief, or is a minority's, sheds nothing. Lag that lasts
 builds **pressure**, which turns the control on.
 Periodic starts are deferred meanwhile: they run if the lag passes, and can still be shed if it does not.
 
@@ -78,11 +79,13 @@ class Overload:
     ) -> None:
         """`unled_s` is the time since the last leader's last entry, in which its measurements have aged."""
         self._kept, self._looked = surroundings, clock
-        if unled_s > LONGEST_CLIMB_S:
+        is_crowded = surroundings.network_lag_s > ONSET_S  # which may be why the last leader was lost
+        if unled_s > LONGEST_CLIMB_S and not is_crowded:
             surroundings.start_rate = math.inf
         if not self.is_on:
-            surroundings.pressure = max(0.0, surroundings.pressure - RELIEF * unled_s)
-        self.lag_s = TARGET_S if self.is_on else 0.0
+            faded = max(0.0, surroundings.pressure - RELIEF * unled_s)
+            surroundings.pressure = SUSTAIN_S if is_crowded else faded
+        self.lag_s = min(max(surroundings.network_lag_s, TARGET_S if self.is_on else 0.0), STOP_S)
         self._quick_commits: deque[tuple[float, float]] = deque()  # when, and how long; none beaten since
         self._commit_lag_s = 0.0
         self._calm_s = self._behind_s = 0.0  # for which lag has been calm, or over ONSET_S
@@ -139,7 +142,8 @@ class Overload:
         """Call it for each entry, before any round starts. Most gateways have been silent for `silent_s`."""
         elapsed_s, self._looked = clock - self._looked, clock
         step_s = min(elapsed_s, LONGEST_STEP_S)
-        lag_s, self._commit_lag_s = min(max(waited_s, self._commit_lag_s), STOP_S), 0.0
+        lag_s = min(max(waited_s, self._commit_lag_s, self._kept.network_lag_s), STOP_S)
+        self._commit_lag_s = 0.0
         self.lag_s += (lag_s - self.lag_s) * min(1.0, step_s / SMOOTHING_S)
         self._throughput.follow(elapsed_s)
         for priority in self._submitted:

@@ -15,6 +15,7 @@ class Surroundings:
     node: str = ""  # that this replica runs on
     silent_s: Callable[[str], float] = lambda node: 0.0  # how long nothing has come from a node
     blocked: str = ""  # why no round may open
+    network_lag_s: float = 0.0  # see replica/crowding.py
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
     nodes: int = 1  # in the cluster, not counting those that are leaving it

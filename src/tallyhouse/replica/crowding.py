@@ -1,0 +1,33 @@
+"""Promise 3: whether the network between a shard's replicas is full, for rounds/leading/overload.py.
+
+A full network soon costs the shard its leader, and a new one has measured nothing. So every replica keeps
+watch, by the kernel's round trips. Those do not grow when a peer's process is only slow or frozen.
+"""
+
+import statistics
+from collections import deque
+from collections.abc import Mapping
+
+USUAL_S = 30.0  # over which the quickest round trip is taken, since a way can get longer for good
+DELAYED_ACK_S = 0.04  # that the kernel may add to any round trip
+WEIGHT = 4.0  # of time in queues, as lag. A task, its result and two entries each wait in them.
+
+
+class Crowding:
+    def __init__(self) -> None:
+        self._quickest: dict[str, deque[tuple[float, float]]] = {}  # by node: when, and how long; rising
+
+    def lag_s(self, round_trips: Mapping[str, float], now: float) -> float:
+        """On the way to a majority. `round_trips` are by node, for those of the peers that are linked."""
+        queued = []
+        for node, took_s in round_trips.items():
+            recent = self._quickest.setdefault(node, deque())
+            while recent and recent[-1][1] >= took_s:
+                recent.pop()
+            recent.append((now, took_s))
+            while recent[0][0] < now - USUAL_S:
+                recent.popleft()
+            queued.append(took_s - recent[0][1])
+        if not queued:
+            return 0.0
+        return WEIGHT * max(0.0, statistics.median_low(queued) - DELAYED_ACK_S)
