@@ -3,14 +3,19 @@
 A file that is run again starts rounds only for its short keys. Its scattered bad rows then fail one after
 another, as they would in an outage or under a broken version. The graded keys that were submitted between
 them tell the two apart.
+
+The same goes for a driver that asks its short keys again within one run. There the sign is that a key has
+failed before, and that the rounds around that one did not.
 """
 
 from collections import OrderedDict
+from itertools import takewhile
 
 from tallyhouse.rounds.leading.throttle import SPOILT_RUN
 from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.wire.mesh import job_of
 
-KEPT = 20_000  # jobs, and requests
+KEPT = 20_000  # jobs, requests, keys and rounds
 
 
 class BadInputs:
@@ -19,9 +24,41 @@ class BadInputs:
             OrderedDict()
         )  # by job: short keys asked since its last graded one
         self._requests: OrderedDict[bytes, int] = OrderedDict()
+        self._failed_in: OrderedDict[tuple[int, str | None], int] = OrderedDict()  # a round, by job and key
+        self._failed: OrderedDict[int, None] = OrderedDict()  # rounds
+        self._answered: OrderedDict[int, int] = OrderedDict()  # by job: its highest round with results
 
     def __contains__(self, round_: object) -> bool:
-        return isinstance(round_, Round) and round_.asked.request in self._requests
+        if not isinstance(round_, Round):
+            return False
+        name = job_of(round_.key), round_.asked.key
+        is_again = self._failed_in.get(name, round_.key) < round_.key
+        return round_.asked.request in self._requests or (is_again and self.failed_alone(*name))
+
+    def failed_alone(self, job_id: int, key: str | None) -> bool:
+        """Whether a round of this key failed with too few others for an outage, and a later one did not."""
+        failed = self._failed_in.get((job_id, key), 0)
+        if failed not in self._failed or self._answered.get(job_id, 0) <= failed:
+            return False
+        sides = (range(failed + step, failed + step * SPOILT_RUN, step) for step in (-1, 1))
+        return 1 + sum(len(list(takewhile(self._failed.__contains__, side))) for side in sides) < SPOILT_RUN
+
+    def note_failed(self, round_: Round) -> None:
+        """Its handlers have failed on most of its seats."""
+        if round_ in self:
+            return
+        self._failed[round_.key] = None
+        if round_.asked.key is not None:
+            self._failed_in[job_of(round_.key), round_.asked.key] = round_.key
+        for kept in self._failed, self._failed_in:
+            if len(kept) > KEPT:
+                kept.popitem(last=False)
+
+    def note_answered(self, round_: Round) -> None:
+        job_id = job_of(round_.key)
+        self._answered[job_id] = max(round_.key, self._answered.get(job_id, 0))
+        if len(self._answered) > KEPT:
+            self._answered.popitem(last=False)
 
     def note_graded(self, job_id: int) -> None:
         """A submit has found its key's grade."""

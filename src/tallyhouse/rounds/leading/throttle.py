@@ -112,7 +112,8 @@ class Throttle:
             self._end_step(clock)
         return not self.is_free and clock < self._pace.next_at
 
-    def started(self, number: int, fanout: int, clock: float) -> None:
+    def started(self, number: int, fanout: int, clock: float, is_probe: bool = True) -> None:
+        """An input that is known to be bad is no probe, so the next need not wait."""
         self._latest, self._fanout = number, fanout
         self._calls.started(fanout)
         if self.is_free:
@@ -122,7 +123,7 @@ class Throttle:
             self._step_starts += fanout
             self._run.starts += fanout
             self._pace.spend(fanout, self.rate, clock)
-        else:
+        elif is_probe:
             least_s, most_s = PROBE_GAP_S
             self._probe_at = clock + min(most_s, max(least_s, (clock - self.probing_since) * PROBE_GAP_SHARE))
 
@@ -132,7 +133,7 @@ class Throttle:
         """`parts` are the seats of each of the round's tags, or one with all of them."""
         self.active_at = clock
         troubled = self._troubled[number] = self._troubled.get(number, 0) | refused | failed
-        tags = [tag for tag, part in enumerate(parts) if _is_most(troubled, part)]
+        tags = [tag for tag, part in enumerate(parts) if is_most(troubled, part)]
         self._spoilt.update((number, tag) for tag in tags)
         repeats = refused & self._refused.get(number, 0)
         if refused:
@@ -148,7 +149,7 @@ class Throttle:
 
     def note_answers(self, number: int, parts: list[Bitmap], answered: Bitmap, clock: float) -> None:
         """A task that was already running when the trouble began says nothing of its end."""
-        self._spoilt -= {(number, tag) for tag, part in enumerate(parts) if _is_most(answered, part)}
+        self._spoilt -= {(number, tag) for tag, part in enumerate(parts) if is_most(answered, part)}
         is_news = number > self._before_probes or answered & self._troubled.get(number, 0)
         if self.probing_since is not None and is_news and all(answered & part for part in parts):
             if self._guessed_from and clock - self.probing_since > PROBE_GAP_S[1]:  # an outage, not a limit
@@ -272,5 +273,5 @@ class Throttle:
         self._spoilt = {(number, tag) for number, tag in self._spoilt if number in self._troubled}
 
 
-def _is_most(seats: Bitmap, part: Bitmap) -> bool:
+def is_most(seats: Bitmap, part: Bitmap) -> bool:
     return 2 * (seats & part).bit_count() > part.bit_count()

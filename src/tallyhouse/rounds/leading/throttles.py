@@ -4,15 +4,16 @@ A job has a throttle only from its first trouble. None is logged, so a new leade
 """
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from functools import partial
 
 from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.leading.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.samples import end_of_error
-from tallyhouse.rounds.leading.throttle import Pace, Throttle
+from tallyhouse.rounds.leading.throttle import Pace, Throttle, is_most
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job, Round
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import printable
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of, round_key
@@ -25,7 +26,7 @@ _TRACEBACK_LINES = " ", "Traceback (", "During handling of", "The above exceptio
 
 class Throttles:
     def __init__(
-        self, machine: Machine, served: Callable[[Job], list[str | None]], bad_inputs: Container[Round]
+        self, machine: Machine, served: Callable[[Job], list[str | None]], bad_inputs: BadInputs
     ) -> None:
         """`served` gives the versions that a job could use."""
         self._machine, self._served, self._bad_inputs = machine, served, bad_inputs
@@ -49,7 +50,9 @@ class Throttles:
         if job.spec.rate:
             self._pace(job.id, job.spec.rate, clock).spend(job.spec.fanout, job.spec.rate, clock)
         if throttle := self._by_job.get(job.id):
-            throttle.started(number, job.spec.fanout, clock)
+            place = number - job.opened - 1
+            is_bad = place < len(job.queue) and self._bad_inputs.failed_alone(job.id, job.queue[place].key)
+            throttle.started(number, job.spec.fanout, clock, is_probe=not is_bad)
 
     def note_retries(self, open_round: OpenRound, seats: Bitmap, error: bytes, clock: float) -> None:
         self._note_trouble(open_round, seats, 0, error, clock)
@@ -57,6 +60,10 @@ class Throttles:
     def note_results(self, open_round: OpenRound, new_errors: list[str], clock: float) -> None:
         table, round_ = open_round.seats, open_round.round
         failed = table.failures.get(Code.HANDLER_ERROR, 0) & ~table.fresh
+        if failed and any(is_most(failed, part) for part in _parts(open_round)):
+            self._bad_inputs.note_failed(round_)
+        elif table.fresh and all(table.fresh & part for part in _parts(open_round)):
+            self._bad_inputs.note_answered(round_)
         if failed and round_ not in self._bad_inputs and not self._is_on_trial(open_round):
             self._note_trouble(open_round, 0, failed, new_errors[-1] if new_errors else "", clock)
         if throttle := self._by_job.get(job_of(round_.key)):
