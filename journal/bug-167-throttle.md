@@ -25,6 +25,8 @@
 
 **Cost.** In an outage, such keys are each asked once at full speed.
 
-**Not fixed.**
+**Not fixed.** The first three tests of `tests/known/test_167_failures.py` show these.
 - A long run of bad inputs still takes 3 s for each (c20). Its rounds look exactly like an outage's. Only a call for an input known to be good could tell them apart, and that pays for a grade twice.
 - b35 stays. A handler that fails on a 429 gives no sign of the cause, and a thinned panel is a valid grade that `retry="thin"` asks again.
+- Holding a thinned round open would give its seat another worker. But promise 4 takes a failed or silent seat out of the base, and closes a round once it has its quorum of the rest.
+  Where a worker is to spare and the seat has an attempt left, it is tried again already.
