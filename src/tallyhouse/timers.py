@@ -14,6 +14,7 @@ CONNECT_S = 0.45  # for TCP alone: a new attempt beats the kernel's ever slower 
 RELAY_PATIENCE_S = 0.4  # for a relay's welcome, when nothing shows that the relay is serving
 FIRST_PATIENCE_S = 0.9  # for TLS and a node's welcome. A frozen node accepts TCP and then says nothing,
 MOST_PATIENCE_S = 1.8  # but so does a crowded one, so this grows once every node has failed
+LEAST_PATIENCE_S = 0.4  # so a connection that closes sooner was not given up for want of a welcome
 FIRST_PAUSE_S = 0.3  # at most, before the next attempt, so that a crowd's handshakes are spread out
 MOST_PAUSE_S = 0.6
 MOST_BAD_NODES = 2  # of five, that may be frozen while the cluster serves. They share the patience above.
@@ -51,6 +52,7 @@ for _way, _takes_s in _WAYS_BACK_S.items():
 assert CONNECT_S <= FIRST_PATIENCE_S / MOST_BAD_NODES, (
     "a node that is off must cost no more than a frozen one"
 )
+assert LEAST_PATIENCE_S < FIRST_PATIENCE_S / MOST_BAD_NODES
 assert MOST_PAUSE_S <= MOST_PATIENCE_S / MOST_BAD_NODES, "and so must one that refuses"
 assert FIRST_PAUSE_S + GREETING_S <= RECONNECT_S, "a worker whose connection broke is back at its node"
 assert GATEWAY_BEAT_S + BEAT_S < GATEWAY_SILENT_S, "a worker does not leave a gateway that is on time"

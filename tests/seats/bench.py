@@ -40,7 +40,7 @@ class Worker:
         self.name, self.work_s, self.value = name, work_s, value
         self.core = WorkerCore(hello, lambda welcome: None)
         self.tasks = []  # all that it has been given
-        self.frozen = False
+        self.frozen = self.is_cut_off = False
         self.node = self.connection = None
         self._bench = bench
 
@@ -82,6 +82,7 @@ class Node:
     def __init__(self, bench, name):
         self.name = name
         self.gateway = Gateway(name, b"secret", lambda token: None, Random(name), size=256)
+        self.gateway.is_unreachable = lambda connection: self._workers[connection].is_cut_off
         self.unread, self.closed = {}, []
         self.reports, self.updates = deque(), deque()  # on their way, each with its shard
         self.lagging = False  # its reports are held up

@@ -9,10 +9,11 @@ from tests.seats.test_roll_call import outcome
 def hold_frames(worker):
     """Returns a function that lets them through, as TCP does in the end."""
     held = []
-    worker.send = held.append
+    worker.send, worker.is_cut_off = held.append, True
 
     def release():
         del worker.send
+        worker.is_cut_off = False
         worker.send(b"".join(held))
 
     return release

@@ -226,3 +226,19 @@ def test_a_client_that_prefers_another_key_exchange_gets_in(port):
     client, _ = port.connect()
     client.sendall(b"hello")
     port.until(lambda: port.got == b"hello")
+
+
+@only_tls
+def test_a_worker_that_gives_up_while_it_waits_to_be_accepted_is_counted(port):
+    with port.dial():
+        time.sleep(module.QUEUED_S + 0.1)
+    port.until(lambda: port.sockets.unwelcomed)
+    assert not port.opened
+
+
+def test_a_peer_that_reads_nothing_is_reachable_for_as_long_as_its_kernel_takes_bytes(port):
+    _, slot = port.connect()
+    port.sockets.write(Spans.of([(slot, b"beat")]))
+    port.until(lambda: not port.sockets.is_unreachable(slot))
+    port.sockets.write(Spans.of([(slot, bytes(20_000_000))]))
+    port.until(lambda: port.sockets.is_unreachable(slot))

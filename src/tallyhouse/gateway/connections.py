@@ -16,7 +16,7 @@ from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
 from tallyhouse.gateway.roster import Kind, Roster, check_hello
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.timers import MOST_PATIENCE_S, RECONNECT_S
+from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
@@ -52,6 +52,7 @@ class Connections:
         self.inventories = Inventories(roster, self.streams.between_frames)
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
+        self.unwelcomed = 0  # connections that closed with no hello, after as long as a worker waits
         self.shut = ""  # why no worker is let in
         self.opened_until = math.inf  # the owner sets it: any connection yet to be opened came later
         self.counters: dict[str, float] = defaultdict(float)
@@ -127,7 +128,8 @@ class Connections:
             return
         self.streams.close(connection)
         self._strangers.pop(connection, None)
-        self._came.pop(connection, None)
+        waited_s = self.opened_until - self._came.pop(connection, math.inf)
+        self.unwelcomed += LEAST_PATIENCE_S < waited_s < HELLO_S
         if connection in self._relays.hellos:
             self._close_link(connection)
         elif connection in self._roster.hellos:

@@ -43,6 +43,7 @@ class Server:
         self.sockets = Sockets(
             listener, config.server_tls, self.core.numbers, connections.connect, connections.close
         )
+        self.core.is_unreachable = self.sockets.is_unreachable
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks in a row
@@ -109,6 +110,7 @@ class Server:
         self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
         core.queued_since = sockets.queued_since(now)
+        core.unwelcomed = sockets.unwelcomed
         core.receive(reads, monotonic())
         for shard, report in core.step(now):
             self._links[shard].send(report)

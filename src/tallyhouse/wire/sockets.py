@@ -6,6 +6,7 @@ backlog, and is encrypted only as the socket takes it, so that an input for many
 
 import asyncio
 import contextlib
+import fcntl
 import logging
 import math
 import resource
@@ -13,13 +14,14 @@ import select
 import socket
 import ssl
 import struct
+import termios
 from array import array
 from collections import deque
 from collections.abc import Callable, Sequence
 from time import monotonic
 
 from tallyhouse import limits
-from tallyhouse.timers import MOST_PATIENCE_S
+from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S
 from tallyhouse.wire import _bulk
 from tallyhouse.wire.encryption import Encryption, Handshake
 from tallyhouse.wire.numbers import Numbers
@@ -57,12 +59,6 @@ def listen_tcp(where: tuple[str, int], shared: bool) -> socket.socket:
     return listener
 
 
-def _abandoned(sock: socket.socket) -> bool:
-    """Its worker gave up while it queued, or soon will, so a handshake would only delay the next one."""
-    state, queued_ms = _TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
-    return bool(state != _TCP_ESTABLISHED or queued_ms > QUEUED_S * 1000)
-
-
 class Backlog:
     """What a socket has yet to take: first `ready`, which is fit for the wire, and then `waiting`."""
 
@@ -87,6 +83,7 @@ class Sockets:
         opened: Callable[[int, float], None],
         closed: Callable[[int], None],
     ) -> None:
+        self.unwelcomed = 0  # connections that waited so long for TLS that they were given up, by either end
         self._tls, self._opened, self._closed = tls, opened, closed
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_FILES
         self._listener, self._numbers = listener, numbers
@@ -120,6 +117,11 @@ class Sockets:
         shaking = (each.began for each in self._shaking.values() if each.began > now - MOST_PATIENCE_S)
         unaccepted = max(self._emptied, now - QUEUED_S) if self._emptied < self._polled else math.inf
         return min(unaccepted, next(shaking, math.inf))
+
+    def is_unreachable(self, connection: int) -> bool:
+        """Whether the other machine has yet to acknowledge some bytes, as it would for a frozen process."""
+        sock = self._open.get(connection)
+        return sock is not None and any(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)))
 
     def watch(self, action: Callable[[], object] | None) -> None:
         """Have the running loop call it once, when there is something to poll.
@@ -278,7 +280,7 @@ class Sockets:
                 if sock.fileno() >= self._most:
                     self._turn_away(sock, "it is near its limit on open files; raise that", now)
                     continue
-                if tls and _abandoned(sock):
+                if tls and self._is_abandoned(sock):
                     sock.close()
                     continue
             except OSError:
@@ -294,6 +296,14 @@ class Sockets:
             else:
                 self._welcome(connection, sock, now)
 
+    def _is_abandoned(self, sock: socket.socket) -> bool:
+        """Its worker gave up while it queued, or soon will, so a handshake would only delay the next one."""
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        state, queued_ms = _TCP_INFO.unpack(info)
+        is_abandoned = bool(state != _TCP_ESTABLISHED or queued_ms > QUEUED_S * 1000)
+        self.unwelcomed += is_abandoned and queued_ms > LEAST_PATIENCE_S * 1000
+        return is_abandoned
+
     def _turn_away(self, sock: socket.socket, why: str, now: float) -> None:
         sock.close()
         if now - self._complained_at > COMPLAINT_GAP_S:
@@ -306,6 +316,7 @@ class Sockets:
             if not handshake.advance():
                 return
         except OSError:
+            self.unwelcomed += now - handshake.began > LEAST_PATIENCE_S
             self._discard(connection, handshake.sock)
         else:
             assert self._encryption

@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 from math import inf
 from random import Random
 from time import monotonic
+from typing import Any
 
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
@@ -283,10 +284,21 @@ async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.so
                 sock = unless_connected.enter_context(private(socket.socket(family, kind)))
                 sock.setblocking(False)
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                async with asyncio.timeout(CONNECT_S):
-                    await loop.sock_connect(sock, address)
+                await _connect_in_time(loop, sock, address)
                 unless_connected.pop_all()
                 return sock
         except OSError as error:
             failure = error
     raise failure
+
+
+async def _connect_in_time(loop: asyncio.AbstractEventLoop, sock: socket.socket, address: Any) -> None:
+    """A loop that has stalled runs its timers first, so the kernel has the last word."""
+    try:
+        async with asyncio.timeout(CONNECT_S):
+            await loop.sock_connect(sock, address)
+    except TimeoutError as timeout:
+        try:
+            sock.getpeername()
+        except OSError:
+            raise timeout from None

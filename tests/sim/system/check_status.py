@@ -6,7 +6,7 @@ those that may have had it.
 
 import math
 from bisect import bisect
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import accumulate, pairwise
 
@@ -179,6 +179,9 @@ def lead_of(votes):
 
 def waits_for_winner(plan):
     return plan.spec.close == "auto" and plan.kind == "vote" and plan.spec.every is None
+
+
+LATE_S = 2.0  # between one worker's late frame and another's silence, that make a network look lossy
 
 
 class SealedRound:
@@ -398,15 +401,22 @@ class SealedRound:
         return any(self._misses_many(node, at) for at in moments for node in self.seen.nodes)
 
     def _misses_many(self, node, at):
-        """Two that may be all of their gateways', or three and 30% of one's. Visits name no gateway."""
-        here = [
-            worker
-            for worker, visits in self.seen.visits.items()
-            if any(v.node == node and not v.relay and v.start <= at <= v.end for v in visits)
-        ]
-        silent = sum(any(span.start <= at < span.end for span in self.seen.absences[each]) for each in here)
-        has_two_gateways = self.seen.gateways[node] > 1
-        return silent >= (2 if has_two_gateways or silent == len(here) else max(3, 0.3 * len(here)))
+        """Two that are all of their gateways', its only one if cut off, or one beside 30% that are late."""
+        gateways = defaultdict(list)  # the absences of each direct worker
+        for worker, visits in self.seen.visits.items():
+            for visit in visits:
+                if visit.node == node and visit.gateway and visit.start <= at <= visit.end:
+                    gateways[visit.gateway].append(self.seen.absences[worker])
+        unheard = []
+        for workers in gateways.values():
+            away = [[span for span in spans if span.start <= at < span.end] for spans in workers]
+            unheard += away if all(away) else []
+            late = sum(any(abs(span.end - at) < LATE_S for span in spans) for spans in workers)
+            for spans, is_away in zip(workers, away, strict=True):
+                others = late - any(abs(span.end - at) < LATE_S for span in spans)
+                if is_away and others >= max(1, 0.3 * (len(workers) - 1)):
+                    return True
+        return len(unheard) > 1 or (len(gateways) == len(unheard) == 1 and any(s.is_cut for s in unheard[0]))
 
     def _maybe_forfeited(self):
         """Seats that may have lost their job's only attempt to a fault of the coordinator's.

@@ -458,4 +458,5 @@ class Faults(RelayFaults, HearingFaults):
         self.network.block(pairs)
         self.clock.after(seconds, self.network.unblock, pairs)
         for worker in workers:
-            self.seen.absences[worker.name].append(Span(self.clock.now, self.clock.now + seconds + RESEND_S))
+            cut = Span(self.clock.now, self.clock.now + seconds + RESEND_S, is_cut=True)
+            self.seen.absences[worker.name].append(cut)

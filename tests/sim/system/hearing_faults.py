@@ -7,7 +7,6 @@ from functools import partial
 from itertools import permutations
 
 from tests.sim.system.network import RESEND_S, SYN_RETRY_S
-from tests.sim.system.seen import Span
 
 KINDS = "short_cut", "cut_from_workers", "gateways_thaw"
 SPLITS = "split", "strand"  # for clusters with more nodes than replicas
@@ -28,15 +27,9 @@ class HearingFaults:
         if self.active:
             return
         pairs = [(node.name, other)[::way] for other in others for way in ways]
-        seconds, now = self.random.uniform(0.5, 1.3), self.clock.now
+        seconds = self.random.uniform(0.5, 1.3)
         self.network.block(pairs)
         self._lasting(node, partial(self.network.unblock_with_backoff, pairs), WAKING_S, seconds)
-        here = [each for each in self.world.workers if each.visit and each.visit.node == node.name]
-        here = [each for each in here if not each.visit.relay]
-        settled = [each for each in here if each.visit.start < now - RESEND_S]
-        if len(settled) < 2 and set(others).isdisjoint(self.seen.nodes):
-            for worker in here:  # the cut of a node's only worker is that worker's
-                self.seen.absences[worker.name].append(Span(now, now + seconds + WAKING_S))
 
     def fault_gateways_thaw(self, _):
         """All freeze for just so long that they are given up, and wake one after another."""

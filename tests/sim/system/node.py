@@ -79,7 +79,7 @@ class Node(Machine):
         groups = {group: nodes for group, nodes in enumerate(world.view.groups) if name in nodes}
         self.hosts = {g: Host(name, g, nodes, world.random, world.tuning) for g, nodes in groups.items()}
         self.parts = [("replica", group) for group in groups] + [("gateway", i) for i in range(gateways)]
-        self.config.gateways = world.seen.gateways[name] = gateways
+        self.config.gateways = gateways
         self.running, self.apps = {}, {}
         self._deaths = {}  # the Halt of each part that does not run
         self.front = self.new_process()

@@ -140,7 +140,7 @@ class Listener:
 class Sockets:
     """A gateway's or a relay's worker connections. Bytes gather here even while its process is paused."""
 
-    busy, backlogged = False, ()
+    busy, backlogged, unwelcomed = False, (), 0
 
     def __init__(self, listener, tls, numbers, opened, closed):
         self._listener, self._numbers = listener, numbers
@@ -150,6 +150,12 @@ class Sockets:
 
     def queued_since(self, now):
         return math.inf  # each poll opens every connection that waits
+
+    def is_unreachable(self, slot):
+        if slot not in self._open:
+            return False
+        end = self._open[slot].end
+        return bool(end.held or end.peer.held or not end.peer.process.machine.powered)
 
     def poll(self, now):
         reads = []

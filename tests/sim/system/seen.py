@@ -57,12 +57,14 @@ class Visit:
     start: float
     end: float = math.inf
     ended_by: Literal["move", "reset", "loss"] = "loss"  # "loss" is of the gateway, or of the worker itself
+    gateway: object = None  # its process, for a direct worker
 
 
 @dataclass
 class Span:
     start: float
     end: float = math.inf
+    is_cut: bool = False  # of an absence: the worker's machine is out of reach too
 
 
 @dataclass
@@ -126,7 +128,6 @@ class Seen:
 
     nodes: list[str]
     drift: float  # the most by which a clock's rate is out
-    gateways: dict[str, int] = field(default_factory=dict)  # by node
     jobs: dict[int, Plan] = field(default_factory=dict)
     workers: dict[str, Profile] = field(default_factory=dict)
     submits: dict = field(default_factory=_lists)  # by job, key, request and input: its rounds

@@ -204,6 +204,7 @@ class Worker(Machine):
 
     def _begin_visit(self, node, knocked_at):
         self.visit = Visit(node, self._relay.name if self.end.local else None, knocked_at, self.clock.now)
+        self.visit.gateway = None if self.end.local else self.end.peer.process
         self.seen.visits[self.name].append(self.visit)
 
     def _end_visit(self, how=None):

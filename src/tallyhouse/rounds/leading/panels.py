@@ -36,6 +36,12 @@ class PartTable:
         fresh, failed, queued = (seats & self.seats for seats in (whole.fresh, whole.failed, whole.queued))
         return whole._replace(seats=self.seats, fresh=fresh, failed=failed, queued=queued)
 
+    def adrift(self, outlook: Outlook) -> Bitmap:
+        return self._table.adrift(outlook)
+
+    def only_adrift(self, outlook: Outlook) -> Bitmap:
+        return self._table.only_adrift(outlook)
+
     def deal(self, session: int, seats: Bitmap) -> Share:
         return self._table.deal(session, seats)
 

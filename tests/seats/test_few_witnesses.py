@@ -1,0 +1,123 @@
+"""A live worker keeps its seat when few others can vouch for the network, or its way back is long."""
+
+import pytest
+
+from tests.seats.bench import Bench
+from tests.seats.test_hearing import hold_frames
+from tests.seats.test_roll_call import outcome
+
+
+def test_a_node_that_cannot_hear_its_only_worker_does_not_call_it_silent():
+    bench = Bench(fanout=3, deadline=20, floor=0.1)
+    cut_off, *_ = bench.hire("abc", work_s=0.8)
+    bench.submit()
+    bench.run(0.3)
+    release = hold_frames(cut_off)
+    bench.run(1.6)
+    release()
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 3})]
+
+
+def test_a_small_node_that_loses_packets_does_not_call_a_worker_silent():
+    bench = Bench(fanout=4, deadline=20)
+    unlucky, *others = bench.hire("aaaa", work_s=1)
+    bench.submit()
+    bench.run(0.3)
+    release, releases = hold_frames(unlucky), [hold_frames(worker) for worker in others[:2]]
+    bench.run(0.45)
+    for each in releases:
+        each()
+    bench.run(1.2)
+    release()
+    bench.run(0.2)
+    assert outcome(bench) == [("complete", {"fresh": 4})]
+
+
+def test_a_worker_keeps_its_seat_while_each_gateway_that_it_dials_is_lost():
+    bench = Bench(fanout=3, deadline=30, floor=0.1)
+    unlucky, *_ = bench.hire("abb", work_s=1)
+    bench.submit()
+    bench.run(0.4)
+    bench.nodes["a"].kill()
+    bench.restart("a")
+    for node in "caca":
+        bench.run(2)
+        unlucky.connect(node)
+        bench.nodes[node].kill()  # before it has read the hello
+        bench.restart(node)
+    bench.run(1)
+    unlucky.connect("b")
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 3})]
+
+
+def lose_gateways(bench, nodes):
+    for node in nodes:
+        bench.run(2)
+        bench.nodes[node].kill()
+        bench.restart(node)
+
+
+def test_a_worker_with_no_seat_yet_is_awaited_while_each_gateway_that_it_dials_is_lost():
+    bench = Bench(fanout=3, deadline=30, floor=0.1)
+    unlucky, *_ = bench.hire("abb", work_s=0)
+    bench.run(0.4)
+    bench.nodes["a"].kill()
+    bench.restart("a")
+    bench.submit()
+    lose_gateways(bench, "caca")
+    bench.run(1)
+    unlucky.connect("b")
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 3})]
+
+
+def test_a_seat_goes_to_a_spare_worker_though_gateways_keep_being_lost():
+    bench = Bench(fanout=3, deadline=30, floor=0.1)
+    bench.hire("abb", work_s=1)
+    bench.submit(key="k")
+    bench.run(0.4)
+    bench.hire("b", work_s=0)
+    bench.nodes["a"].kill()
+    bench.restart("a")
+    lose_gateways(bench, "cccccc")
+    assert outcome(bench) == [("complete", {"fresh": 3})]
+
+
+def send_away(bench):
+    """Returns a worker that has a seat, and has just left gateway a through no fault of its own."""
+    bench.surroundings.members = "abc"
+    unlucky, *_ = bench.hire("abb", work_s=1)
+    bench.submit()
+    bench.run(0.4)
+    bench.nodes["a"].gateway.connections.move(unlucky.connection, [], bench.now)
+    unlucky.hang_up()
+    return unlucky
+
+
+@pytest.mark.parametrize(("is_frozen", "fresh"), [(True, 3), (False, 2)])
+def test_a_wait_at_a_frozen_node_does_not_count_against_a_grace(is_frozen, fresh):
+    bench = Bench(fanout=3, deadline=30, floor=0.1)
+    if is_frozen:
+        bench.nodes["c"].freeze(gone=True)
+        bench.run(8)
+    unlucky = send_away(bench)
+    bench.run(3.6)
+    unlucky.connect("b")
+    bench.run(0.3)
+    assert [seal.fresh for seal in bench.seals] == [fresh]
+
+
+@pytest.mark.parametrize(("waits_s", "fresh"), [(0.9, 3), (0.01, 2)], ids=["worker", "health check"])
+def test_a_worker_that_is_back_in_time_and_gives_up_on_a_slow_gateway_keeps_its_seat(waits_s, fresh):
+    bench = Bench(fanout=3, deadline=30, floor=0.1)
+    unlucky = send_away(bench)
+    bench.run(2.5)
+    connection = bench.nodes["c"].accept(unlucky)
+    bench.run(waits_s)
+    bench.nodes["c"].closed.append(connection)
+    bench.run(1)
+    unlucky.connect("b")
+    bench.run(0.3)
+    assert [seal.fresh for seal in bench.seals] == [fresh]
