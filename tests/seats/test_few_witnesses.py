@@ -121,3 +121,12 @@ def test_a_worker_that_is_back_in_time_and_gives_up_on_a_slow_gateway_keeps_its_
     unlucky.connect("b")
     bench.run(0.3)
     assert [seal.fresh for seal in bench.seals] == [fresh]
+
+
+def test_a_leader_that_has_just_thawed_does_not_vouch_for_a_node_that_froze_with_it():
+    bench = Bench()
+    bench.nodes["c"].freeze(gone=True)
+    bench.run(2, leaders=False)
+    updates = bench.shards[1].leader.updates(bench.now)
+    assert updates
+    assert not any("c" in update.serving for _, update in updates)

@@ -23,8 +23,7 @@ SLACK_S = 0.35  # between a deadline as a task states it and as the leader recko
 DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
 RECOVERY_S = 5.0  # after an overload's end, in which a shard may still shed new work
 BEHIND_S = 0.5  # a gateway or relay that has stalled for less must still be able to say who is live,
-CATCH_UP_S = 1.0  # and any must be again this long after it returns
-LEAVERS_S = 0.25  # more for a gateway, since workers that left it as it caught up may be redialling
+CATCH_UP_S = 0.75  # and any must be again this long after it returns
 
 
 def deadline_of(seen, job, number):
@@ -205,7 +204,7 @@ def _has_a_gateway_behind(seen, at):
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
         freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
         is_deserted = any(start + MOST_GRACE_S < at < end for start, end in intervals.union(freezes))
-        if ran_late and not (is_silent or is_deserted) and _is_behind(freezes, at, CATCH_UP_S + LEAVERS_S):
+        if ran_late and not (is_silent or is_deserted) and _is_behind(freezes, at):
             return True
     return False
 
@@ -220,10 +219,10 @@ def _has_a_relay_behind(seen, at):
     return False
 
 
-def _is_behind(stalls, at, catch_up_s=CATCH_UP_S):
+def _is_behind(stalls, at):
     """Whether one of these has lasted long, and has not long ended."""
     return any(
-        start + BEHIND_S <= min(at, end) and at <= end + catch_up_s for start, end in intervals.union(stalls)
+        start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in intervals.union(stalls)
     )
 
 

@@ -50,8 +50,9 @@ ONCE_FAILED = [
     953, 961, 1791, 1795, 1956, 4133, 5266, 5862, 6188, 7020, 7075, 8331, 8631, 8879, 9382, 9497, 10107,
     10737, 13097, 13213, 13806, 13975, 14112, 15041, 15224, 15496, 16574, 17458, 18461, 18698, 18785, 18959,
     19053, 500341, 502603, 550010, 550079, 550113, 9604, 9921, 12155, 12252, 820067, 820087,
-    19367, 700966, 701374, 900045,
+    19367, 700966, 701374, 900045, 220528, 2000240, 2001234,
 ]  # fmt: skip
+ONCE_FAILED_IN_OUTAGES = [953, 961, 100861, 102809, 110204, 220528, 302463, 303347, 305849]
 
 
 def slow(*seeds):
@@ -63,7 +64,7 @@ def test_no_promise_breaks(seed):
     simulate(seed)
 
 
-@pytest.mark.parametrize("seed", [*range(3), *slow(*range(3, 100), 953, 961, 102809, 302463, 303347, 305849)])
+@pytest.mark.parametrize("seed", [*range(3), *slow(*range(3, 100), *ONCE_FAILED_IN_OUTAGES)])
 def test_no_promise_breaks_through_outages(seed):
     simulate(seed, mix="outages")
 

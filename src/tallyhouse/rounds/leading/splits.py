@@ -16,12 +16,17 @@ from tallyhouse.wire.mesh import LEAD_SILENT_S
 
 class Splits:
     def __init__(self, surroundings: Surroundings) -> None:
-        self.serving: list[str] = []  # these two are for `Update`
         self.missing: list[str] = []
         self.split_at = -math.inf  # when it last may have been
         self.hearsay = Hearsay()
         self._surroundings = surroundings
         self._missing_since: dict[str, float] = {}
+        self._serving: list[str] = []
+        self._judged_at = -math.inf
+
+    def serving(self, clock: float) -> list[str]:
+        """Gateways take this for news, so a leader that has just thawed names none."""
+        return self._serving if clock < self._judged_at + LAG_S else []
 
     def judge(self, sessions: Iterable[Session], clock: float) -> None:
         """`sessions` are those that are not lost."""
@@ -31,7 +36,7 @@ class Splits:
             recovered.update(session.recovered)
             node, is_open = session.name[1], session.opened_at is not None
             is_serving[node] = is_serving.get(node) or (is_open and session.known_at > clock - LAG_S)
-        self.serving = [node for node in is_serving if is_serving[node]]
+        self._serving, self._judged_at = [node for node in is_serving if is_serving[node]], clock
         self.missing = [node for node in self._surroundings.members if node not in is_serving]
         self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
         silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
