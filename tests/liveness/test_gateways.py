@@ -146,3 +146,14 @@ def test_a_mover_that_dies_as_it_arrives_is_not_waited_for_until_the_count_is_un
     assert bench.gateway.census(bench.now).joining_s > 0.4
     bench.run(0.4)
     assert bench.gateway.census(bench.now).joining_s < 0.1
+
+
+@pytest.mark.parametrize("late", [0, 8])
+def test_a_worker_whose_frames_are_being_resent_still_counts_while_others_are_heard_late(late):
+    counted = Counted()
+    frozen = counted.bench.frozen
+    frozen.update(range(1, 2 + late))
+    counted.run(0.5)
+    frozen.intersection_update({1})
+    assert min(counted.run(0.9)) == (WORKERS if late else WORKERS - 1)
+    assert counted.run(0.5)[-1] == WORKERS - 1

@@ -69,10 +69,23 @@ class SealedRound:
             and not any(at < self.read_at and deadline <= most for at, most in record.let_downs[worker])
         }
 
-    def most_holders(self):
-        """A fault of the coordinator uses up no attempt, unless the job has only one."""
+    def most_holders(self, holders):
+        """A fault of the coordinator uses up no attempt, unless the job has only one.
+
+        It must have struck a holder's node or relay, between the first holder's task and the last's.
+        """
         attempts = self.record.jobs[self.who[0]].attempts
-        return attempts if attempts == 1 else attempts + len(self.record.faults_in(self.began, self.read_at))
+        faults = self.record.faults_in(min(holders.values()) - RESTART_S, max(holders.values()))
+        touching = [fault for fault in faults if any(self._touched(fault, worker) for worker in holders)]
+        return attempts if attempts == 1 else attempts + len(touching)
+
+    def _touched(self, fault, worker):
+        return fault.outage or not self._ways_during(fault, worker).isdisjoint(fault.nodes)
+
+    def _ways_during(self, fault, worker):
+        visits = self.record.visits.get(worker, [])
+        before = [way for at, way in visits if at < fault.began][-1:]
+        return set().union(*before, *(way for at, way in visits if fault.began <= at <= fault.ended))
 
     def maybe_running(self):
         """Open seats, but for those whose workers had all been stopped for longer than they may count."""
@@ -115,9 +128,7 @@ class SealedRound:
             return False
         visits = self.record.visits.get(worker, [])
         for fault in self.record.faults_in(self.at - COUNT_S - RESTART_S, self.read_at):
-            before = [way for at, way in visits if at < fault.began][-1:]
-            during = [way for at, way in visits if fault.began <= at <= fault.ended]
-            if not fault.workers or fault.partial or not set().union(*before, *during) & {*fault.nodes}:
+            if not fault.workers or fault.partial or self._ways_during(fault, worker).isdisjoint(fault.nodes):
                 continue
             if fault.outage:
                 ran_out = fault.ended - SETTLE_S + OUTAGE_GRACE_S
@@ -158,7 +169,7 @@ def seats_are_true(record):
             "silent though no worker had it": seal.silent <= len(it.holders.keys() - it.fresh)
             or stopped
             or it.grace_s < MOST_GRACE_S,
-            "too many attempts": all(len(ws) <= it.most_holders() for ws in it.holders.values()),
+            "too many attempts": all(len(ws) <= it.most_holders(ws) for ws in it.holders.values()),
         }
         for rule in [rule for rule, holds in rules.items() if not holds]:
             names = "fresh", "owed", "waiting", "unknown", "silent", "failed", "unoffered"

@@ -12,7 +12,6 @@ from tests.promises.record import HOLD_S, RESTART_S, Finding
 GRACE_S = 1.0
 COUNT_S = 2.0
 SETTLE_S = 0.5  # a worker leaves one node, or finds it gone, this long before it reaches the next
-SHED_S = 5.0  # from the end of an overload to full service
 SHIFT_S = 0.1
 RUN = 20  # rounds in a row that must all look late before the schedule is called shifted
 
@@ -47,10 +46,9 @@ def _starts_are_kept(record, name, job, seals):
         detail = f"{name} {seal.round}: {seal.started - before.started:.3f} s on, {seal.skipped} skipped"
         if abs(seal.started - before.started - job.every * (1 + seal.skipped)) > 1e-3:
             yield Finding(3, "off the schedule", detail, at)
-        may_shed = any(
-            fault.kind == "SIGSTOP every gateway" for fault in record.faults_in(began - SHED_S, at)
-        )
-        if seal.skipped and not (may_shed or record.outage_in(began - GRACE_S, at + GRACE_S)):
+        skipped = (began + job.every * n for n in range(1, seal.skipped + 1))
+        is_shed = all(_had_no_gateway(record, due) for due in skipped)
+        if not (is_shed or record.outage_in(began - GRACE_S, at + GRACE_S)):
             yield Finding(3, "skipped start", detail, at, record.starved(began, at + GRACE_S, GRACE_S / 2))
     for fault in record.outages:
         missed = [
@@ -62,6 +60,12 @@ def _starts_are_kept(record, name, job, seals):
             yield Finding(3, "missed starts replayed", f"{name}: {len(missed)} rounds", fault.ended)
     if record.starts[name, seals[-1].round] < record.ended - job.every - GRACE_S - RESTART_S:
         yield Finding(3, "rounds stopped", f"{name} after {seals[-1].round}", record.ended)
+
+
+def _had_no_gateway(record, due):
+    """Every gateway was frozen when this start was due, or in the second that it had to open."""
+    faults = record.faults_in(due - SETTLE_S, due + GRACE_S)
+    return any(fault.kind == "SIGSTOP every gateway" for fault in faults)
 
 
 def shifts(record, name, seals):

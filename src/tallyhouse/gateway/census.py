@@ -16,6 +16,7 @@ from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, WORKER_ID, KindChang
 from tallyhouse.wire.columns import Column, true_at
 
 PAUSE_S = 0.5  # of silence, through which a direct worker stays in the count even if it is judged silent
+LOSSY_PAUSE_S = 1.65  # while packets are being lost: a beat, and then three resends by TCP
 PROMPT_S = 0.35  # a direct worker that was heard this lately has missed no beat,
 RELAYED_PROMPT_S = 0.6  # and nor has one whose relay has yet to report
 GONE_S = UNHEARD_S + GATEWAY_SILENT_S  # news this old is from before a freeze, which the worker has left
@@ -84,6 +85,8 @@ class CensusTaker:
         heard, is_relayed = roster.detector.heard[top], self._relays.is_relayed[top]
         silences, ages = looked - heard, now - heard + roster.heard_within[top]
         pause_s = CAP_S if roster.detector.current_at < looked else PAUSE_S  # it dates frames early then
+        if roster.detector.lossy_at > looked - LOSSY_PAUSE_S:
+            pause_s = LOSSY_PAUSE_S
         is_paused = roster.ready[top] & ~is_relayed & (silences < pause_s)
         listed = (roster.live[top] | is_paused) & (ages < GONE_S)
         direct = listed & ~is_relayed & (silences <= PROMPT_S)

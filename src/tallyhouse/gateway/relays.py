@@ -29,6 +29,7 @@ from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
 LAG_S = 0.1  # past the time that a relay promised, its link lags
+STALL_S = 0.2  # between two of this gateway's steps, that can make a link's bytes seem late
 # A gateway that has lately been late with its pulses promises less, or its relays would all leave it, and the
 # greetings would make the next one late too.
 USUAL_LATENESS_S = 0.03
@@ -174,7 +175,12 @@ class Relays:
         roster = self._roster
         workers = roster.done, roster.received, roster.leaving, self._flags, roster.detector.heard
         links = self._link_at, self._links, self._members
-        return Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, now))
+        in_use = self._links[: self._link_numbers.top]
+        late_before = in_use["arrived_late"].copy() if now > self._flushed + STALL_S else None
+        taken = Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, now))
+        if late_before is not None:  # a link that is now up to date was only read late
+            np.copyto(in_use["arrived_late"], late_before, where=~_is_lagging(in_use, now))
+        return taken
 
     def judge(self, now: float) -> Column | None:
         """Set relayed workers' liveness as their relays say it is.
