@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.seats.bench import Bench
+from tests.seats.bench import FAIL, Bench
 from tests.seats.test_hearing import hold_frames
 from tests.seats.test_roll_call import outcome
 
@@ -130,3 +130,18 @@ def test_a_leader_that_has_just_thawed_does_not_vouch_for_a_node_that_froze_with
     updates = bench.shards[1].leader.updates(bench.now)
     assert updates
     assert not any("c" in update.serving for _, update in updates)
+
+
+def test_a_cut_that_is_long_over_gives_no_seat_a_free_attempt():
+    bench = Bench(fanout=3, deadline=30, floor=0.1, attempts=2)
+    doomed, *others = bench.hire("aaa", work_s=0.1)
+    releases = [hold_frames(worker) for worker in (doomed, *others)]
+    bench.run(0.7)
+    for release in releases:
+        release()
+    bench.run(1.7)
+    doomed.freeze()
+    bench.submit(key="k")
+    spares = bench.hire("bb", work_s=0, value=FAIL)
+    bench.run(6)
+    assert len(doomed.tasks) == sum(len(worker.tasks) for worker in spares) == 1

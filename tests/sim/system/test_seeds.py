@@ -70,7 +70,7 @@ def test_no_promise_breaks_through_outages(seed):
 
 
 @pytest.mark.parametrize("workload", [None, "full"])
-@pytest.mark.parametrize("seed", [0, *slow(*range(1, 30))])
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 30), 140)])
 def test_no_promise_breaks_while_gateways_hear_badly(seed, workload):
     simulate(seed, mix="hearing", workload=workload)
 
