@@ -21,10 +21,15 @@ rounds left out the other side. Workers that still dialled removed nodes, and th
 took the storm's muted fifth for a lossy network. Making every deaf gateway's lost tasks free sent one seat of the storm to four workers.
 A split must be followed by a grace, because its nodes return one by one: the simulator's fifth seed with splits showed that.
 
-**Limits.** The cut of a node's only worker cannot be told from that worker's own. Packet loss is noticed only once three workers have been heard late.
+**With few workers.** At first the cut of a node's only worker passed for that worker's own, and loss was noticed only once three were heard late.
+Now the node sends its only worker a frame, and asks the kernel whether it was acknowledged. A frozen process's machine does that, so its seat still leaves
+within 1 s. One late worker is enough to show loss, if it is 30% of the others.
 
-**Tests.** `tests/seats/test_hearing.py`, `tests/relay/test_congestion.py`, the last two of `tests/worker/test_ways_back.py`, and the simulator's
+**Limits.** A proxy that acknowledges bytes and then holds them looks like a frozen worker. Loss that touches only one of several workers looks like that worker's cut.
+Nothing that reaches the node tells either pair apart.
+
+**Tests.** `tests/seats/test_hearing.py` and `test_few_witnesses.py`, `tests/faults/test_only_workers.py`, `tests/relay/test_congestion.py`, the last two of `tests/worker/test_ways_back.py`, and the simulator's
 `hearing` mix and `split` workload. Its stricter rule for benching also found that one task could be two strikes, which `benching.py` now prevents.
 
-**Cost.** If all of a gateway's workers freeze, and their node has two or more such, their seats wait one grace. While the nodes that are down are a
+**Cost.** If all of a gateway's workers freeze, and their node has two or more such, their seats wait one grace. So does that of a node's only worker whose machine dies. While the nodes that are down are a
 majority of some shard, other shards' rounds with more seats than workers are `partial` at their deadlines. The link protocol gains fields.

@@ -9,8 +9,9 @@
 
 **Fix.** For the live count, a connection that has said nothing is waited for only as long as a reconnection takes, 0.75 s. Graces still wait the longer time.
 
-**Not traced.** Seed 305849 passed after other fixes had moved its timing, before its cause was found.
+**Seed 305849** had another cause, which other fixes only hid. A gateway that had stalled read its relay's bytes late, and took the relay for one that runs late.
+When the relay then froze, its workers were in doubt and not gone. Now a link that is up to date after such a read is not marked late.
 
-**Test.** The last of `tests/liveness/test_gateways.py`.
+**Tests.** `test_a_mover_that_dies_as_it_arrives_is_not_waited_for_until_the_count_is_unknown`, and the first of `tests/relay/test_stalls.py`.
 
 **Cost.** A mover that takes over 0.75 s to answer a gateway which is running is out of the count until it does.
