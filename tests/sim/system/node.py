@@ -65,9 +65,6 @@ class Config:
     def address_of(self, node, view):
         return view.nodes[node].address
 
-    def addresses_of(self, node, view):
-        return [self.address_of(node, view)]
-
     def listen(self, offset):
         return endpoint(self.view().nodes[self.name].address, offset)
 
