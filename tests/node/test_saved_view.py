@@ -73,7 +73,7 @@ def test_an_earlier_releases_view_is_not_believed_in_a_folder_that_this_one_made
     assert config.view() == own
 
 
-@pytest.mark.parametrize("case", ["no log", "foreign log", "other nodes", "copied later"])
+@pytest.mark.parametrize("case", ["no log", "foreign log", "other nodes", "other hosts", "copied later"])
 def test_an_earlier_releases_view_is_not_believed_in_a_folder_that_it_does_not_fit(old, case):
     own = old.view()
     foreign = replace(own, version=3, revoked=["admin"])
@@ -81,11 +81,23 @@ def test_an_earlier_releases_view_is_not_believed_in_a_folder_that_it_does_not_f
         write_log(old, "other" if case == "foreign log" else old.cluster)
     if case == "other nodes":
         foreign = replace(foreign, nodes={"x": NodeInfo("x.test:7000")}, groups=[["x"], ["x"]])
+    if case == "other hosts":
+        foreign = replace(foreign, nodes={name: NodeInfo(f"{name}.other:7000") for name in "abc"})
     if case == "copied later":
         judge_old_view(old)
     save_as_an_earlier_release(old, foreign)
     judge_old_view(old)
     assert old.view() == own
+
+
+def test_a_moved_cluster_keeps_the_view_without_which_it_could_not_find_its_catalog(old):
+    nodes = {name: NodeInfo(f"{name}.before:7000") for name in "ade"}
+    write_log(old, old.cluster)
+    save_as_an_earlier_release(
+        old, view := replace(old.view(), version=9, nodes=nodes, groups=[list("ade")] * 2)
+    )
+    judge_old_view(old)
+    assert old.view() == view
 
 
 def test_the_settings_give_a_nodes_address_unless_it_is_that_of_one_that_left(config):

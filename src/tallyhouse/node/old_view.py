@@ -1,7 +1,7 @@
 """Decides once whether a view that an earlier release saved, which names no cluster, is this node's own."""
 
 from tallyhouse.config.node import NodeConfig
-from tallyhouse.model.view import View
+from tallyhouse.model.view import CATALOG, View
 from tallyhouse.node.sweep import has_foreign_log
 
 
@@ -14,10 +14,14 @@ def judge_old_view(config: NodeConfig) -> None:
 
 
 def _fits_folder(config: NodeConfig, view: View) -> bool:
-    """Logs name their cluster. A node that holds no replica has only its addresses to go by."""
+    """Logs name their cluster. Addresses are only a hint, since every node may have been moved."""
     if has_foreign_log(config):
         return False
+    listed = config.settings.nodes
+    shares_address = any(listed.get(name) == info.address for name, info in view.nodes.items())
     held = [group for group in range(len(view.groups)) if config.name in view.holders(group)]
-    if held:
-        return any(any(config.log(group).glob("log-*")) for group in held)
-    return any(config.settings.nodes.get(name) == info.address for name, info in view.nodes.items())
+    if not held:
+        return shares_address
+    can_do_without = set(view.holders(CATALOG)) == set(config.settings.groups[CATALOG])
+    has_log = any(any(config.log(group).glob("log-*")) for group in held)
+    return has_log and (shares_address or not can_do_without)
