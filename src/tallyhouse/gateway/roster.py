@@ -50,7 +50,7 @@ class Roster:
         self.leaving = np.zeros(size, bool)  # draining, or told to move
         self.moving = np.zeros(size, bool)  # told to move, or returning to its relay
         self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
-        self.wants_keys = np.zeros(size, bool)
+        self.extras = np.zeros(size, np.uint8)  # how many of an offer's optional items it asked for
         self.zone = np.zeros(size, "u2")
         self.capacity = np.zeros(size, "u2")
         self.given = np.zeros(size, "i8")  # tasks, counting those that it brought
@@ -83,10 +83,11 @@ class Roster:
             zone = self.zone[connection] = self._zone_number(hello.zone)
             # Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each.
             self._place[connection] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
-            rows.append((connection, hello.slots, hello.keys, hello.busy, bool(hello.identity)))
-        connections, slots, wants_keys, busy, has_returned = np.array(rows).T
+            extras = 2 if hello.once else hello.keys
+            rows.append((connection, hello.slots, extras, hello.busy, bool(hello.identity)))
+        connections, slots, all_extras, busy, has_returned = np.array(rows).T
         self.top, self._ring = max(self.top, max(arrivals) + 1), None
-        self.capacity[connections], self.wants_keys[connections] = slots, wants_keys
+        self.capacity[connections], self.extras[connections] = slots, all_extras
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned

@@ -59,6 +59,7 @@ class Hello(Struct, kw_only=True):
     held: int | None = None  # its tasks that are not past their deadlines; a row will follow for each
     identity: bytes = b""  # from the first Welcome, so that a worker that reconnects stays the same worker
     keys: bool = False  # asks for each round's key in its offers
+    once: bool = False  # asks for `Offer.once`, and so for keys too
 
 
 class Welcome(Struct, kw_only=True):
@@ -88,3 +89,4 @@ class Offer(Struct, array_like=True, gc=False):
     expires_ms: int  # after this a result would be refused
     lull_ms: int  # from then the round has usually sealed, and a result may wait again
     key: str | None = None  # left out unless the round has one and the worker's Hello asked for keys
+    once: bool = False  # the seat must not run twice. Left out unless it is set and the Hello asked for it.
