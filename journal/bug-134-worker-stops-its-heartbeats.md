@@ -23,8 +23,21 @@ A range is two runs of 5 s, each held to one core of a busy machine, so the work
 Turns of 0.3 ms left gaps of up to 3 s with 64 threads on one core, where 0.6 ms left 0.64 s: each thread that waits wakes once a turn.
 Turns of 0.1 ms and less did not save a worker with 256 computing threads, and its waiting threads then burned many cores.
 
-**What is left.** The wait still grows with the threads that compute, so a worker with 60 or more can drop out of the count. A test that is expected to fail shows it.
-A native call that holds the GIL stops heartbeats, as documented. A thread in C would mend the first, but needs a way into OpenSSL's session, and was not built.
+**A native thread, tried and not kept.** Each write left a spare heartbeat with a thread in C, which sent it when the next write was late, and only if the GIL had
+changed hands since. Python's `ssl` needs the GIL, so with TLS the spare was one record that went out a byte at a time, and gateways took part of a record as a sign of life.
+It worked, in one run of each case. With 256 threads on one core no gap reached 0.75 s in 24 heartbeats. A round waited for a worker whose own thread was held up for 4 s, with and without TLS.
+Its cost in speed was not measured. It was dropped for these reasons:
+
+- It read the count of GIL switches from CPython's private structures, since no public call gives it.
+- It replaced asyncio's handling of TLS with our own, and put a second record in every write.
+- A worker would have needed C, and the client installs with no compiler.
+- It did not help a starved worker to reconnect, and it could not cover a held GIL.
+
+**Why a held GIL cannot be covered.** From outside, a call that will return in 2 s is the same as one that never will. Meanwhile the worker can neither read a task, send a result
+nor give up a seat, for any job. To cover for it [made other jobs' rounds short](bug-232-stuck-worker-stays-live.md), and a freeze must leave the count within 2 s.
+So such a call drops its worker, as the manual says. At most the first second or so could be covered, by one of the two means that were tried.
+
+**What is left.** That, and a worker with 60 or more threads that compute. `tests/known/test_134_holding_the_gil.py` shows both.
 
 **Tests.** `tests/worker/test_heartbeats.py`.
 

@@ -11,8 +11,10 @@
 All else is cut, standard input too. A hook that leaves such a thing open is refused at the start, by name. Descriptors are compared by number as
 well as inode, since all terminals' masters have one inode. A folder gets a position of its own, and the C library's generators are seeded afresh.
 
-**Not fixed.** A random generator that another native library keeps for itself is still copied. Nothing shows where it is, and nothing marks
-a library as having one, so it can be neither seeded nor refused. The manual says to seed it with `task.seed`.
+**Not fixed, and why no fix is possible.** A random generator that another native library keeps for itself is still copied. Its state is some bytes of native memory
+that were drawn at random before the fork. So is a key, or the seed of a hash table, which every process must keep. The two differ only in later use, so the
+worker can neither seed nor refuse the first without breaking the second. Not to fork would break the promise that handlers share what the hooks loaded.
+The manual says to seed it with `task.seed`, and `tests/known/test_140_native_generator.py` shows it.
 
 **Tests.** The first three in `tests/worker/test_sharing.py`.
 

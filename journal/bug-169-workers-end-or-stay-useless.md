@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| `sys.exit` under `gather` ended four workers of four, with status 0. | asyncio stops its loop for an exit in any task. | In a task that a handler starts, it becomes an error. `run()` also survives one in a handler's callback. |
+| `sys.exit` under `gather` ended four workers of four, with status 0. | asyncio stops its loop for an exit in any task. | In a task that a handler starts, it becomes an error. So does one in a callback that a handler schedules, on any loop. |
 | An exception that could not be formatted cost a slot for good. | Making the result could itself raise. | It falls back to the frames and the type's name. |
 | With its forker killed, a worker failed every task. | Each task met the dead socket alone. | The worker gives up its seats, kills the children, and raises `Unavailable`. |
 | A command's exit went unseen while its helper lived. | Only the end of the pipe was watched. | The forker reports each exit. |
@@ -12,9 +12,10 @@
 
 A new forker was not an option. It would be forked from a worker whose threads hold locks, and whose state is no longer that after `on_start`.
 
-**What is left.** Under `serve()`, an exit in a bare callback such as `call_soon(sys.exit)` still stops the program's own loop. As PID 1, a program that calls `os.fork`
+**What is left.** Under `serve()`, an exit in a method of an `asyncio.Protocol` still stops the program's own loop, since no public method schedules those. As PID 1, a program that calls `os.fork`
 and leaves the dead child for over 2 s finds it gone.
 
 **Tests.** `tests/worker/test_staying_useful.py` has one for each row.
 
 **Cost.** A command that exits with no reply fails its task 0.05 s later, or 0.5 s with status 0, in case SIGTERM is on its way. A helper that holds its pipe adds 0.2 s.
+Each callback on a worker's loop passes through one more Python call. Not measured.

@@ -17,7 +17,11 @@ To ask the process to stop itself would not do, since code that holds the GIL is
 
 **A start that hangs** must not be kept for ever. A cancel kills a process that has read nothing for 30 s, and that time doubles at each such kill.
 
-**What is left.** A command that reads its first line and only then loads looks like one at work, and is killed with its task.
+**What is left.** A command that reads its first line and only then loads is killed with its task. No fix is possible: it has read a task and not answered, exactly
+like one at work, which a cancel must kill. To spare every first task would leave each hung one running, since a killed program's successor is on its first task too.
+
+A crash in the middle of a write to a queue still ends the worker, and a cancel still waits for such a write. To mend those, every message would have to go through a process that is
+never killed, with a buffer and a record of its own. That was designed and not built. `tests/known` shows all three.
 
 **Tests.** Those of locks and torn messages in `tests/worker/test_sharing.py`, and one for each other row in `tests/worker/test_staying_useful.py`.
 

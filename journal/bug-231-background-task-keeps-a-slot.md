@@ -9,7 +9,8 @@
 **Fix.** `worker/offshoots.py` notes which of a handler's tasks and calls were ever given to `gather`, `wait` or `shield`. One that still runs and was
 never waited for is in the background. Its calls keep no slot, and nor do those of the tasks that it starts. A time limit was not built: until it ran out, the slot would still be lost.
 
-A lasting task that the handler does wait on for a while, with `asyncio.wait`, cannot be told from an abandoned one. It keeps the slot, and the worker logs that.
+A lasting task that the handler does wait on for a while, with `asyncio.wait`, cannot be told from an abandoned one. Both may sit in one call on a thread for good, and the second must keep its slot.
+So the first does too, and the worker logs that. `tests/known/test_231_lasting_task.py` shows it.
 
 **Tests.** `tests/worker/test_threads.py`, for both sides of that line.
 

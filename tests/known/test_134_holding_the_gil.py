@@ -1,39 +1,56 @@
+"""A worker that stays stuck on the GIL must fall silent, as tests/worker/test_heartbeats.py requires.
+
+These two are not stuck, and a round can still seal `complete` without them.
+"""
+
 import pytest
 
+from tallyhouse.timers import BEAT_S
 from tests.known.symptom import known, shows
 from tests.worker.hosts import script
 from tests.worker.scripted import tasks
 
-# It holds the GIL until the test writes to its pipe.
-BODY = """
+pytestmark = pytest.mark.slow
+
+COMPUTING = """
+    import threading
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # so that other tests keep theirs
+    everyone = threading.Barrier(256, lambda: print(flush=True))
+
     @worker.handler("h")
-    def hold(task):
-        os.mkfifo(sys.argv[1] + ".go")
-        go = os.open(sys.argv[1] + ".go", os.O_RDWR)
-        print(flush=True)
-        return ctypes.PyDLL(None).read(go, ctypes.create_string_buffer(1), 1)
+    def compute(task):
+        everyone.wait()
+        while True:
+            pass
 """
 
 
-def falls_silent(gateway):
-    gateway.socket.settimeout(1)
+def has_a_gap(gateway):
+    gateway.socket.settimeout(3 * BEAT_S)
     try:
-        for _ in range(30):
+        for _ in range(24):
             gateway.frame()
     except TimeoutError:
         return True
-    finally:
-        gateway.socket.settimeout(10)
     return False
 
 
-@pytest.mark.slow
-@known("heartbeats come from a thread, which needs the GIL")
-def test_heartbeats_go_on_while_a_native_call_holds_the_gil(gateway, profile):
-    with script(profile, BODY) as process:
+@known("heartbeats come from a thread, which needs the GIL", strict=False)
+def test_heartbeats_go_on_while_a_short_native_call_holds_the_gil(gateway, profile):
+    with script(profile, "worker.handler('h')(lambda task: ctypes.PyDLL(None).usleep(1_500_000))") as process:
         gateway.accept()
         gateway.send(tasks(1, remaining_ms=60_000))
-        assert process.stdout.readline() == "\n"
-        is_silent = falls_silent(gateway)
+        fell_silent = has_a_gap(gateway)
         assert process.poll() is None
-    shows(is_silent)
+    shows(fell_silent)
+
+
+@known("the wait for the GIL grows with the threads that compute", strict=False)
+def test_heartbeats_go_on_while_hundreds_of_threads_compute(gateway, profile):
+    with script(profile, COMPUTING, "slots=256") as process:
+        gateway.accept()
+        gateway.send(tasks(*range(1, 257), remaining_ms=30_000))
+        assert process.stdout.readline() == "\n"
+        fell_silent = has_a_gap(gateway)
+        assert process.poll() is None
+    shows(fell_silent)

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import os
 import statistics
 import sys
 import threading
@@ -17,7 +18,6 @@ import pytest
 from tallyhouse import values
 from tallyhouse.model.outcome import Code
 from tallyhouse.timers import BEAT_S
-from tallyhouse.wire import worker as wire
 from tallyhouse.worker import turns
 from tallyhouse.worker.command import Lines
 from tests.worker.hosts import script, serving
@@ -31,6 +31,7 @@ from tests.worker.test_worker import worker_of
 def test_heartbeats_go_on_while_every_slot_computes(gateway, profile):
     body = """
         import threading
+        sys.setswitchinterval(0.05)  # with such turns, a heartbeat would surely take seconds
         everyone = threading.Barrier(32, lambda: print(flush=True))
 
         @worker.handler("h")
@@ -45,28 +46,6 @@ def test_heartbeats_go_on_while_every_slot_computes(gateway, profile):
         process.stdout.readline()
         heard = [gateway.frame() and time.monotonic() for _ in range(16)]
     assert statistics.median(later - at for at, later in pairwise(heard)) < 1.6 * BEAT_S
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="the wait for the GIL grows with the threads that compute")
-def test_heartbeats_go_on_while_hundreds_of_threads_compute(gateway, profile):
-    body = """
-        import threading
-        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # so that other tests keep theirs
-        everyone = threading.Barrier(256, lambda: print(flush=True))
-
-        @worker.handler("h")
-        def compute(task):
-            everyone.wait()
-            while True:
-                pass
-    """
-    with script(profile, body, "slots=256") as process:
-        gateway.accept()
-        gateway.send(tasks(*range(1, 257), remaining_ms=30_000))
-        process.stdout.readline()
-        gateway.socket.settimeout(3 * BEAT_S)
-        assert [gateway.frame()[0] for _ in range(24)] == [wire.BEAT] * 24
 
 
 @pytest.mark.parametrize("handler", ["meet", "lambda task: asyncio.to_thread(meet, task)"])
@@ -98,16 +77,26 @@ def test_turns_shorten_as_threads_are_added_and_the_programs_come_back(gateway, 
         assert float(process.communicate(timeout=20)[0].split()[-1]) == pytest.approx(0.25)
 
 
-def test_a_worker_that_is_stuck_on_the_gil_falls_silent_though_its_task_has_time(gateway, profile):
-    body = "worker.handler('h')(lambda task: ctypes.PyDLL(None).sleep(60))"
+def test_a_worker_that_is_stuck_on_the_gil_falls_silent_though_its_task_has_time_and_then_answers(
+    gateway, profile
+):
+    body = """
+        @worker.handler("h")
+        def hold(task):
+            return ctypes.PyDLL(None).read(os.open(task.input, os.O_RDWR), ctypes.create_string_buffer(1), 1)
+    """
+    os.mkfifo(go := profile.with_name("go"))
     with script(profile, body):
         gateway.accept()
-        gateway.send(tasks(1, remaining_ms=60_000))
+        gateway.send(tasks(1, input=str(go), remaining_ms=60_000))
         gateway.socket.settimeout(1)
         with suppress(TimeoutError):
             for _ in range(20):
                 gateway.frame()
             pytest.fail("it is still heard")
+        gateway.socket.settimeout(10)
+        go.write_text(".")
+        assert gateway.row() == (1, values.INT, 1)
 
 
 def test_a_worker_takes_one_descriptor(gateway, profile):

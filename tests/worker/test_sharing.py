@@ -299,3 +299,93 @@ time.sleep(0.2)
         gateway.accept()
         assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
         assert process.stdout.readline() == "kept\n"
+
+
+def test_a_queue_takes_items_while_its_thread_is_still_loading(gateway, profile):
+    setup = """
+import queue, threading
+records, loaded, first = queue.Queue(), threading.Event(), os.getpid()
+def upload():
+    os.getpid() == first or loaded.wait()
+    while True:
+        os.write(1, records.get())
+        records.task_done()
+@worker.on_start(per_process=True)
+def start():
+    threading.Thread(target=upload, daemon=True).start()
+    while os.getpid() == first and not records.not_empty._waiters:
+        time.sleep(0.01)
+"""
+    answer = "records.put(b'kept\\n') or loaded.set() or records.join() or 7"
+    with isolated(profile, setup, answer) as process:
+        gateway.accept()
+        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
+        assert process.stdout.readline() == "kept\n"
+
+
+def test_a_thread_pool_of_multiprocessing_works_within_the_process(gateway, profile):
+    setup = "from multiprocessing.pool import ThreadPool\npool = ThreadPool(2)"
+    with isolated(profile, setup, "sum(pool.map(abs, [-3, 4])) + pool.apply(os.getpid) - os.getpid()"):
+        gateway.accept()
+        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
+
+
+@pytest.mark.parametrize("kind", ["Queue", "JoinableQueue"])
+def test_a_cancel_during_a_put_costs_a_queue_none_of_its_places(gateway, profile, kind):
+    setup = f"""
+import multiprocessing, threading
+queue = multiprocessing.{kind}(1)
+def read():
+    while True:
+        queue.get()
+        getattr(queue, "task_done", int)()
+threading.Thread(target=read, daemon=True).start()
+class Slow:
+    def __reduce__(self):
+        print(os.getpid(), flush=True)
+        time.sleep(1)
+        return int, ()
+"""
+    answer = "queue.put(Slow()) or time.sleep(60) if task.input else queue.put(1, timeout=5) or 7"
+    with isolated(profile, setup, answer) as process:
+        gateway.accept()
+        gateway.send(tasks(1, input=True, remaining_ms=60_000))
+        writer = int(process.stdout.readline())
+        gateway.send(outcomes(Code.CANCELLED, 1))
+        eventually(lambda: not psutil.pid_exists(writer))
+        assert [gateway.ask(origin) for origin in (2, 3)] == [(values.INT, 7)] * 2
+
+
+def test_a_crash_gives_back_the_places_of_the_items_that_it_had_not_sent(gateway, profile):
+    setup = "import multiprocessing\nqueue = multiprocessing.Queue(1)\nqueue._wlock.acquire()"
+    with isolated(profile, setup, "queue.put(1) or os._exit(1) if task.input else queue.qsize()"):
+        gateway.accept()
+        assert gateway.ask(1, True)[0] == wire.ERROR
+        assert gateway.ask(2) == (values.INT, 0)
+
+
+@pytest.mark.parametrize("module", ["gzip", "zstandard"])
+def test_a_csv_writer_over_the_workers_compressed_file_is_refused(gateway, profile, tmp_path, module):
+    setup = f"""
+import csv, {module}
+log = {module}.open("{tmp_path}/log", "wt")
+rows = csv.writer(log)
+rows.writerow(["first"])
+"""
+    last = f"worker.run()\nlog.close()\nprint({module}.open('{tmp_path}/log', 'rt').read().split())"
+    with isolated(profile, setup, "rows.writerow(['lost'])", last=last) as process:
+        gateway.accept()
+        kind, text = gateway.ask(1)
+        assert kind == wire.ERROR and b"cannot share a compressed file" in text
+        process.terminate()
+        assert process.communicate(timeout=20)[0].endswith("['first']\n")
+
+
+def test_what_a_process_writes_after_its_last_task_is_kept(gateway, profile, tmp_path):
+    setup = f"import atexit\nlog = open('{tmp_path}/log', 'w')"
+    with isolated(profile, setup, "atexit.register(log.write, 'last') and 1") as process:
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 1)
+        process.terminate()
+        assert process.wait(20) == 0
+    assert (tmp_path / "log").read_text() == "last"

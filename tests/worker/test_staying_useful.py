@@ -7,6 +7,7 @@ import pty
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from io import FileIO
 
 import psutil
@@ -16,6 +17,7 @@ import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
+from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.redaction import redact
 from tests.worker.hosts import eventually, script, serving
 from tests.worker.scripted import outcomes, tasks
@@ -113,6 +115,33 @@ say(value=1)
         process.terminate()
         program.terminate()
         assert gateway.row_after_retries()[2] == 1
+
+
+@pytest.mark.parametrize("more", ["print()", "say(value=0)"])
+def test_a_program_is_kept_though_its_reply_comes_with_a_line_that_is_dropped(gateway, more):
+    work = f"""
+import contextlib, io
+with contextlib.redirect_stdout(io.StringIO()) as both:
+    say(value=os.getpid())
+    {more}
+os.write(1, both.getvalue().encode())
+"""
+    with serving(command(gateway.profile, OBEY)):
+        gateway.accept()
+        ((kind, pid),) = {gateway.ask(origin, work) for origin in (1, 2, 3)}
+        assert kind == values.INT and not gone(pid)
+
+
+def test_a_worker_raises_its_limit_on_open_files_for_its_slots(gateway, profile):
+    body = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (48, 1024))
+        worker.handler("h", isolate=True)(lambda task: time.sleep(0.5) or 1)
+    """
+    with script(profile, body):
+        gateway.accept()
+        gateway.send(tasks(*range(1, 33), remaining_ms=30_000))
+        assert {gateway.row()[1:] for _ in range(32)} == {(values.INT, 1)}
 
 
 @pytest.mark.parametrize("kind", ["command", "hook"])
@@ -242,14 +271,21 @@ def test_an_exit_in_a_handlers_own_task_fails_only_its_seat(gateway, profile, la
         assert [gateway.ask(1, ending)[0], gateway.ask(2, "pass")[0]] == [wire.ERROR, values.INT]
 
 
-def test_an_exit_in_a_handlers_callback_does_not_end_the_worker(gateway, profile):
+@pytest.mark.parametrize(
+    "last", ["worker.run()", "asyncio.run(worker.serve())", "uvloop.run(worker.serve())"]
+)
+def test_an_exit_in_a_handlers_callback_does_not_end_the_worker(gateway, profile, last):
     body = """
+        import uvloop
+
         @worker.handler("h")
         async def grade(task):
             asyncio.get_running_loop().call_soon(sys.exit)
+            asyncio.get_running_loop().call_later(0.002, sys.exit, 7)
+            asyncio.create_task(asyncio.sleep(0)).add_done_callback(sys.exit)
             return await asyncio.sleep(0.01, 1)
     """
-    with script(profile, body) as process:
+    with script(profile, body, last=last) as process:
         gateway.accept()
         assert [gateway.ask(origin)[1] for origin in (1, 2)] == [1, 1]
         process.terminate()
@@ -362,3 +398,19 @@ def test_a_first_process_clears_orphans_and_takes_no_exit_code_from_the_program(
         orphan = gateway.ask(1, True)[1]
         eventually(lambda: not psutil.pid_exists(orphan), timeout=15)
         assert gateway.ask(2) == (values.INT, 3)
+
+
+def test_a_search_of_the_heap_spoils_no_tuple_that_another_thread_is_building():
+    over = threading.Event()
+
+    def build():
+        while not over.is_set():
+            tuple(time.sleep(0) for _ in range(30))
+
+    with ThreadPoolExecutor() as pool:
+        building = pool.submit(build)
+        try:
+            assert all(pool in instances(ThreadPoolExecutor) for _ in range(20))
+        finally:
+            over.set()
+        building.result()

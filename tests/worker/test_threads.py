@@ -48,6 +48,19 @@ async def start_a_call(block):
     return asyncio.get_running_loop().run_in_executor(None, block)
 
 
+async def gather_and_go_on(block):
+    return asyncio.gather(in_a_loop(block), in_a_loop(block))
+
+
+async def shield_and_go_on(block):
+    return asyncio.shield(in_a_loop(block))
+
+
+async def gather_twice_until_an_error(block):
+    with suppress(TimeoutError):
+        await asyncio.gather(asyncio.gather(in_a_loop(block)), asyncio.wait_for(asyncio.Event().wait(), 0.01))
+
+
 async def wait_a_while(block):
     return await asyncio.wait([await start_a_task(block)], timeout=0.01)
 
@@ -86,6 +99,8 @@ def handler_that(begin, free):
         start_a_task_from_another,
         start_a_task_with_a_callback,
         start_a_call,
+        gather_and_go_on,
+        shield_and_go_on,
     ],
 )
 def test_what_a_handler_leaves_in_the_background_takes_no_slot(gateway, begin):
@@ -100,7 +115,9 @@ def test_what_a_handler_leaves_in_the_background_takes_no_slot(gateway, begin):
             free.set()
 
 
-@pytest.mark.parametrize("begin", [wait_a_while, wait_a_while_for_a_call, shield_a_task])
+@pytest.mark.parametrize(
+    "begin", [wait_a_while, wait_a_while_for_a_call, shield_a_task, gather_twice_until_an_error]
+)
 def test_a_call_that_a_handler_has_stopped_waiting_for_keeps_its_slot(gateway, begin):
     free = threading.Event()
     with serving(worker_of(gateway, handler_that(begin, free), slots=1)):

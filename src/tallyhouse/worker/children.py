@@ -150,12 +150,22 @@ class Child:
                 self._let_exit()
             elif not self._is_stopped:
                 self._has_answered = True
-                if not (self._end_at or self._pipes.has_ended or output):
+                if await self._drops_the_rest() and not (self._end_at or self._pipes.has_ended):
                     self._family.idle.append(self)
                 else:
                     self._is_over = True
                 self._finish(result)  # last, since it may start the next task
                 return
+
+    async def _drops_the_rest(self) -> bool:
+        """Whether all that came with a reply, such as a blank line or the reply again, means nothing."""
+        try:
+            while message := self._conversation.take(self._pipes.output):
+                if await self._convert(self._conversation.hear, message, len(message)):
+                    return False
+        except ValueError:
+            return False
+        return not self._pipes.output
 
     async def _convert(self, convert: Callable[[T], U], what: T, size_bytes: int) -> U:
         if size_bytes <= QUICK_BYTES or not self._conversation.is_costly:
@@ -184,7 +194,8 @@ class Child:
             return
         if not family.draining() and not self._is_stopped:
             await asyncio.sleep(SIGNAL_GAP_S if code in _TERMINATED else CRASH_GAP_S)
-        if family.draining() and (not self._born_draining or code in _TERMINATED[1:]):
+        may_run_again = self._work and (was_unread or not self._work[0].offer.once)
+        if may_run_again and family.draining() and (not self._born_draining or code in _TERMINATED[1:]):
             self._finish(of_retry(0, f"the handler's process {_fate(code)}"))
         else:
             self._finish(_failure(_fate(code)))

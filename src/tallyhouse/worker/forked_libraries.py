@@ -11,7 +11,6 @@ import multiprocessing.pool
 import multiprocessing.process
 import multiprocessing.resource_tracker
 import multiprocessing.util
-import os
 import queue
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -19,15 +18,14 @@ from functools import partial
 from typing import Any, NoReturn
 
 from tallyhouse.errors import Invalid
+from tallyhouse.worker import thread_queues
 from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.shared_files import ADVICE
-
-READER_START_S = 1.0  # for a thread that was started at the fork to reach its queue
 
 _multiprocessing: Any = multiprocessing  # whose private parts these are
 
 
-def forget_the_workers_helpers() -> None:
+def forget_the_workers_helpers(readers: thread_queues.Readers) -> None:
     """In the forker, once."""
     atexit._clear()
     _multiprocessing.util._finalizer_registry.clear()
@@ -40,11 +38,12 @@ def forget_the_workers_helpers() -> None:
         vars(pool).update(unused, _threads=set())
     for executor in instances(ProcessPoolExecutor):
         vars(executor)["submit"] = partial(_refuse, "a pool of processes")
-    for processes in instances(multiprocessing.pool.Pool):
-        vars(processes)["_check_running"] = partial(_refuse, "a pool of processes")
-    for waited_on in instances(queue.Queue):
-        if vars(waited_on.not_empty)["_waiters"]:
-            _require_reader(waited_on)
+    for workers in instances(multiprocessing.pool.Pool):
+        if isinstance(workers, multiprocessing.pool.ThreadPool):
+            _start_on_first_use(workers)
+        else:
+            vars(workers)["_check_running"] = partial(_refuse, "a pool of processes")
+    thread_queues.require_readers(readers, partial(_refuse, "a queue for threads"))
     _log_without_listeners()
 
 
@@ -53,23 +52,20 @@ def start_process() -> None:
     _multiprocessing.util._run_after_forkers()
 
 
-def _require_reader(waited_on: Any) -> None:
-    """The queue takes items only in a process where a thread of its own has come to wait for them."""
-    wait, put, served_in = waited_on.not_empty.wait, waited_on._put, set[int]()
+def _start_on_first_use(pool: Any) -> None:
+    """Each process makes the threads of a `ThreadPool` anew."""
+    lock = threading.Lock()
 
-    def wait_as_reader(timeout: float | None = None) -> Any:
-        if os.getpid() not in served_in and threading.current_thread() is not threading.main_thread():
-            served_in.add(os.getpid())
-            waited_on.not_empty._waiters.clear()  # threads that the fork left behind
-            waited_on.not_full.notify_all()
-        return wait(timeout)
+    def check_running() -> None:
+        with lock:
+            if vars(pool).get("_check_running") is check_running:
+                multiprocessing.pool.ThreadPool.__init__(
+                    pool, pool._processes, pool._initializer, pool._initargs
+                )
+                del pool._check_running
 
-    def put_if_served(item: object) -> None:
-        if not waited_on.not_full.wait_for(lambda: os.getpid() in served_in, READER_START_S):
-            _refuse("a queue for threads")
-        put(item)
-
-    waited_on.not_empty.wait, waited_on._put = wait_as_reader, put_if_served
+    if pool._state == _multiprocessing.pool.RUN:
+        pool._check_running = check_running
 
 
 def _log_without_listeners() -> None:

@@ -21,8 +21,10 @@ import socket
 import stat
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from http.client import HTTPConnection
 from io import FileIO
+from itertools import chain, compress, starmap
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, TypeVar
@@ -37,8 +39,16 @@ _STATELESS = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, 
 
 
 def instances(kind: type[T]) -> list[T]:
-    """Those that the collector knows and has not frozen. No proxy is asked for its `__class__`."""
-    return [each for each in gc.get_objects() if issubclass(type(each), kind)]
+    """Those that the collector knows and has not frozen. No proxy is asked for its `__class__`.
+
+    Its three steps all run inside one native call. Another thread that ran meanwhile would fail on a
+    tuple that it was still building, since the search holds every object.
+    """
+    heap: list[Any] = []
+    fill = map(heap.extend, starmap(gc.get_objects, [()]))
+    search = compress(heap, map(partial(type.__subclasscheck__, kind), map(type, heap)))
+    empty = starmap(heap.clear, [()])
+    return list(chain(filter(None, fill), search, filter(None, empty)))
 
 
 def unshareable() -> dict[tuple[int, int], str]:

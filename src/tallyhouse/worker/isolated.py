@@ -13,10 +13,10 @@ from io import BufferedReader, BufferedWriter, FileIO
 import msgspec
 
 from tallyhouse.wire.worker import ERROR, Offer
-from tallyhouse.worker import forked_libraries, inherited, redaction, shared_files
+from tallyhouse.worker import forked_libraries, inherited, redaction, shared_files, thread_queues
 from tallyhouse.worker.calls import Handler, call_plain
 from tallyhouse.worker.hooks import Hook, call_hook
-from tallyhouse.worker.process import flush_output, ignore_sigterm, private
+from tallyhouse.worker.process import flush_output, ignore_sigterm, log, private
 from tallyhouse.worker.randomness import Generators
 from tallyhouse.worker.results import Result, of_exception, of_text, redacted_again
 from tallyhouse.worker.shared_locks import Holdings, Shared
@@ -37,12 +37,13 @@ class Isolated:
         self._handler = handler
         self._hooks = list(hooks)
         self._known_at_fork = len(redaction.known_since(0))
+        self._readers = thread_queues.readers()
 
     def prepare(self) -> Callable[[], Holdings]:
         """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
         self._generators = Generators()
         shared_files.allow_only_writing()
-        forked_libraries.forget_the_workers_helpers()
+        forked_libraries.forget_the_workers_helpers(self._readers)
         shared = Shared()
         self._files = shared_files.Flusher()
         self._inherited = gc.get_objects()  # kept, or a finalizer here might delete the worker's own files
@@ -73,9 +74,11 @@ class Isolated:
             flush_output()
             replies.write(_message(_with_advice(result)))
             replies.flush()
+        self._save()  # what its threads wrote after the last task, in case an exit function hangs
         atexit._run_exitfuncs()
+        self._save()
         shared_files.close_own(replies, replies.raw)  # the worker kills this process once that pipe closes
-        flush_output()
+        self._save()
         holdings.wait_for_queues()
 
     def converse(self) -> "Messages":
@@ -83,6 +86,13 @@ class Isolated:
 
     def close(self) -> None:
         """The worker's side holds nothing."""
+
+    def _save(self) -> None:
+        try:
+            self._files.flush()
+        except OSError as error:
+            log.error("what a handler's process wrote to a file could not be saved: %s", error)
+        flush_output()
 
     def _start(self, reads: int) -> Result | None:
         """Run the hooks while the task is unread, so that the worker can take it back and keep this process.

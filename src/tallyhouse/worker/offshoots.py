@@ -2,8 +2,8 @@
 
 A call of `asyncio.to_thread` runs on when its handler stops waiting for it. That is still the task's code, so
 its slot is not free. What the handler left in the background, and never waited for, is not: that may be meant
-to last. And asyncio stops the whole loop for a `sys.exit` in any task. Only the loop can see these, so two of
-its methods are wrapped. What is not started by a handler goes through unchanged.
+to last. And asyncio stops the whole loop for a `sys.exit` in any task or callback. Only the loop can see
+these, so some of its methods are wrapped. What is not started by a handler goes through unchanged.
 """
 
 import asyncio
@@ -15,7 +15,6 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
-from weakref import WeakSet
 
 from tallyhouse.worker import turns
 
@@ -33,7 +32,10 @@ ThreadCalls = dict[Future[None], Awaiters]  # each is here until its thread retu
 thread_calls: ContextVar[ThreadCalls | None] = ContextVar("thread_calls", default=None)  # in a handler
 # In a task that a handler has started: that task, and those through which it was started.
 _lineage: ContextVar[tuple[asyncio.Task[Any], ...]] = ContextVar("lineage", default=())
-_waited_for: WeakSet[asyncio.Future[Any]] = WeakSet()
+_WAITS = "_tallyhouse_waits"  # on a future: the callbacks that `gather`, `wait` or `shield` have given it
+# The loop's methods that take a callback, and its place among their arguments.
+_SCHEDULERS = {"call_soon": 0, "call_soon_threadsafe": 0, "call_later": 1, "call_at": 1}
+_SCHEDULERS |= {"add_reader": 1, "add_writer": 1}
 
 
 def watch(loop: asyncio.AbstractEventLoop) -> None:
@@ -41,6 +43,8 @@ def watch(loop: asyncio.AbstractEventLoop) -> None:
     if getattr(loop.run_in_executor, "func", None) is not _run_in_executor:
         vars(loop)["run_in_executor"] = partial(_run_in_executor, loop.run_in_executor)
         vars(loop)["create_task"] = partial(_create_task, loop.create_task)
+        for name, place in _SCHEDULERS.items():
+            vars(loop)[name] = partial(_schedule, getattr(loop, name), place)
 
 
 def left_running(calls: ThreadCalls) -> list[Future[None]]:
@@ -81,20 +85,61 @@ def _create_task(plain: Callable[..., Any], coro: Any, **options: Any) -> Any:
 
 def _note_waits(future: asyncio.Future[Any]) -> None:
     """Note if `gather`, `wait` or `shield` is given it. A plain `await` ends only with what it awaits."""
-    plain = future.add_done_callback
+    plain, waits = future.add_done_callback, list[Callable[..., object]]()
 
     def add_done_callback(callback: Callable[..., object], **options: Any) -> None:
         if getattr(callback, "__module__", None) == asyncio.gather.__module__:
-            _waited_for.add(future)
+            waits.append(callback)
         plain(callback, **options)
 
+    def forget(_: object) -> None:  # both refer to the future
+        delattr(future, "add_done_callback")
+        delattr(future, _WAITS)
+
     future.add_done_callback = add_done_callback  # type: ignore[method-assign]
-    plain(lambda _: delattr(future, "add_done_callback"))  # it refers to the future
+    setattr(future, _WAITS, waits)
+    plain(forget)
 
 
 def _is_in_background(future: asyncio.Future[Any]) -> bool:
     is_ending = future.done() or (isinstance(future, asyncio.Task) and future.cancelling())
-    return not is_ending and future not in _waited_for
+    return not is_ending and not any(map(_was_awaited, getattr(future, _WAITS, ())))
+
+
+def _was_awaited(callback: Any) -> bool:
+    """Whether a future's callback stands for a wait. `gather` and `shield` only pass the result on."""
+    if isinstance(getattr(callback, "__self__", None), asyncio.Task):
+        return True
+    callback = getattr(callback, "func", callback)
+    if getattr(callback, "__module__", None) != asyncio.gather.__module__:
+        return False
+    cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
+    if callback.__name__ == "_outer_done_callback":  # `shield` gives it to its own future
+        return False
+    if "outer" not in cells or (outer := cells["outer"].cell_contents) is None or outer.done():
+        return True
+    return any(_was_awaited(each) for each, _ in outer._callbacks or ())
+
+
+def _schedule(plain: Callable[..., Any], place: int, *args: Any, **options: Any) -> Any:
+    context = options.get("context")
+    calls = thread_calls.get() if context is None else context.get(thread_calls)
+    if (
+        calls is None
+        or len(args) <= place
+        or isinstance(getattr(args[place], "__self__", None), asyncio.Task)  # which has its own guard
+    ):
+        return plain(*args, **options)
+    return plain(*args[:place], _call_without_exit, *args[place:], **options)
+
+
+def _call_without_exit(callback: Callable[..., object], *args: object) -> None:
+    try:
+        callback(*args)
+    except (SystemExit, KeyboardInterrupt) as error:
+        if is_the_programs(error):
+            raise
+        raise RuntimeError(f"a callback of a handler's raised {error!r}") from error
 
 
 async def _without_exit(coroutine: Coroutine[Any, Any, Any]) -> Any:

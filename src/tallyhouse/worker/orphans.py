@@ -10,7 +10,10 @@ import os
 import subprocess
 import sys
 from contextlib import suppress
+from functools import cache, wraps
 from pathlib import Path
+from typing import Any
+from weakref import WeakValueDictionary
 
 from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.process import libc
@@ -28,15 +31,32 @@ def are_inherited() -> bool:
 
 def clear(dead_before: set[int]) -> None:
     """Call it every LOOK_S, with the same set."""
-    dead = _dead_children()
+    owners, dead = _owners(), _dead_children()
     if unclaimed := dead & dead_before:
         multiprocessing.active_children()  # which waits for its own
-        owners = {getattr(each, "pid", 0): each for each in instances(subprocess.Popen) if _is_unwaited(each)}
         for pid in unclaimed:
+            owner = owners.get(pid)
             with suppress(ChildProcessError):
-                owners[pid].poll() if pid in owners else os.waitpid(pid, os.WNOHANG)
+                owner.poll() if owner and _is_unwaited(owner) else os.waitpid(pid, os.WNOHANG)
     dead_before.clear()
     dead_before.update(dead - unclaimed)
+
+
+@cache
+def _owners() -> "WeakValueDictionary[int, subprocess.Popen[bytes]]":
+    """By pid. Those to come note themselves, since a search of the heap holds up every thread."""
+    owners, start = WeakValueDictionary[int, Any](), subprocess.Popen.__init__
+
+    @wraps(start)
+    def start_and_note(process: Any, *args: Any, **options: Any) -> None:
+        start(process, *args, **options)
+        owners[process.pid] = process
+
+    subprocess.Popen.__init__ = start_and_note  # type: ignore[method-assign, assignment]
+    for each in instances(subprocess.Popen):
+        if getattr(each, "pid", None) and _is_unwaited(each):
+            owners[each.pid] = each
+    return owners
 
 
 def _is_unwaited(process: "subprocess.Popen[bytes]") -> bool:

@@ -10,6 +10,7 @@ import ctypes
 import logging
 import multiprocessing
 import os
+import resource
 import signal
 import socket
 import sys
@@ -22,8 +23,11 @@ from contextlib import contextmanager, suppress
 from io import FileIO
 from typing import TypeVar
 
+import psutil
+
 Descriptor = TypeVar("Descriptor", socket.socket, FileIO)
 
+SPARE_FILES = 100
 LEAST_GRACE_S = 0.5  # even a worker with no grace needs a moment to close
 
 log = logging.getLogger("tallyhouse.worker")
@@ -50,6 +54,14 @@ def private_descriptors() -> list[int]:
             if (descriptor := reference()) is not None and (number := descriptor.fileno()) >= 0:
                 numbers.append(number)
     return numbers
+
+
+def make_room_for_files(count: int) -> None:
+    """Raise the soft limit only if they need it, since `select` fails on a descriptor past the usual one."""
+    limit, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= limit < psutil.Process().num_fds() + count + SPARE_FILES:
+        with suppress(ValueError, OSError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def is_imported_by_child() -> bool:

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from gzip import GzipFile
-from io import BufferedRandom, BufferedWriter, FileIO, TextIOWrapper
+from io import BufferedRandom, BufferedWriter, FileIO, RawIOBase, TextIOWrapper
 from lzma import LZMAFile
 from tarfile import TarFile
 from typing import Any, NoReturn
@@ -68,7 +68,29 @@ def allow_only_writing() -> None:
         elif _is_compressed(stream):
             with suppress(ValueError):  # it is closed
                 if stream.writable():
-                    vars(stream)["write"] = partial(_refuse, "processes cannot share a compressed file")
+                    _refuse_writes(stream)
+
+
+class _Unshared(RawIOBase):
+    """In place of a compressed file, which it keeps so that no finalizer writes its end."""
+
+    def __init__(self, compressed: object) -> None:
+        self._compressed = compressed
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, _: object) -> NoReturn:
+        _refuse("processes cannot share a compressed file")
+
+
+def _refuse_writes(stream: Any) -> None:
+    """A text layer's own `write` may be held already, as by a `csv.writer`, so what is beneath it refuses."""
+    unshared: Any = _Unshared(_beneath_text(stream))
+    if isinstance(stream, TextIOWrapper):
+        TextIOWrapper.__init__(stream, unshared, stream.encoding, stream.errors, write_through=True)
+    else:
+        vars(stream)["write"] = unshared.write
 
 
 class Flusher:
@@ -128,7 +150,8 @@ def _depth(stream: object) -> int:
 
 def _is_compressed(stream: object) -> bool:
     with suppress(ValueError):  # it is detached
-        return isinstance(_beneath_text(stream), _COMPRESSED)
+        kind = type(_beneath_text(stream))
+        return issubclass(kind, _COMPRESSED) or kind.__name__ == "ZstdCompressionWriter"  # of `zstandard`
     return False
 
 

@@ -17,6 +17,7 @@ from contextlib import contextmanager
 from functools import partial
 from math import inf
 from multiprocessing.reduction import ForkingPickler
+from queue import Full
 from time import monotonic
 from types import SimpleNamespace
 from typing import Any
@@ -52,6 +53,7 @@ class Holdings:
         self._locks = shared.locks if shared else []
         # One who sleeps on a condition owes word of waking, for which its `notify` waits.
         self._owed = [*self._locks, *(each._woken_count for each in (shared.conditions if shared else []))]
+        self._owed += [queue._sem for queue in (shared.queues if shared else [])]  # places of unsent items
         self._record = memoryview(mmap.mmap(-1, 8 * (_FIRST_LOCK + len(self._owed)))).cast("q")
 
     def may_be_killed(self) -> bool:
@@ -71,7 +73,7 @@ class Holdings:
     def keep(self) -> None:
         """In the process: have its locks and queues keep this record from now on."""
         assert self._shared
-        self._changing, self._feeding = threading.Condition(), threading.local()
+        self._changing, self._thread = threading.Condition(), _Thread()
         os.register_at_fork(after_in_child=self._leave_to_parent)
         for at, lock in enumerate(self._locks, _FIRST_LOCK):
             lock._semlock = _Recorded(lock._semlock, self, at)
@@ -84,9 +86,11 @@ class Holdings:
             value.acquire, value.release = value.get_lock().acquire, value.get_lock().release
         for end in self._shared.ends:
             vars(end)["_send_bytes"] = partial(self._write, end._send_bytes)  # type: ignore[attr-defined]
-        for queue in self._shared.queues:  # in place of its own thread, whose backlog would not be on record
-            queue._thread = feeder = Errands("tallyhouse-queue")
-            queue._buffer = SimpleNamespace(append=partial(self._put, queue, feeder), clear=lambda: None)
+        for at, queue in enumerate(self._shared.queues, len(self._record) - len(self._shared.queues)):
+            queue._thread = feeder = Errands("tallyhouse-queue")  # its own would keep no record of a backlog
+            queue._buffer = SimpleNamespace(append=partial(self._put, queue, at, feeder), clear=lambda: None)
+        for kind in multiprocessing.queues.Queue, multiprocessing.queues.JoinableQueue:
+            kind.put = self._in_steps(kind.put)  # type: ignore[method-assign]
 
     def end_task(self) -> None:
         """A semaphore that a whole task took and did not give back was a signal, and is spent."""
@@ -101,9 +105,11 @@ class Holdings:
     @contextmanager
     def step(self) -> Iterator[None]:
         self._begin_step()
+        self._thread.steps += 1
         try:
             yield
         finally:
+            self._thread.steps -= 1
             self.count(_STEPS, -1)
 
     def release(self, release: Callable[[], None], at: int, change: int) -> None:
@@ -118,7 +124,7 @@ class Holdings:
 
     def _begin_step(self) -> None:
         self.count(_STEPS, 1)  # first, so that either the forker sees this or this sees the forker's mark
-        if self._record[_DOOMED] and not hasattr(self._feeding, "backlog"):
+        if self._record[_DOOMED] and not self._thread.steps:
             self.count(_STEPS, -1)
             threading.Event().wait()
 
@@ -130,21 +136,38 @@ class Holdings:
             finally:
                 self.count(_WRITES, -1)
 
-    def _put(self, queue: Any, feeder: Errands, item: object) -> None:
+    def _in_steps(self, put: Callable[..., None]) -> Any:
+        """A `put` takes a place in its queue well before it hands over the item, so all of it is one step."""
+
+        def put_in_steps(queue: Any, obj: object, block: bool = True, timeout: float | None = None) -> None:
+            give_up_at = _deadline(block, timeout)
+            while True:
+                try:
+                    with self.step():
+                        return put(queue, obj, True, _try_s(give_up_at))
+                except Full:
+                    if monotonic() >= give_up_at:
+                        raise
+
+        return put_in_steps
+
+    def _put(self, queue: Any, at: int, feeder: Errands, item: object) -> None:
         try:
             message = ForkingPickler.dumps(item)
         except BaseException:
             queue._sem.release()
             raise
         self.count(_STEPS, 1)
-        feeder.submit(self._feed, queue, message)
+        self.count(at, 1)
+        feeder.submit(self._feed, queue, at, message)
         with self.step():  # a doomed process goes no further
             pass
 
-    def _feed(self, queue: Any, message: memoryview) -> None:
-        self._feeding.backlog = True
+    def _feed(self, queue: Any, at: int, message: memoryview) -> None:
+        self._thread.steps = 1  # the one that `_put` began
         try:
             with queue._wlock:
+                self.count(at, -1)
                 queue._writer.send_bytes(message)
         finally:
             self.count(_STEPS, -1)
@@ -153,6 +176,18 @@ class Holdings:
         """What a handler forks is not the forker's to clear up after."""
         self._record = memoryview(bytearray(self._record.nbytes)).cast("q")
         self._changing = threading.Condition()
+
+
+class _Thread(threading.local):
+    steps = 0  # that it is in. Even a doomed process finishes those.
+
+
+def _deadline(block: bool, timeout: float | None) -> float:
+    return monotonic() + (0 if not block else inf if timeout is None else timeout)
+
+
+def _try_s(give_up_at: float) -> float:
+    return min(_TRY_S, max(0, give_up_at - monotonic()))
 
 
 class _Recorded:
@@ -165,10 +200,10 @@ class _Recorded:
         return getattr(self._raw, name)
 
     def acquire(self, block: bool = True, timeout: float | None = None) -> bool:
-        give_up_at = monotonic() + (0 if not block else inf if timeout is None else timeout)
+        give_up_at = _deadline(block, timeout)
         while True:
             with self._holdings.step():
-                if self._raw.acquire(True, min(_TRY_S, max(0, give_up_at - monotonic()))):
+                if self._raw.acquire(True, _try_s(give_up_at)):
                     self._holdings.count(self._at, 1)
                     return True
             if monotonic() >= give_up_at:

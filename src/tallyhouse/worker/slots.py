@@ -12,6 +12,7 @@ from collections.abc import Callable
 from time import monotonic
 
 from tallyhouse.wire.worker import ERROR
+from tallyhouse.worker.calls import INTERRUPTED
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.results import RETRY, Result, of_text, retry_parts
 from tallyhouse.worker.runners import Runner
@@ -112,7 +113,9 @@ class Slots:
     def _retry(self, task: Task, result: Result) -> None:
         after_s, failure = retry_parts(result)
         wait_s = max(after_s, LEAST_RETRY_S)
-        if wait_s < task.remaining:
+        if result == INTERRUPTED and task.offer.once:
+            self._answer(task, of_text(ERROR, "The program cancelled the handler."))
+        elif wait_s < task.remaining:
             task.forget_input()
             before = self._retries.get(task, 0)
             self._retries[task] = before + 1

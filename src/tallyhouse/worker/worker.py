@@ -26,7 +26,7 @@ from tallyhouse.worker.command import Command, check_command
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.isolated import Isolated
-from tallyhouse.worker.process import is_imported_by_child, log, on_sigterm
+from tallyhouse.worker.process import is_imported_by_child, log, make_room_for_files, on_sigterm
 from tallyhouse.worker.runners import Coroutines, Runner, Threads, current_task
 from tallyhouse.worker.session import Session
 from tallyhouse.worker.slots import Runners
@@ -36,6 +36,7 @@ GRACE_S = 8.0  # under the 10 s after which Docker kills; Kubernetes waits 30 s
 EXIT_S = 1.0  # the end of the grace, kept for giving up seats and closing
 CLOSE_S = 0.4  # the end of that, for which nothing is waited for
 LEAST_WAIT_S = 0.1
+FILES_PER_SLOT = 4  # the pipes of a process that is starting, or a handler's own connections
 
 H = TypeVar("H", bound=Handler)
 StartHook = TypeVar("StartHook", bound=Callable[[], object])
@@ -192,6 +193,7 @@ class Worker:
         finally:
             _in_start_hook.reset(starting)
         redaction.remember_environment()
+        make_room_for_files(FILES_PER_SLOT * self.slots)
         runners: Runners = {}
         cleanup.push_async_callback(self._close, runners)
         for key, build in self._handlers.items():
@@ -263,6 +265,7 @@ class Worker:
             zone=self.zone,
             slots=self.slots,
             keys=True,
+            once=True,
         )
 
     def _forget(self) -> None:
