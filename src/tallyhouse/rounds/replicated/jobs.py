@@ -355,7 +355,8 @@ def fitted(spec: JobSpec, data: bytes) -> JobSpec:
     if not spec.panel:
         return replace(spec, fanout=most)
     spare = most - len(spec.panel)
-    return replace(spec, fanout=0, panel={tag: 1 + n * spare // spec.fanout for tag, n in spec.panel.items()})
+    panel = {tag: 1 + seats * spare // spec.fanout for tag, seats in spec.panel.items()}
+    return replace(spec, fanout=sum(panel.values()), panel=panel)
 
 
 def is_repeat(job: Job, call: ChangeJob) -> bool:
