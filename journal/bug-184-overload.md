@@ -31,7 +31,8 @@ Narrowing one node to 4, 2 or 1 Mbit/s made no seal late, since its relays and l
 began with no lag and started every job, and was lost in turn. In one trace a shard had eight leaders in 20 s, and never shed.
 
 **Fix.** Every replica reads the kernel's round trips to its peers (`replica/crowding.py`). Time in queues counts as lag, sooner than commits show it,
-and a leader that is elected on a full network sheds at once.
+and a leader that is elected on a full network sheds at once. With only that, a leader on the one narrow node was no longer lost, and skipped
+nearly all of its starts. So it also hands over, as a starved one does.
 
 | Every node narrowed to | Late seals before | After | Complete rounds meanwhile, before | After |
 | --- | --- | --- | --- | --- |

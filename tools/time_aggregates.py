@@ -48,4 +48,9 @@ for name, (aggregate, blobs) in ROUNDS.items():
     times += [time.perf_counter() for _ in aggregate.pieces(values, 0)]
     check_ms, pieces_ms = (times[0] - began) * 1000, np.diff(times) * 1000
     costs = f"check {check_ms:6.3f}, combine {pieces_ms.sum():6,.0f}, longest piece {pieces_ms.max():3.0f}"
+    head_start = aggregate.head_start()
+    list(head_start.add(blobs))
+    began = time.perf_counter()
+    list(head_start.pieces(values, 0))
+    costs += f", after a head start {(time.perf_counter() - began) * 1000:5,.0f}"
     print(f"{name:<34} {costs} ms")

@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from tallyhouse.aggregates import Collect, Stats, Values, coerce
+from tallyhouse.aggregates import Collect, Values, VectorMean, coerce
 from tallyhouse.limits import FANOUT
 from tallyhouse.values import BLOB, encode
 from tests.rounds.test_overload import Cluster
@@ -44,13 +44,15 @@ def test_the_first_rounds_of_a_sudden_overload_are_through_on_time():
         raise Symptom(f"results waited for {worst_s:.1f} s")
 
 
-@known("a round's values are combined only once it has closed")
-def test_the_costliest_round_is_combined_within_a_second():
+@known("only a dict of numbers and votes is combined while its round is open")
+def test_a_dict_of_many_vectors_is_combined_within_a_second():
     names, seats = list(map(str, range(64))), np.arange(FANOUT, dtype=np.uint64)
-    aggregate, blob = coerce(dict.fromkeys(names, Stats())), encode(dict.fromkeys(names, 0.5))
+    aggregate, blob = coerce(dict.fromkeys(names, VectorMean(1))), encode(dict.fromkeys(names, [1]))
     assert aggregate.check(blob) is None
     values = Values(np.full(FANOUT, BLOB, np.uint8), seats, seats, seats, seats, [blob] * FANOUT)
+    head_start = aggregate.head_start()
+    list(head_start.add(values.blobs))
     began = time.thread_time()
-    for _ in aggregate.pieces(values, 0):
+    for _ in head_start.pieces(values, 0):
         if time.thread_time() > began + 1:
             raise Symptom("it takes over a second")

@@ -26,6 +26,11 @@ def test_a_way_that_has_got_longer_for_good_is_no_lag():
     assert lags[1] > 0 == lags[-1]
 
 
+def test_a_replica_whose_network_stays_full_asks_not_to_lead_for_a_while():
+    crowding, readings = Crowding(), [(0, 0), (1, 0.2), (0, 0.3), (1, 0.5), (1, 0.7), (0, 30), (0, 31)]
+    assert [now for lag_s, now in readings if crowding.is_unfit(lag_s, now)] == [0.7, 30]
+
+
 def test_a_link_has_the_kernel_s_round_trip():
     with (
         socket.create_server(("127.0.0.1", 0)) as server,

@@ -141,6 +141,9 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The encoded result in parts, some empty. `missing` counts the seats that have no fresh result."""
         raise NotImplementedError
 
+    def head_start(self) -> "HeadStart":
+        return HeadStart(self)
+
     def combine(self, values: Values, missing: int) -> bytes:
         """The encoded result, all at once."""
         return b"".join(self.pieces(values, missing))
@@ -160,6 +163,25 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
         """The JSON of what `read` gives, made without holding the objects of more than one value."""
         return msgspec.json.encode(to_json(self.read(result, names)))
+
+
+class HeadStart:
+    """The part of combining that can be done while a round is open. For most aggregates that is none.
+
+    Add each of the round's blobs once, in any order. Its `pieces` are then those of the aggregate.
+    """
+
+    helps = False
+    needs_blobs = True  # again, in `pieces`
+
+    def __init__(self, aggregate: Base) -> None:
+        self._aggregate = aggregate
+
+    def add(self, blobs: list[bytes]) -> Iterator[bytes]:
+        return iter(())
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        return self._aggregate.pieces(values, missing)
 
 
 def judge_number(value: Any, bounds: tuple[float, float] = FINITE) -> str | None:

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates._encoded import pick
-from tallyhouse.aggregates.base import Base, Footprint, Values
+from tallyhouse.aggregates.base import Base, Footprint, HeadStart, Values
 from tallyhouse.aggregates.encoded import batches, map_head
 from tallyhouse.aggregates.encoded_rules import Picked, Plan
 from tallyhouse.aggregates.items import MAX_K, Collect, TopK
@@ -98,22 +98,26 @@ class Fields(Base, frozen=True, tag="fields"):
         return quote(blob)
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
-        columns: list[list[bytes]] = [[] for _ in self._leaves]
-        for rows in batches(values.blobs):
-            for column, blobs in zip(columns, self._columns(values.blobs[rows]), strict=True):
-                column += blobs
-            yield b""
-        yield from self._pieces(values, missing, columns)
+        return self._pieces(values, missing, list(map(HeadStart, self._leaves)))
 
-    def _pieces(self, values: Values, missing: int, columns: list[list[bytes]]) -> Iterator[bytes]:
-        """Takes a column from the front of `columns` for each leaf."""
+    def head_start(self) -> HeadStart:
+        return _Columns(self)
+
+    def _pieces(self, values: Values, missing: int, leaves: list[HeadStart]) -> Iterator[bytes]:
+        columns: list[list[bytes]] = [[] for _ in leaves]
+        for rows in batches(values.blobs) if any(leaf.needs_blobs for leaf in leaves) else ():
+            for leaf, column, blobs in zip(leaves, columns, self._columns(values.blobs[rows]), strict=True):
+                column += blobs if leaf.needs_blobs else ()
+            yield b""
+        theirs = (dataclasses.replace(values, blobs=columns.pop(0)) for _ in leaves)
+        yield from self._joined(leaf.pieces(each, missing) for leaf, each in zip(leaves, theirs, strict=True))
+
+    def _joined(self, results: Iterator[Iterator[bytes]]) -> Iterator[bytes]:
+        """Takes the next of `results` for each leaf."""
         yield map_head(len(self.fields))
         for name, part in self.fields.items():
             yield msgspec.msgpack.encode(name)
-            if isinstance(part, Fields):
-                yield from part._pieces(values, missing, columns)
-            else:
-                yield from part.pieces(dataclasses.replace(values, blobs=columns.pop(0)), missing)
+            yield from part._joined(results) if isinstance(part, Fields) else next(results)
 
     def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
         columns = zip(self._leaves, self._columns(blobs), strict=True)
@@ -141,6 +145,23 @@ class Fields(Base, frozen=True, tag="fields"):
         for name, part in self.fields.items():
             column = [row[name] for row in rows]
             yield from part._transposed(column) if isinstance(part, Fields) else [column]
+
+
+class _Columns(HeadStart):
+    _aggregate: Fields
+
+    def __init__(self, aggregate: Fields) -> None:
+        super().__init__(aggregate)
+        self._leaves = [leaf.head_start() for leaf in aggregate._leaves]
+        self.helps = any(leaf.helps for leaf in self._leaves)
+
+    def add(self, blobs: list[bytes]) -> Iterator[bytes]:
+        for rows in batches(blobs):
+            for leaf, column in zip(self._leaves, self._aggregate._columns(blobs[rows]), strict=True):
+                yield from leaf.add(column)
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        return self._aggregate._pieces(values, missing, self._leaves)
 
 
 Aggregate = Sum | Stats | Histogram | Vote | TopK | Collect | VectorMean | Fields

@@ -1,9 +1,11 @@
 """Aggregates that keep whole values, each with its worker: Collect and TopK."""
 
 import bisect
+import hashlib
+import heapq
 import math
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -11,7 +13,7 @@ import numpy as np
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates._encoded import normal_form
-from tallyhouse.aggregates.base import Base, Footprint, Values, judge_number, whole
+from tallyhouse.aggregates.base import Base, Footprint, HeadStart, Values, judge_number, whole
 from tallyhouse.aggregates.encoded import batches, end_to_end, list_head, pair, scalar
 from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode, to_json
 
@@ -109,6 +111,12 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
         )
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        return self._pieces(values, _tie_breaker)
+
+    def head_start(self) -> HeadStart:
+        return _Ties(self)
+
+    def _pieces(self, values: Values, tie_breaker_of: Callable[[bytes], bytes]) -> Iterator[bytes]:
         scores: list[Any] = []
         for rows in batches(values.blobs):
             scores += [_score_and_item(blob)[0] for blob in values.blobs[rows]]
@@ -120,7 +128,7 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
         for some in batches([values.blobs[row] for row in contenders]):
             for row in contenders[some]:
                 is_tied = holders[scores[row]] > 1
-                tie_breaker = normal_form(_score_and_item(values.blobs[row])[1]) if is_tied else b""
+                tie_breaker = tie_breaker_of(values.blobs[row]) if is_tied else b""
                 bisect.insort(best, (-scores[row], tie_breaker, row))
                 del best[self.k :]
             yield b""
@@ -134,6 +142,52 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
             score, item = _score_and_item(bytes(blob))
             ranked.append(Ranked(score, decode(item), names[worker], origin, seat))
         return ranked
+
+
+class _Ties(HeadStart):
+    """Works out the tie breakers of the values that may yet be kept."""
+
+    helps = True
+    _aggregate: TopK
+
+    def __init__(self, aggregate: TopK) -> None:
+        super().__init__(aggregate)
+        self._best: list[Any] = []  # a heap of the `k` highest scores
+        self._untied: dict[Any, bytes] = {}  # a value with each of those, until another has it too
+        self._tie_breakers: dict[bytes, bytes] = {}  # by their values' hashes
+
+    def add(self, blobs: list[bytes]) -> Iterator[bytes]:
+        for rows in batches(blobs):
+            for blob in blobs[rows]:
+                score = _score_and_item(blob)[0]
+                if len(self._best) < self._aggregate.k:
+                    heapq.heappush(self._best, score)
+                elif score < self._best[0]:
+                    continue
+                elif (beaten := heapq.heapreplace(self._best, score)) < self._best[0]:
+                    del self._untied[beaten]
+                if score not in self._untied:
+                    self._untied[score] = blob
+                    continue
+                if first := self._untied[score]:
+                    self._untied[score] = b""
+                    self._tie_breaker(first)
+                    yield b""
+                self._tie_breaker(blob)
+            yield b""
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        return self._aggregate._pieces(values, self._tie_breaker)
+
+    def _tie_breaker(self, blob: bytes) -> bytes:
+        name = hashlib.sha256(blob).digest()
+        if name not in self._tie_breakers:
+            self._tie_breakers[name] = _tie_breaker(blob)
+        return self._tie_breakers[name]
+
+
+def _tie_breaker(blob: bytes) -> bytes:
+    return normal_form(_score_and_item(blob)[1])
 
 
 def _score_and_item(blob: bytes) -> tuple[Any, bytes]:

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
-from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, finite, several
+from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, HeadStart, Values, finite, several
 from tallyhouse.aggregates.encoded import batches, list_head
 from tallyhouse.aggregates.exact import rounded, sum_floats
 from tallyhouse.values import FLOAT, INT, decode, encode
@@ -39,18 +39,38 @@ class HistogramResult(msgspec.Struct, frozen=True):
 
 class _Numeric(Base, frozen=True):
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
-        floats, ints = _unboxed(values)
-        boxed_floats = []
-        for rows in batches(values.blobs):
-            blobs = values.blobs[rows]
-            numbers = decode(b"".join([list_head(len(blobs)), *blobs]))
-            boxed_floats.append(np.array([number for number in numbers if type(number) is float]))
-            ints += [number for number in numbers if type(number) is int]
-            yield b""
-        yield self._summarize(np.concatenate([floats, *boxed_floats]) if boxed_floats else floats, ints)
+        numbers = self.head_start()
+        yield from numbers.add(values.blobs)
+        yield from numbers.pieces(values, missing)
+
+    def head_start(self) -> HeadStart:
+        return _Numbers(self)
 
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
         raise NotImplementedError
+
+
+class _Numbers(HeadStart):
+    helps, needs_blobs = True, False
+    _aggregate: _Numeric
+
+    def __init__(self, aggregate: _Numeric) -> None:
+        super().__init__(aggregate)
+        self._floats: list[NDArray[np.float64]] = []
+        self._ints: list[int] = []
+
+    def add(self, blobs: list[bytes]) -> Iterator[bytes]:
+        for rows in batches(blobs):
+            some = blobs[rows]
+            numbers = decode(b"".join([list_head(len(some)), *some]))
+            self._floats.append(np.array([number for number in numbers if type(number) is float]))
+            self._ints += [number for number in numbers if type(number) is int]
+            yield b""
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        floats, ints = _unboxed(values)
+        floats = np.concatenate([floats, *self._floats]) if self._floats else floats
+        yield self._aggregate._summarize(floats, ints + self._ints)
 
 
 class Sum(_Numeric, frozen=True, tag="sum"):

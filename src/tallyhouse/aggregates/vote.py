@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 from msgspec.structs import force_setattr
 
-from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, Values, several
+from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, HeadStart, Values, several
 from tallyhouse.aggregates.encoded import batches, end_to_end, map_head, scalar
 from tallyhouse.values import decode, encode, shown
 
@@ -81,15 +81,12 @@ class Vote(Base, frozen=True, tag="vote"):
         return f"the choices are {', '.join(map(shown, self.choices[:CHOICES_SHOWN]))}{more}"
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
-        counts = Counter(dict.fromkeys(self.choices or (), 0))
-        for rows in batches(values.blobs):
-            counts.update(*self.count_votes(values.blobs[rows]))
-            yield b""
-        texts = sorted(counts)
-        yield b"\x92" + map_head(len(texts))  # a list of the counts and whether they are decided
-        for rows in batches(texts):
-            yield end_to_end([part for text in texts[rows] for part in (text, counts[text])])
-        yield encode(is_decided(counts, missing))
+        count = self.head_start()
+        yield from count.add(values.blobs)
+        yield from count.pieces(values, missing)
+
+    def head_start(self) -> HeadStart:
+        return _Count(self)
 
     def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
         counts: Counter[str] = Counter()
@@ -101,6 +98,26 @@ class Vote(Base, frozen=True, tag="vote"):
         counts, decided = decode(result)
         ranked = dict(Counter(counts).most_common())
         return VoteResult(next(iter(ranked)) if _lead(counts) else None, ranked, decided)
+
+
+class _Count(HeadStart):
+    helps, needs_blobs = True, False
+
+    def __init__(self, aggregate: Vote) -> None:
+        super().__init__(aggregate)
+        self._counts = Counter(dict.fromkeys(aggregate.choices or (), 0))
+
+    def add(self, blobs: list[bytes]) -> Iterator[bytes]:
+        for rows in batches(blobs):
+            self._counts.update(*self._aggregate.count_votes(blobs[rows]))
+            yield b""
+
+    def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
+        counts, texts = self._counts, sorted(self._counts)
+        yield b"\x92" + map_head(len(texts))  # a list of the counts and whether they are decided
+        for rows in batches(texts):
+            yield end_to_end([part for text in texts[rows] for part in (text, counts[text])])
+        yield encode(is_decided(counts, missing))
 
 
 def _lead(counts: Mapping[str, int]) -> int:

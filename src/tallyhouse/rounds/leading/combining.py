@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.model._packing import pack
 from tallyhouse.model.seal import SealRecord, name_lines, reference_to
+from tallyhouse.rounds.leading.head_starts import Begun
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
@@ -33,15 +34,20 @@ Errors = Generator[bytes, None, list[str]]  # see samples.py
 
 
 def combine(
-    draft: SealRecord, errors: Errors, machine: Machine, entry: Entry
+    draft: SealRecord, errors: Errors, machine: Machine, entry: Entry, begun: Begun | None
 ) -> Generator[bytes, None, Combined]:
     """The round as it will stand once this entry is applied. No work is done until a piece is taken."""
     key = round_key(draft.job_id, draft.round)
-    return _combine(draft, errors, machine.sheets[key].accepted_runs, machine, entry)
+    return _combine(draft, errors, machine.sheets[key].accepted_runs, machine, entry, begun)
 
 
 def _combine(
-    draft: SealRecord, errors: Errors, recorded_runs: memoryview, machine: Machine, entry: Entry
+    draft: SealRecord,
+    errors: Errors,
+    recorded_runs: memoryview,
+    machine: Machine,
+    entry: Entry,
+    begun: Begun | None,
 ) -> Generator[bytes, None, Combined]:
     key = round_key(draft.job_id, draft.round)
     spec = machine.open[key].spec
@@ -54,7 +60,8 @@ def _combine(
     if spec.keep_values:
         seal = replace(seal, values_hash=(yield from values.hashing()))
     if people:
-        result = yield from _stored_form(aggregate.pieces(values, draft.fanout - draft.fresh))
+        combiner = (yield from begun.finish(recorded_runs, entry.runs)) if begun else aggregate
+        result = yield from _stored_form(combiner.pieces(values, draft.fanout - draft.fresh))
         names_hash = yield from _hashing_names(values.worker.tolist(), entry.names, machine.names)
         seal = replace(seal, result=result, names={}, names_hash=names_hash)
         named = sorted(set(values.worker.tolist())) if seal.is_stored_apart else aggregate.workers(result)
