@@ -36,10 +36,10 @@ nearly all of its starts. So it also hands over, as a starved one does.
 
 | Every node narrowed to | Late seals before | After | Complete rounds meanwhile, before | After |
 | --- | --- | --- | --- | --- |
-| 4 Mbit/s | 146, by up to 14 s | 8, by up to 0.5 s | 140 of 600 starts | 239 |
-| 2 Mbit/s | 76, by up to 16 s | 14, by up to 1.1 s | 32 | 75 |
+| 4 Mbit/s | 146, by up to 14 s | 8 and 24, by up to 2 s | 140 of 600 starts | 239 and 183 |
+| 2 Mbit/s | 76, by up to 16 s | 14 and 13, by up to 2.6 s | 32 | 75 and 64 |
 
-Each is one run on a busy host. `tests/replica/test_crowding.py` is the test.
+Each figure is one run on a busy host, the first of each pair without the hand-over. `tests/replica/test_crowding.py` is the test.
 
 **Cost.** Starts are also shed while other traffic adds over 0.12 s to the way to a majority, or for up to 30 s after that way has got so much longer for good.
 

@@ -47,7 +47,7 @@ def test_the_first_rounds_of_a_sudden_overload_are_through_on_time():
 @known("only a dict of numbers and votes is combined while its round is open")
 def test_a_dict_of_many_vectors_is_combined_within_a_second():
     names, seats = list(map(str, range(64))), np.arange(FANOUT, dtype=np.uint64)
-    aggregate, blob = coerce(dict.fromkeys(names, VectorMean(1))), encode(dict.fromkeys(names, [1]))
+    aggregate, blob = coerce(dict.fromkeys(names, VectorMean(1))), encode({name: [1] for name in names})
     assert aggregate.check(blob) is None
     values = Values(np.full(FANOUT, BLOB, np.uint8), seats, seats, seats, seats, [blob] * FANOUT)
     head_start = aggregate.head_start()
