@@ -39,6 +39,7 @@ def write_output_whole() -> None:
 def _whole(descriptor: int, old: TextIO | None) -> TextIO:
     file = _WholeWrites(descriptor, "w", closefd=False)
     encoding, errors = (old.encoding, old.errors) if old else (None, None)
+    errors = errors if errors == "surrogateescape" and encoding == "utf-8" else "backslashreplace"
     return io.TextIOWrapper(file, encoding, errors, write_through=True)
 
 

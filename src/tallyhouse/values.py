@@ -10,6 +10,7 @@ values can be different bytes, and whatever compares or hashes encoded values mu
 import base64
 import json
 import math
+import re
 import reprlib
 import struct
 from collections import Counter
@@ -33,6 +34,7 @@ _DTYPES = {
 }
 _LEAVES = frozenset({type(None), bool, float, str, bytes})
 _DECODED_LEAVES = _LEAVES | {int}
+_MAY_HOLD_NAN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]|\xa7float")  # as a float, or in an array
 _NO_WORD = bytes(8)
 _pack_float = struct.Struct("<d").pack
 _pack_int = struct.Struct("<q").pack
@@ -96,6 +98,25 @@ def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
         return Ext(code, _sort_keys(payload, depth - 1) if holds_values else bytes(payload))
 
     return msgspec.msgpack.encode(msgspec.msgpack.decode(data, ext_hook=sort_extension), order="sorted")
+
+
+def with_plain_nans(data: bytes) -> bytes:
+    """A value from `encode` as JSON would give it back: with no sign or payload on any NaN."""
+    return encode(_plain_nans(decode(data))) if _MAY_HOLD_NAN.search(data) else data
+
+
+def _plain_nans(value: Any) -> Any:
+    if isinstance(value, float):
+        return math.nan if math.isnan(value) else value
+    if isinstance(value, list):
+        return list(map(_plain_nans, value))
+    if isinstance(value, dict):
+        return {key: _plain_nans(item) for key, item in value.items()}
+    if isinstance(value, Scored | Weighted):
+        return type(value)(*map(_plain_nans, msgspec.structs.astuple(value)))
+    if isinstance(value, np.ndarray) and value.dtype.kind == "f":
+        value[np.isnan(value)] = math.nan
+    return value
 
 
 def shown(value: object) -> str:

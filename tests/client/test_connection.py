@@ -2,10 +2,14 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import signal
+import socket
+import struct
 import threading
 from time import monotonic, sleep
+from unittest import mock
 
 import pytest
 
@@ -15,6 +19,7 @@ from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live
 from tallyhouse.wire.link import Handler, dial, listen
+from tests.wire.test_cut_links import DROP_ALL, SO_ATTACH_FILTER
 
 
 class Front(Handler):
@@ -211,6 +216,16 @@ def test_a_token_never_goes_in_the_clear_to_another_machine_that_a_node_names(mo
     with pytest.raises(TimeoutError, match=r"far\.test:7000 is another machine"):
         asyncio.run(run())
     assert set(dialled) == {"127.0.0.1"}
+
+
+@in_loop
+async def test_a_link_that_is_cut_is_not_left_to_the_kernels_resends():
+    async with fronts("a") as (profile, made), th.aio.connect(profile, timeout=20) as client:
+        program = struct.pack("HP", 1, ctypes.addressof(DROP_ALL))
+        far = made["a"].links[0]._transport.get_extra_info("socket")
+        far.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+        with mock.patch.object(connection, "DEAD_S", 60):
+            assert await answerer(client) == "a" and len(made["a"].links) == 2
 
 
 @in_loop

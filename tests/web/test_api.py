@@ -180,7 +180,8 @@ def test_a_revoked_token_ends_its_stream_and_is_refused(shared, client):
         ("GET", "/v1/jobs/j/rounds?wait=nan", 400),
         ("GET", "/v1/jobs/j/rounds?limt=3", 400),
         ("GET", "/v1/jobs/j/rounds?limit=3&limit=4", 400),
-        ("GET", "/v1/jobs/" + "j" * 5000, 400),
+        ("GET", "/v1/jobs/" + "j" * 5000, 413),
+        ("GET", "/v1/jobs/" + "j" * 9000, 400),
     ],
 )
 def test_a_bad_url_is_refused_in_json(api, method, url, status):

@@ -140,6 +140,18 @@ def test_one_click_shows_a_rare_short_round_and_a_swipe_picks_nothing(shared, cl
     until(lambda: "of the other job" in tab.text("#round"))
 
 
+@pytest.mark.parametrize("name", [".", ".."])
+def test_it_shows_a_round_of_a_job_that_is_named_with_dots(shared, client, crew, tab, name):
+    crew.hire(lambda task, number: 1, 1)
+    job = client.job(name, **crew.definition(th.Sum(), fanout=1, deadline=20))
+    job.submit(0, key="dotted").result(20)
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: tab.text("#board"))
+    tab.type("#filter", ".")
+    until(lambda: "dotted" in tab.text("#round"))
+    job.delete()
+
+
 def test_without_a_majority_the_jobs_are_unknown_and_the_notice_stays_in_sight(cluster, tab):
     api = Api(cluster, "reader")
     cluster.pause("b")

@@ -50,7 +50,7 @@ def _call(profile: ProfileSource, call: Call, reply: Any = NoneType, through: st
 def _table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     table = Table(*heads, box=None, pad_edge=False)
     for row in rows:
-        table.add_row(*(Text("-" if cell is None else str(cell)) for cell in row))
+        table.add_row(*(Text("-" if cell is None else printable(str(cell))) for cell in row))
     Console().print(table)
 
 

@@ -41,6 +41,11 @@ def seal_line(seal: Seal, job: Job, as_json: bool) -> str:
     )
 
 
+def echo_seal(seal: Seal, job: Job, as_json: bool) -> None:
+    line = seal_line(seal, job, as_json)
+    click.echo(line.encode() if as_json else line)  # JSON is UTF-8 whatever the locale
+
+
 @click.command()
 @click.argument("name")
 @click.option("--after", type=click.IntRange(0), help="Start after this round. Default: with the next seal.")
@@ -55,7 +60,7 @@ def watch(name: str, after: int | None, count: int | None, profile: str | None, 
         if not as_json:
             click.echo(HEADING)
         for seal in islice(seals, count):
-            click.echo(seal_line(seal, job, as_json))
+            echo_seal(seal, job, as_json)
 
 
 @click.command()

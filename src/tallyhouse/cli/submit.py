@@ -17,7 +17,7 @@ from tallyhouse import limits
 from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs
-from tallyhouse.cli.seals import HEADING, seal_line
+from tallyhouse.cli.seals import HEADING, echo_seal, seal_line
 from tallyhouse.client.sync import Job, Run, Seal
 from tallyhouse.errors import Conflict
 from tallyhouse.model.job import describe_version, encode_input
@@ -89,6 +89,9 @@ def submit(
     with connected(profile) as client:
         job = Run(attach(client, name))
         _check_sizes(file, inputs, job.spec.fanout)
+        if job.info().state == "paused":
+            resume = shlex.join(["tallyhouse", "job", "resume", name])
+            click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
         seals = job.map(
             [(each.key, each.value) for each in inputs],
             window=window,
@@ -127,10 +130,13 @@ def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool, tally: _T
     if not as_json:
         click.echo(HEADING)
     with _progress() as progress:
-        echo = progress.console.out if sys.stdout.isatty() and not progress.disable else click.echo
+        shares_terminal = sys.stdout.isatty() and not progress.disable
         task = progress.add_task("", total=total, short=0)
         for seal in seals:
-            echo(seal_line(seal, job, as_json))
+            if shares_terminal:
+                progress.console.out(seal_line(seal, job, as_json))
+            else:
+                echo_seal(seal, job, as_json)
             tally.add(seal)
             progress.update(task, advance=1, short=len(tally.short_keys))
 

@@ -27,6 +27,8 @@ LINKS = 3  # one in use, and the rest on standby
 TICK_S = 0.02
 REDIAL_S = 0.1
 DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than left to TCP's backoff
+CUT_S = 0.5  # and after this much if the kernel has resent in vain
+MOST_RESENDS = 2  # so often
 LEARN_S = 1.0
 HELD_S = 1.0  # a front that beat for this long after a call came was not too busy for it
 MOST_LENIENCE_S = 0.6  # of extra patience, after fronts that were given up turned out to be only slow
@@ -113,7 +115,7 @@ class Connection:
         self._changed = asyncio.Event()
         self._company = asyncio.Event()
         self._company.set()
-        self._closed = False
+        self._closed, self._loop = False, asyncio.get_running_loop()
         self._lenience_s = 0.0
         self._looked_at, self._stalled_s = monotonic(), 0.0
         self._redial()
@@ -125,7 +127,8 @@ class Connection:
         tasks = [*self._tasks, *self._dialers.values()]
         for task in tasks:
             task.cancel()
-        await asyncio.wait(tasks)
+        if self._loop is asyncio.get_running_loop():
+            await asyncio.wait(tasks)
 
     def deadline(self, timeout: float | None, what: str = "the cluster did not answer") -> Deadline:
         return Deadline(timeout, what, self._clock)
@@ -144,6 +147,8 @@ class Connection:
         """The reply, from the first node that has one. A function makes the call afresh for each attempt."""
         deadline = deadline or self.deadline(self.timeout)
         failures = silences = 0
+        if self._loop is not asyncio.get_running_loop():
+            raise Invalid("an async client belongs to the event loop in which it connected: connect again")
         while True:
             peer = self._at_leader(call) or self._best() or await self._wait_for_peer(deadline)
             sent = monotonic()
@@ -272,7 +277,9 @@ class Connection:
             if peer.link.heard - peer.silent_since < HELD_S:  # moving its calls only added to the load
                 self._lenience_s = min(MOST_LENIENCE_S, self._lenience_s + SILENT_S)
             peer.silent_since = None
-        if now - heard > DEAD_S:
+        if now - heard > DEAD_S or (
+            now - heard > CUT_S and peer.attempts and peer.link.resends >= MOST_RESENDS
+        ):
             peer.link.close()
         elif now - heard > peer.silent_s + self._lenience_s:
             overdue = [
@@ -280,6 +287,8 @@ class Connection:
                 for limit, (sent, patience_s) in peer.attempts.items()
                 if now - max(heard, sent) > patience_s and not limit.expired()
             ]
+            if overdue and now - peer.link.sent > CUT_S / 2:
+                peer.link.beat()  # for the kernel to find out whether the way is cut
             if overdue:
                 peer.left, peer.silent_since = now, peer.link.heard
                 self._demote(peer.node)

@@ -26,7 +26,7 @@ from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.progress import Progress
-from tallyhouse.model.question import hash_of_input, is_seal_of, lost_round, other_judges
+from tallyhouse.model.question import hashes_of_input, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
@@ -94,7 +94,8 @@ class Job:
             check_name("a key", key)
         data = encode_input(input)
         call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
-        call.input_hash, call.retry, call.replace = hash_of_input(data), check_retry(retry), bool(replace)
+        call.input_hash, call.raw_hash = hashes_of_input(data)
+        call.retry, call.replace = check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
         return Round(self, await self._caller.submit(call, self._in_time()), key, call.input_hash, named)

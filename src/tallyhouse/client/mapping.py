@@ -209,6 +209,7 @@ class Mapper:
         except Overloaded as error:
             self._retries.put_back(batch)
             self._notice.update(str(error))
+            self._moved()  # it may have been the last that some suspects were waiting for
             return str(error), False
         except TimeoutError:
             if batch:
@@ -247,6 +248,7 @@ class Mapper:
             job=self._job_id,
             input=item.input,
             input_hash=item.input_hash,
+            raw_hash=item.raw_hash,
             request=request,
             key=item.key,
             version=self._judges.version,

@@ -38,6 +38,7 @@ class Item:
     key: str
     input: bytes
     input_hash: bytes
+    raw_hash: bytes = b""  # see Submit
     outcome: SealRecord | Exception | None = None
     seal: SealRecord | None = None  # of its latest round
     grade: SealRecord | None = None  # of its latest that was not short

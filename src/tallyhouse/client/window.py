@@ -8,7 +8,7 @@ from tallyhouse import limits
 from tallyhouse.client.retries import Item
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
-from tallyhouse.model.question import hash_of_input
+from tallyhouse.model.question import hashes_of_input
 from tallyhouse.wire.calls import FIRST_KEYS
 
 FIRST_SIZE = 16
@@ -83,7 +83,7 @@ class Window:
         key, input = pair
         check_name("a key", key)
         data = encode_input(input)
-        item = Item(key, data, hash_of_input(data))
+        item = Item(key, data, *hashes_of_input(data))
         self._items.append(item)
         self._input_bytes += len(item.input)
         return item

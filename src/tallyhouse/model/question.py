@@ -21,6 +21,12 @@ def hash_of_input(data: bytes) -> bytes:
     return short_hash(values.canonical(data))
 
 
+def hashes_of_input(data: bytes) -> tuple[bytes, bytes]:
+    """Its hash with all NaNs alike, and the raw one if that differs, which keys of earlier releases hold."""
+    plain = values.with_plain_nans(data)
+    return hash_of_input(plain), b"" if plain == data else hash_of_input(data)
+
+
 def question_of(input_hash: bytes, key: str | None, version: str | None) -> bytes:
     return short_hash(input_hash, key, version)
 

@@ -212,7 +212,9 @@ class Intake:
 
     async def _step(self, job: Job, call: Submit, found: dict[bytes, Asked], checked: int) -> Step:
         """`found` has the latest rounds of its label and of its request."""
-        command, last = CheckedSubmit(call, checked), found.get(label_of(call))
+        last = found.get(label_of(call))
+        call = _with_known_hash(call, last) if call.raw_hash else call
+        command = CheckedSubmit(call, checked)
         own = last if last and call.request == last.request else found.get(request_label(call.request))
         if own:
             return _repeated(call, own)
@@ -336,6 +338,14 @@ def _graders(job: Job, rounds: list[Asked]) -> list[str | None]:
     """The version of each round that has a grade under the job's needs, or may yet."""
     graded = (asked for asked in rounds if asked.has_grade and asked.needs == job.spec.need.tags)
     return [asked.version for asked in graded if asked.version not in (ANY_VERSION, UNDECIDED)]
+
+
+def _with_known_hash(call: Submit, last: Asked | None) -> Submit:
+    """The one of its two by which its key knows the input."""
+    known = [last.input_hash, *(input_hash for _, input_hash in last.earlier)] if last else []
+    return replace(
+        call, input_hash=call.raw_hash if call.raw_hash in known else call.input_hash, raw_hash=b""
+    )
 
 
 def _was_short(call: Submit, rounds: list[Asked]) -> bool:

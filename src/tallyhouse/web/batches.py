@@ -125,6 +125,6 @@ def named_version(given: str | None) -> str | None:
 def as_submit(job: JobInfo, new: NewRound, request: bytes) -> Submit:
     """`new` is as `bodies.parse` leaves it."""
     options = asdict(new)
-    data, input_hash = options.pop("input")
+    data, input_hash, options["raw_hash"] = options.pop("input")
     options["version"], options["is_chosen"] = named_version(new.version), new.version == NO_VERSION
     return Submit(job=job.id, input=data, input_hash=input_hash, request=request, **options)

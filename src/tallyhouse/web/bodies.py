@@ -18,7 +18,7 @@ from tallyhouse import limits, values
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
-from tallyhouse.model.question import hash_of_input
+from tallyhouse.model.question import hashes_of_input
 from tallyhouse.web.batch_shapes import NewBatch
 from tallyhouse.web.shapes import NewRound
 
@@ -28,7 +28,7 @@ BODY_ITEMS = 600_000
 
 
 def parse(data: bytearray, shape: type) -> Any:
-    """The body as that shape, with each `input` encoded. A new round's is paired with its hash."""
+    """The body as that shape, with each `input` encoded. A new round's comes with its hashes."""
     limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
     limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
     try:
@@ -45,7 +45,7 @@ def parse(data: bytearray, shape: type) -> Any:
     for part, value in zip(parts, inputs, strict=True):
         part.input = None if value is UNSET else encode_input(value)
         if isinstance(part, NewRound):
-            part.input = part.input, hash_of_input(part.input)
+            part.input = part.input, *hashes_of_input(part.input)
     return body
 
 

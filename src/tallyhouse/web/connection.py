@@ -15,6 +15,7 @@ STRANGERS = 512  # connections that have shown no token yet; one more pushes out
 GREET_S = 5.0  # to show a token, and to read a last reply
 IDLE_S = 60.0  # between a connection's requests
 LINGER_S = 1.0  # spent discarding a refused body, so that its sender gets to see the refusal
+FIRST_LINE_BYTES = 8192  # room for the longest job's name, key and version, percent-encoded
 LINE_BYTES = 4096
 HEADERS = 48
 
@@ -34,7 +35,7 @@ class Connection(web.RequestHandler):
             server,
             loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]
-            max_line_size=LINE_BYTES,
+            max_line_size=FIRST_LINE_BYTES,
             max_field_size=LINE_BYTES,
             max_headers=HEADERS,
             lingering_time=LINGER_S,
@@ -103,7 +104,7 @@ class Connection(web.RequestHandler):
         if not isinstance(exc, BAD_HTTP):
             return super().handle_error(request, status, exc, message)
         exc.__traceback__ = None  # or a cycle keeps the bytes until the next collection
-        limit = f"at most {HEADERS} headers and lines of {LINE_BYTES:,} bytes"
+        limit = f"a first line of at most {FIRST_LINE_BYTES:,} bytes, and {HEADERS} headers of {LINE_BYTES:,}"
         response = refusal(Invalid(f"this is not an HTTP/1.1 request with {limit} ({type(exc).__name__})"))
         response.force_close()
         return response

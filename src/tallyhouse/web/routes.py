@@ -43,7 +43,7 @@ class Route(NamedTuple):
             raise Invalid("the URL must be percent-encoded")
         pairs = zip(self.path.split("/"), raw_path.split("/"), strict=True)
         try:
-            path = {name[1:-1]: unquote(text, errors="strict") for name, text in pairs if "{" in name}
+            path = {name[1:-1]: _unescaped(text) for name, text in pairs if "{" in name}
             given = parse_qs(raw_query, keep_blank_values=True, errors="strict")
             query = {name: each if name == "tags" or each[1:] else each[0] for name, each in given.items()}
             return (
@@ -107,6 +107,12 @@ def choose(routes: Sequence[Route], method: str, raw_path: str) -> Route:
         allowed = ", ".join(found)
         raise Refused(Invalid(f"this path takes {allowed}"), 405, Allow=allowed)
     return found[method]
+
+
+def _unescaped(part: str) -> str:
+    """Browsers take `.` and `..` out of a path, however they are encoded, so a tab may follow those."""
+    text = unquote(part, errors="strict")
+    return text[:-1] if text in (".\t", "..\t") else text
 
 
 def _fits(pattern: list[str], parts: list[str]) -> bool:

@@ -70,6 +70,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     replace: bool = False  # ask again instead of a Conflict
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
     input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
+    raw_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # see model.question.hashes_of_input
     seen: int | None = None  # from ReadCount. Stale if its key has been changed since.
     resent: bool = False  # another copy may have arrived, or may yet
     owner: Owner = b""

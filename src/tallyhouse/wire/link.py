@@ -16,6 +16,7 @@ from msgspec.msgpack import Decoder, encode
 
 from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.values import text_fault
 from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
 from tallyhouse.wire.handshakes import serve
 from tallyhouse.wire.names import resolve
@@ -26,6 +27,7 @@ GREET_S = 3.0
 NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If it rebooted, one gets a reset.
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
+SERIAL_BYTES = 32  # at most, around a call in its frame
 CALLS = 20_000  # being answered for one peer
 
 _TCP_INFO = struct.Struct("2xB65xI")  # resends, and the round trip in microseconds
@@ -50,6 +52,18 @@ class Greeting(Struct, kw_only=True):
 @cache
 def decoder(kind: Any) -> Decoder[Any]:
     return Decoder(kind)
+
+
+def _encode_call(call: Any) -> Raw:
+    """Its arguments are a user's, who may give what MessagePack cannot hold."""
+    try:
+        return Raw(encode(call))
+    except UnicodeEncodeError as error:
+        raise Invalid(text_fault(error)) from None
+    except OverflowError:
+        raise Invalid("a whole number must fit in 64 bits") from None
+    except TypeError as error:
+        raise Invalid(f"bad argument: {error}") from None
 
 
 class Handler:
@@ -116,7 +130,7 @@ class Link(asyncio.Protocol):
         return self._ask_kernel()[1] / 1e6
 
     def _ask_kernel(self) -> tuple[int, ...]:
-        if self._transport.is_closing():
+        if self._transport.is_closing() or not hasattr(socket, "TCP_INFO"):  # a driver may not be on Linux
             return 0, 0
         sock = self._transport.get_extra_info("socket")
         return _TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
@@ -139,10 +153,14 @@ class Link(asyncio.Protocol):
         """The reply, decoded as that type. Raises the peer's error, or Unavailable if the link ends."""
         if not self.open:
             raise Unavailable("the connection is closed")
+        encoded = _encode_call(call)
+        if self.greeting.role == "client":  # or the node would end the link, and every call on it
+            what = "the call, with any definition or input,"
+            limits.check_size(what, len(encoded) + SERIAL_BYTES, limits.CALL_BYTES)
         serial = self._serial = self._serial + 1
         future = self._asked[serial] = asyncio.get_running_loop().create_future()
         try:
-            self._write(CALL, (serial, call))
+            self._write(CALL, (serial, encoded))
             raw = await future
         finally:
             if self._asked.pop(serial, None):
@@ -339,11 +357,8 @@ async def _connect(
     for address in await resolve(host):
         try:
             async with asyncio.timeout(GREET_S):
-                if group is None:
-                    _, link = await connect(new_link, address, port, ssl=tls, server_hostname=name)
-                else:
-                    sock = await connect_to_group((address, port), group)
-                    _, link = await connect(new_link, sock=sock, ssl=tls, server_hostname=name)
+                sock = await connect_to_group((address, port), group)
+                _, link = await connect(new_link, sock=sock, ssl=tls, server_hostname=name)
             return link
         except OSError as error:
             if not isinstance(failure, ssl.SSLError):  # which says more than that another address is closed

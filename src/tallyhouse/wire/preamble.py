@@ -31,7 +31,7 @@ def preamble(group: int) -> bytes:
     return PREAMBLE.pack(MAGIC, group)
 
 
-async def connect_to_group(where: Where, group: int) -> socket.socket:
+async def connect_to_group(where: Where, group: int | None) -> socket.socket:
     """`where` has a numeric address. The kernel repeats a lost SYN ever more slowly, so this does it too."""
     attempts = [asyncio.create_task(_connect(where, group))]
     try:
@@ -47,12 +47,13 @@ async def connect_to_group(where: Where, group: int) -> socket.socket:
                 attempt.result().close()
 
 
-async def _connect(where: Where, group: int) -> socket.socket:
+async def _connect(where: Where, group: int | None) -> socket.socket:
     sock = socket.socket(family_of(where[0]), socket.SOCK_STREAM, socket.IPPROTO_TCP)
     try:
         sock.setblocking(False)
         await asyncio.get_running_loop().sock_connect(sock, where)
-        sock.send(preamble(group))
+        if group is not None:  # or else the port is not the replicas'
+            sock.send(preamble(group))
     except BaseException:
         sock.close()
         raise

@@ -71,15 +71,14 @@ async function follow() {
 
   const number = pick.round ?? job?.sealed;
   const resource = number === "short" ? "latest-short" : `rounds/${number}/explanation`;
-  const isDots = [".", ".."].includes(job?.name); // which a browser takes out of a path
-  const path = job && number && !isDots ? `v1/jobs/${encodeURIComponent(job.name)}/${resource}?id=${job.id}` : "";
+  const guard = [".", ".."].includes(job?.name) ? "%09" : ""; // or a browser would take it out of the path
+  const path = job && number ? `v1/jobs/${encodeURIComponent(job.name)}${guard}/${resource}?id=${job.id}` : "";
   const wanted = `${path} ${number === "short" ? job?.short : ""}`;
   if (path && wanted === pick.shown) return;
   pick.shown = wanted;
   const choice = `${job?.id} ${pick.round}`;
   if (pick.drawn !== choice) draw("Loading…", number, choice); // never one round under another's name
-  const unasked = "A browser cannot ask for a job of this name. Use `tallyhouse explain`.";
-  const none = !jobs ? "Unknown." : isDots ? unasked : "No round has sealed yet.";
+  const none = !jobs ? "Unknown." : "No round has sealed yet.";
   const round = path ? await get(path).catch((error) => error.message) : none;
   if (wanted !== pick.shown) return;
   if (typeof round === "string") pick.shown = "";
