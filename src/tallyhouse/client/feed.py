@@ -1,42 +1,99 @@
-"""Reads the async inputs of `map` on a task of its own, so that an idle source holds back no seal."""
+"""Reads the async inputs of `map` on a task of its own, so that an idle source holds back no seal.
+
+Cancelling a read would end the caller's generator, whose other inputs would then vanish. So seals are given
+between reads where those are quick, and a read that `map` leaves behind goes on, for the next to take up.
+"""
 
 import asyncio
+import inspect
+from collections import deque
 from collections.abc import AsyncIterable
 from typing import Any
+from weakref import WeakKeyDictionary
 
-from tallyhouse.client.mapping import Mapper
+from tallyhouse.client.mapping import Mapper, log
 from tallyhouse.client.window import Window
 
+QUICK_S = 0.25  # for which a seal waits for a read, until one has taken longer
 IDLE_S = 2.0  # after which a version is chosen from the keys so far, as the source may be waiting for a grade
+
+Pairs = AsyncIterable[tuple[str, Any]]
+
+
+class _Source:
+    """It refers to its inputs only while its task runs."""
+
+    def __init__(self) -> None:
+        self.mappers: set[Mapper] = set()
+        self.arrived: deque[tuple[str, Any]] = deque()
+        self.task: asyncio.Task[None] | None = None
+        self.wanted = asyncio.Event()
+
+    def ask(self, inputs: Pairs) -> asyncio.Task[None]:
+        if self.task is None:
+            self.wanted, self.task = asyncio.Event(), asyncio.create_task(self._read(inputs))
+            self.task.add_done_callback(self._wake)
+        if not self.arrived:
+            self.wanted.set()
+        return self.task
+
+    async def _read(self, inputs: Pairs) -> None:
+        await self.wanted.wait()
+        async for pair in inputs:
+            self.arrived.append(pair)
+            self.wanted.clear()
+            self._wake()
+            if not self.mappers:
+                log.warning("an input came after its map was left, and waits for the next map of that source")
+                self.task = None
+                return
+            await self.wanted.wait()
+
+    def _wake(self, _: object = None) -> None:
+        for mapper in self.mappers:
+            mapper.wake()
+
+
+_generators = WeakKeyDictionary[Pairs, _Source]()
 
 
 class Feed:
-    def __init__(self, inputs: AsyncIterable[tuple[str, Any]], window: Window, mapper: Mapper) -> None:
-        self._window, self._mapper = window, mapper
-        self._wanted = asyncio.Event()
-        self._task = asyncio.create_task(self._read(inputs))
-        self._task.add_done_callback(lambda _: mapper.wake())
+    def __init__(self, inputs: Pairs, window: Window, mapper: Mapper) -> None:
+        self._inputs, self._window, self._mapper = inputs, window, mapper
+        self._is_generator = inspect.isasyncgen(inputs)
+        self._source = _generators.setdefault(inputs, _Source()) if self._is_generator else _Source()
+        self._source.mappers.add(mapper)
+        self._is_slow = not self._is_generator
 
     async def step(self) -> bool:
         """Wait for one more input or a seal to hand over. False once the inputs have ended."""
-        self._wanted.set()
-        idle = asyncio.get_running_loop().call_later(IDLE_S, self._mapper.stall)
+        source, loop = self._source, asyncio.get_running_loop()
+        task = source.ask(self._inputs)
+        timers = loop.call_later(QUICK_S, self._note_slow), loop.call_later(IDLE_S, self._mapper.stall)
         try:
             await self._mapper.until(
-                lambda: self._task.done() or not self._wanted.is_set() or self._window.has_due
+                lambda: task.done() or not source.wanted.is_set() or (self._is_slow and self._window.has_due)
             )
         finally:
-            idle.cancel()
-        if self._task.done():
-            self._task.result()
-        return not self._task.done()
+            for timer in timers:
+                timer.cancel()
+        if source.arrived:
+            self._mapper.add(self._window.add(source.arrived.popleft()))
+        elif task.done():
+            source.task = None
+            task.result()
+            return False
+        return True
 
     def close(self) -> None:
-        self._task.cancel()
+        """A caller that is cancelled takes the read along, as if it had made that itself."""
+        source, caller = self._source, asyncio.current_task()
+        source.mappers.discard(self._mapper)
+        is_kept = self._is_generator and source.wanted.is_set() and not (caller and caller.cancelling())
+        if source.task and not source.mappers and not is_kept:
+            source.task.cancel()
+            source.task = None
 
-    async def _read(self, inputs: AsyncIterable[tuple[str, Any]]) -> None:
-        async for pair in inputs:
-            self._mapper.add(self._window.add(pair))
-            self._wanted.clear()
-            self._mapper.wake()
-            await self._wanted.wait()
+    def _note_slow(self) -> None:
+        self._is_slow = True
+        self._mapper.wake()

@@ -1,0 +1,18 @@
+# Bug 281: leaving an async `map` ended its generator, and the other inputs vanished
+
+**Found by** an independent model tester of the clients. It came with the fix of bug 176, and was never released.
+
+**How it showed.** A driver caught a `Conflict`, or left the loop, and went on with the same generator. That was exhausted: 5 seals of 200 rows, and no error.
+
+**Cause.** `map` reads on a task of its own, and cancelled that as it closed. The task was nearly always inside the generator, which the cancel ended.
+
+**Fix.** A seal waits up to 0.25 s for a read, so a quick source is left between two reads, as it used to be. The read of a slow one goes on, and the next `map` of that generator
+takes up its input or its error. Only a cancel of the caller ends the generator, as it always did.
+
+**Weighed and dropped.** Waiting for the read while closing would hang on a source that waits for a grade.
+
+**Limit.** After a slow generator's `map` has been left, only another `map` gets the input that was being read. A warning says so when it comes.
+
+**Tests.** `tests/client/test_left_sources.py`.
+
+**Cost.** One seal of a run may come 0.25 s later.
