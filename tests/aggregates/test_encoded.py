@@ -1,9 +1,14 @@
 """Holds _encoded.c to encoded_rules.py, on values in each form of MessagePack and on damaged ones."""
 
+import math
+
+import msgspec
 import pytest
 
-from tallyhouse.aggregates import _encoded, encoded_rules
-from tallyhouse.values import EXT_BIG_INT, MAX_DEPTH, MAX_INT_BYTES
+from tallyhouse import values
+from tallyhouse.aggregates import Collect, TopK, _encoded, encoded_rules
+from tallyhouse.aggregates.encoded import json_of
+from tallyhouse.values import EXT_BIG_INT, MAX_DEPTH, MAX_INT_BYTES, decode, encode, to_json
 from tests.aggregates.writer import Writer
 
 PLAN = {"a": None, "b": {"a": None}}
@@ -22,6 +27,25 @@ def assert_agree(blob):
         assert _encoded.pick(blob, PLAN) == encoded_rules.pick(blob, PLAN), blob
         assert floats_or_overflow(_encoded, blob) == floats_or_overflow(encoded_rules, blob), blob
         assert _encoded.normal_form(blob) == encoded_rules.normal_form(blob), blob
+        assert bytes(json_of(blob)) == msgspec.json.encode(to_json(decode(blob))), blob
+
+
+def test_plain_data_becomes_json_without_any_python():
+    texts = ["".join(map(chr, range(256))), "\N{GRINNING FACE}\u2028", ""]
+    numbers = [0, -1, -(2**63), 2**64 - 1, -0.0, 1e16, 1e-7, math.nan, -math.nan, math.inf, -math.inf]
+    binaries = [bytes(range(256))[:size] for size in (0, 1, 2, 3, 256)]
+    value = [texts, numbers, binaries, {"$ref": {}}, {"$float": None, "": [True, False]}, [{"a": 1}] * 1000]
+    assert _encoded.as_json(encode(value), msgspec.json.encode, None) == msgspec.json.encode(to_json(value))
+    for tag in "$float", "$bytes", "$dict", "$array", "$scored", "$weighted":
+        assert_agree(encode([{tag: {tag: 1}}, 2]))
+
+
+@pytest.mark.parametrize("aggregate", [Collect(), TopK(1)])
+def test_a_kept_item_is_not_made_into_objects_on_its_way_to_json(aggregate, monkeypatch):
+    result = msgspec.msgpack.encode([[7, 1, 0, {"score": 1, "item": [{"a": b"1"}] * 3}]])
+    expected = msgspec.json.encode(to_json(aggregate.read(result, {7: "w"})))
+    monkeypatch.setattr(values, "_lift", None)
+    assert aggregate.as_json(result, {7: "w"}) == expected
 
 
 @pytest.mark.parametrize("seed", range(3))

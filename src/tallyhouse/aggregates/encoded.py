@@ -6,9 +6,9 @@ from typing import Any
 import msgspec
 from msgspec.msgpack import Ext
 
-from tallyhouse.aggregates._encoded import pick
+from tallyhouse.aggregates._encoded import as_json, pick
 from tallyhouse.limits import MIB
-from tallyhouse.values import EXT_BIG_INT, decode
+from tallyhouse.values import EXT_BIG_INT, decode, to_json
 
 BATCH_ROWS = 256
 BATCH_BYTES = MIB // 4  # unless the batch is one row
@@ -35,6 +35,15 @@ def pair(blob: bytes, code: int, names: tuple[str, str]) -> tuple[bytes, bytes] 
         return bytes(first), bytes(second)
     members: Any = pick(blob, dict.fromkeys(names)) if value is None else None
     return (members[names[0]], members[names[1]]) if isinstance(members, dict) else None
+
+
+def json_of(blob: bytes) -> msgspec.Raw:
+    """A valid value as `to_json` shows it."""
+    return msgspec.Raw(as_json(blob, msgspec.json.encode, _json_by_objects))
+
+
+def _json_by_objects(blob: bytes) -> bytes:
+    return msgspec.json.encode(to_json(decode(blob)))
 
 
 def batches(blobs: Sequence[bytes | str]) -> Iterator[slice]:

@@ -4,7 +4,7 @@ Decoding builds an object for every item, which takes up to a second for a value
 cannot stop for that long, so it runs the C: see journal/costly-aggregates.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TypeAlias
 
 import msgspec
@@ -51,3 +51,8 @@ def floats(blob: bytes) -> bytes | None:
 def normal_form(blob: bytes) -> bytes:
     """The one encoding that equal values share: the shortest, with float64 floats and sorted keys."""
     return canonical(encode(decode(blob)))
+
+
+def as_json(blob: bytes, dumps: Callable[[float], bytes], slowly: Callable[[bytes], bytes], /) -> bytes:
+    """What `slowly` gives, which must be the value's JSON. C calls that only for rare parts of it."""
+    return slowly(blob)

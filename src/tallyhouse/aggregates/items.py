@@ -14,8 +14,8 @@ from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates._encoded import normal_form
 from tallyhouse.aggregates.base import Base, Footprint, HeadStart, Values, judge_number, whole
-from tallyhouse.aggregates.encoded import batches, end_to_end, list_head, pair, scalar
-from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode, to_json
+from tallyhouse.aggregates.encoded import batches, end_to_end, json_of, list_head, pair, scalar
+from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode
 
 MAX_K = 1000
 
@@ -48,6 +48,12 @@ class _Keeper(Base, frozen=True):
     def workers(self, result: bytes) -> list[int]:
         return sorted({entry[0] for entry in _unpack_entries(result)})
 
+    def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
+        return msgspec.json.encode(self._items(result, names, json_of))
+
+    def _items(self, result: bytes, names: Mapping[int, str], convert: Callable[[bytes], Any]) -> list[Any]:
+        raise NotImplementedError
+
 
 class Collect(_Keeper, frozen=True, tag="collect"):
     """Every value, by origin and then seat."""
@@ -77,15 +83,13 @@ class Collect(_Keeper, frozen=True, tag="collect"):
             yield _entries(values, rows, items)
 
     def read(self, result: bytes, names: Mapping[int, str]) -> list[Collected]:
-        return list(self._each(result, names))
+        return self._items(result, names, decode)
 
-    def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
-        items = (msgspec.json.encode(to_json(each)) for each in self._each(result, names))
-        return msgspec.json.encode(list(map(msgspec.Raw, items)))
-
-    def _each(self, result: bytes, names: Mapping[int, str]) -> Iterator[Collected]:
-        for worker, origin, seat, blob in _unpack_entries(result):
-            yield Collected(decode(bytes(blob)), names[worker], origin, seat)
+    def _items(self, result: bytes, names: Mapping[int, str], convert: Callable[[bytes], Any]) -> list[Any]:
+        return [
+            Collected(convert(bytes(blob)), names[worker], origin, seat)
+            for worker, origin, seat, blob in _unpack_entries(result)
+        ]
 
 
 class TopK(_Keeper, frozen=True, tag="top_k"):
@@ -137,10 +141,13 @@ class TopK(_Keeper, frozen=True, tag="top_k"):
         yield _entries(values, kept, [msgspec.Raw(values.blobs[row]) for row in kept])
 
     def read(self, result: bytes, names: Mapping[int, str]) -> list[Ranked]:
+        return self._items(result, names, decode)
+
+    def _items(self, result: bytes, names: Mapping[int, str], convert: Callable[[bytes], Any]) -> list[Any]:
         ranked = []
         for worker, origin, seat, blob in _unpack_entries(result):
             score, item = _score_and_item(bytes(blob))
-            ranked.append(Ranked(score, decode(item), names[worker], origin, seat))
+            ranked.append(Ranked(score, convert(item), names[worker], origin, seat))
         return ranked
 
 

@@ -120,7 +120,7 @@ async def export_seal(x: Exchange, job: JobInfo) -> bytes:
         return await _export_large(x, job, seal)
 
     def render(detail: Detail | None = None) -> bytes:
-        return encode(export(seal, job.spec.aggregate, detail))
+        return encode(export(seal, job.spec.aggregate, detail, _value(seal, job)))
 
     if x.query.contributors:
         with contextlib.suppress(Expired):
@@ -163,7 +163,13 @@ def event(name: str, json: bytes) -> bytes:
 
 
 def _json(seal: SealRecord, job: JobInfo) -> bytes:
-    return large.MARK if seal.is_stored_apart else encode(summary(seal, job.spec.aggregate))
+    return (
+        large.MARK if seal.is_stored_apart else encode(summary(seal, job.spec.aggregate, _value(seal, job)))
+    )
+
+
+def _value(seal: SealRecord, job: JobInfo) -> Raw | None:
+    return None if seal.result is None else Raw(job.spec.aggregate.as_json(seal.result, seal.names))
 
 
 def _json_if_judged(seal: SealRecord, job: JobInfo, call: Submit | FindKey) -> bytes:
