@@ -76,6 +76,18 @@ def test_a_cancel_withdraws_what_a_map_has_taken_and_not_yet_sent(client, crew):
         list(seals)
 
 
+def test_a_cancel_leaves_a_map_the_grades_that_are_stored(client, crew):
+    crew.hire(lambda task, _: 1, count=1, slots=32)
+    job, inputs = crew.job(th.Sum(), fanout=1, deadline=20), {str(n): n for n in range(1000)}
+    list(job.map(inputs))
+
+    def then_cancelled():
+        yield from inputs.items()
+        client.job(job.name).cancel()
+
+    assert sum(seal.reused for seal in job.map(then_cancelled(), window=2000)) == 1000
+
+
 def test_many_results_are_awaited_with_few_calls(shared, job):
     async def drive(job):
         await job.pause()

@@ -198,6 +198,33 @@ def test_drivers_that_contend_all_get_through(client, job):
         assert sorted(pool.map(drive, range(24))) == list(range(1, 25))
 
 
+@pytest.mark.parametrize("call", ["set_input", "submit", "map"])
+def test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn(shared, crew, wire, call):
+    crew.hire(lambda task, _: 1, 1)
+    periodic = {"every": 60, "input": 0} if call == "set_input" else {}
+    job, changes = crew.job(th.Sum(), fanout=1, deadline=20, **periodic), []
+
+    async def drive():
+        async with th.aio.connect(shared.profile(), timeout=20) as client:
+            slow, quick = await client.job(job.name), await client.job(job.name)
+            send, loop = slow._forward, asyncio.get_running_loop()
+
+            async def overtaken(sent, *rest, **options):
+                if isinstance(sent, Submit | ChangeJob) or getattr(sent, "submits", None):
+                    changes.append(loop.create_task(quick.set_input(1) if periodic else quick.cancel(["k"])))
+                    await asyncio.wait(changes[-1:], timeout=0.5)
+                return await send(sent, *rest, **options)
+
+            slow._forward = overtaken
+            calls = {"set_input": lambda: slow.set_input(2), "submit": lambda: slow.submit(2, key="k")}
+            with contextlib.suppress(th.Cancelled):  # by the change that had waited
+                await calls.get(call, lambda: anext(slow.map({"k": 2})))()
+            await asyncio.gather(*changes)
+
+    asyncio.run(drive())
+    assert len(changes) < 10 and (call == "set_input" or job.info().submitted == 1)
+
+
 def test_ctrl_c_spares_what_another_driver_has_submitted_too(shared, job, tmp_path):
     job.update(version="*")
     job.submit(-1, key="0")  # the run's record is a conflict

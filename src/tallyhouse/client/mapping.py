@@ -117,7 +117,7 @@ class Mapper:
             self._moved()
 
     def withdraw(self, keys: Container[str] | None) -> None:
-        """Send none of the inputs in hand from now on, or none of those with these keys."""
+        """Start no round for the inputs in hand from now on, or for those with these keys."""
         for item in self._window.items:
             item.is_withdrawn |= keys is None or item.key in keys
 
@@ -256,6 +256,7 @@ class Mapper:
             retry=item.key not in self._retries.short_keys and retry,
             replace=may_ask and self._options.replace,
             instead_of=item.seal.round if item.seal and may_ask else item.expired,
+            only_finds=item.is_withdrawn,
             needs_workers=True,
             is_chosen=self._is_chosen,
             owner=self._options.owner,

@@ -43,7 +43,7 @@ class Item:
     seal: SealRecord | None = None  # of its latest round
     grade: SealRecord | None = None  # of its latest that was not short
     fallback: SealRecord | Exception | None = None  # while it is recalled: its outcome, should that fail
-    is_withdrawn: bool = False  # its driver has cancelled it, so it is not sent from now on
+    is_withdrawn: bool = False  # its driver has cancelled it, so it gets no new round
     asks: int = 0  # rounds of its that have sealed, under any version
     lost_workers: bool = False  # in an earlier round of this run
     asked_apart: bool = False
@@ -103,12 +103,13 @@ class Retries:
         """The next batch. Each of its items must come back by `put_back`, `failed` or `sealed`."""
         sendable = self.sendable
         batch: list[Item] = []
-        while sendable and (len(batch) < most or sendable[0].is_withdrawn):
-            if sendable[0].is_withdrawn:
-                item = sendable.popleft()
+        while sendable and (len(batch) < most or (sendable[0].is_withdrawn and not most)):
+            if (item := sendable[0]).is_withdrawn:
                 cancelled = Cancelled(f"key {item.key!r} was cancelled before it could start")
-                item.outcome = item.grade or item.seal or cancelled
-                continue
+                item.fallback = item.grade or item.seal or cancelled
+                if item.seal or not most:  # or else its key may have a grade from before this run
+                    sendable.popleft().outcome = item.fallback
+                    continue
             most_bytes -= len(sendable[0].input)
             if batch and most_bytes < 0:
                 break

@@ -33,13 +33,16 @@ from tallyhouse.wire.calls import (
     ReadSeals,
     Submit,
     SubmitMany,
+    TakeTurn,
 )
 
 
 def role_for(call: api.ApiCall) -> str:
     match call:
         case api.Forward():
-            return "submitter" if isinstance(call.call, Submit | SubmitMany | ChangeJob) else "reader"
+            return (
+                "submitter" if isinstance(call.call, Submit | SubmitMany | ChangeJob | TakeTurn) else "reader"
+            )
         case (
             api.OpenJob(spec=None)
             | api.AllJobs()

@@ -226,6 +226,8 @@ class Intake:
                 if job.stamps.is_passed(label_of(call), call.request):  # it must not undo that one
                     call = replace(call, replace=False, retry=False, instead_of=0)
                 best, rounds = await self._round_for(job, call, key, last)
+                if best is not None and call.only_finds:
+                    return best.round
                 if best is not None:
                     if best.status in ("complete", "partial"):
                         self._leader().fleet.bad_inputs.note_graded(job.id)
@@ -235,6 +237,8 @@ class Intake:
                 command.replaces = last.round
                 command.earlier = questions.worth_remembering(rounds, job.spec.version or call.version)
                 command.outdone = last.request, last.input_hash
+            if call.only_finds:
+                return NotFound(f"key {call.key!r} has no round for this question")
             check_fresh(job, call)
             self._shard.machine.jobs.check_submit(job, call)
         except (Conflict, Invalid, Overloaded, Stale, Unavailable) as error:

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from functools import partial
 from time import monotonic, thread_time
 from typing import Any
-from weakref import WeakValueDictionary
 
 from tallyhouse import limits
 from tallyhouse.cluster.tasks import next_beat
@@ -32,6 +31,7 @@ from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
+from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Answered, Command
@@ -74,6 +74,7 @@ from tallyhouse.wire.calls import (
     ShardCall,
     Submit,
     SubmitMany,
+    TakeTurn,
 )
 from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.history import HistoryCall
@@ -122,7 +123,7 @@ class ShardApp(App):
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
         self._demand: Demand | None = None
-        self._changing = WeakValueDictionary[int, asyncio.Lock]()  # by job, so that a burst delays no other
+        self._turns = Turns()
         self._crowding = Crowding()
         self._starvation = Starvation()
 
@@ -206,12 +207,16 @@ class ShardApp(App):
             case CreateJob():
                 return await self._create(call)
             case ChangeJob():
-                async with self._changing.setdefault(call.job, asyncio.Lock()):
+                async with self._turns.changing(call):
                     return await self._change(call)
             case ConfirmUnlisted():
                 await self._commit([call])
                 return None
             case ReadCount():
+                return await self._intake.count(call.job)
+            case TakeTurn():
+                await self._intake.job(call.job)
+                await self._turns.take(call)
                 return await self._intake.count(call.job)
             case DescribeJob():
                 await self._barrier()

@@ -29,6 +29,7 @@ from tallyhouse.wire.calls import (
     ReplicaStatus,
     Submit,
     SubmitMany,
+    TakeTurn,
 )
 
 BUSY_BEAT_S = 0.04
@@ -46,6 +47,7 @@ Forwarded = (
     | FindVersions
     | ChangeJob
     | ReadCount
+    | TakeTurn
     | DescribeJob
     | DescribeRound
     | ReadSeals

@@ -2,31 +2,51 @@
 
 A call carries the count of the job's changes that its caller has seen, and is made afresh here while the
 shard finds it stale: see rounds/replicated/stamps.py. Nothing that only passes a call on may do that.
+A call that is slower than another driver's changes would be stale for ever, so it then takes a turn.
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any
 
 from msgspec.structs import replace
 
-from tallyhouse.errors import Overloaded, Stale
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, Stale, TallyhouseError
 from tallyhouse.model.job import JobInfo
-from tallyhouse.wire.calls import LAST_ROUND, ChangeJob, ReadCount, Refusal, Submit, SubmitMany, Taken
+from tallyhouse.wire.calls import (
+    LAST_ROUND,
+    ChangeJob,
+    ReadCount,
+    Refusal,
+    Submit,
+    SubmitMany,
+    Taken,
+    TakeTurn,
+)
 
 Ask = Callable[[Any, Any], Awaitable[Any]]  # takes a call for the job's shard, and the type of its reply
 CANCEL_KEYS = 1000  # of the cancels that go together
+TRIES = 2  # that are stale, before a call takes a turn
+TURN_S = 1.0  # besides twice the time of its last try
 
 
 @dataclass(eq=False)
 class _Cancel:
     keys: list[str]
     info: JobInfo | None = None  # once it has taken effect
+
+
+@dataclass
+class _Tries:
+    count: int = 0
+    last_s: float = 0.0
 
 
 class Caller:
@@ -36,13 +56,16 @@ class Caller:
         self._job, self._client, self._serials = job, os.urandom(16), itertools.count(1)
         self._seen, self.seen_at = 0, -math.inf
         self._reading, self._changing, self._cancelling = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
+        self._has_turn = False
         self._cancels: dict[_Cancel, None] = {}  # that have yet to return, in order
 
     async def submit(self, call: Submit, ask: Ask) -> int:
+        tries = _Tries()
         while True:
-            call = replace(call, seen=self._seen)
             try:
-                number: int = await ask(call, int)
+                async with self._trying(tries, ask):
+                    call = replace(call, seen=self._seen)
+                    number: int = await ask(call, int)
                 return number
             except Stale:
                 await self._renew(call.seen, ask)
@@ -53,10 +76,14 @@ class Caller:
         answers: dict[bytes, int | Refusal] = {}
         left = call.submits
         taken: Taken | None = None
+        tries, seen = _Tries(), self._seen
         while True:
-            seen = self._seen
             try:
-                reply: Taken = await ask(replace(call, submits=[replace(s, seen=seen) for s in left]), Taken)
+                async with self._trying(tries, ask):
+                    seen = self._seen
+                    reply: Taken = await ask(
+                        replace(call, submits=[replace(s, seen=seen) for s in left]), Taken
+                    )
             except Overloaded as error:
                 if taken is None:
                     raise
@@ -73,14 +100,14 @@ class Caller:
         began = monotonic()
         async with self._changing:
             call = ChangeJob(job=self._job, client=self._client, serial=next(self._serials), **fields)
+            tries = _Tries()
             while True:
-                seen = await self._read_count(ask)
-                start_in = call.start_in and max(0.0, call.start_in - (monotonic() - began))
-                try:
-                    info: JobInfo = await ask(replace(call, seen=seen, start_in=start_in), JobInfo)
-                    return info
-                except Stale:
-                    continue
+                with contextlib.suppress(Stale):
+                    async with self._trying(tries, ask):
+                        seen = await self._read_count(ask, ReadCount(job=self._job))
+                        start_in = call.start_in and max(0.0, call.start_in - (monotonic() - began))
+                        info: JobInfo = await ask(replace(call, seen=seen, start_in=start_in), JobInfo)
+                        return info
 
     async def cancel(self, keys: list[str] | None, ask: Ask) -> JobInfo:
         """Each may go through the job's whole queue, so those of a few keys that wait here go together."""
@@ -116,13 +143,39 @@ class Caller:
             info = await ask(replace(call, until=info.submitted), JobInfo)
         return info
 
+    @contextlib.asynccontextmanager
+    async def _trying(self, tries: _Tries, ask: Ask) -> AsyncIterator[None]:
+        """Around each try of a call. One turn serves all of this caller's calls that go meanwhile."""
+        seconds = min(limits.WAIT_S, TURN_S + 2 * tries.last_s)
+        turn = TakeTurn(job=self._job, client=self._client, seconds=seconds)
+        takes_turn, began = tries.count >= TRIES and not self._has_turn, monotonic()
+        try:
+            if takes_turn:
+                self._has_turn = True
+                await self._read_count(ask, turn)
+                began = monotonic()
+            yield
+        finally:
+            tries.count, tries.last_s = tries.count + 1, monotonic() - began
+            if takes_turn:
+                await self._end_turn(ask, turn)
+
+    async def _end_turn(self, ask: Ask, turn: TakeTurn) -> None:
+        """It would soon end by itself."""
+        try:
+            with contextlib.suppress(TallyhouseError, TimeoutError):
+                async with asyncio.timeout(TURN_S):
+                    await ask(replace(turn, seconds=0.0), int)
+        finally:
+            self._has_turn = False
+
     async def _renew(self, stale: int | None, ask: Ask) -> None:
         async with self._reading:
             if self._seen == stale:
-                await self._read_count(ask)
+                await self._read_count(ask, ReadCount(job=self._job))
 
-    async def _read_count(self, ask: Ask) -> int:
-        count: int = await ask(ReadCount(job=self._job), int)
+    async def _read_count(self, ask: Ask, call: ReadCount | TakeTurn) -> int:
+        count: int = await ask(call, int)
         self._seen, self.seen_at = count, monotonic()
         return count
 

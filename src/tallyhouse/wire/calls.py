@@ -67,6 +67,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     after: int | None = None  # for a new key: Conflict unless this is the job's highest round so far
     retry: AskAgain = False  # ask again if that round was short or thin,
     instead_of: int = 0  # or if it is this one
+    only_finds: bool = False  # NotFound instead of a new round
     replace: bool = False  # ask again instead of a Conflict
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
     input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
@@ -191,6 +192,13 @@ class ConfirmUnlisted(JobCall, kw_only=True):
 
 class ReadCount(JobCall, kw_only=True):
     """int: how many changes the job has had, for `seen`. It may be out of date, which is safe."""
+
+
+class TakeTurn(JobCall, kw_only=True):
+    """int: as ReadCount. Other clients' changes then wait for so long, or until this comes again with 0."""
+
+    client: Annotated[bytes, Meta(min_length=1, max_length=16)]
+    seconds: Annotated[float, Meta(ge=0, le=limits.WAIT_S)]
 
 
 class DescribeJob(JobCall, kw_only=True):
@@ -338,6 +346,7 @@ ShardCall = (
     | ConfirmUnlisted
     | ConfirmJob
     | ReadCount
+    | TakeTurn
     | DescribeJob
     | DescribeRound
     | FindShort
