@@ -81,6 +81,20 @@ def test_what_is_not_only_whole_records_is_refused_with_the_cause(read, name, co
         read(name, content)
 
 
+def test_a_rule_in_one_cell_is_text_once_the_header_is_stated(read):
+    text = "text\n---\nIt rained all day.\nIt did not rain.\n"
+    with pytest.raises(Invalid, match="give --header"):
+        read("a.csv", text)
+    assert read("a.csv", text, header=True)[0] == {"text": "---"}
+    with pytest.raises(Invalid, match="Markdown"):
+        read("a.csv", "id,text\n---,---\n1,It rained all day.\n", header=True)
+
+
+def test_many_lines_of_arrays_are_records_though_the_file_is_named_json(read):
+    pairs = [[f"What is {n} plus one?", n + 1] for n in range(100)]
+    assert read("a.json", "".join(json.dumps(pair) + "\n" for pair in pairs)) == pairs
+
+
 def test_naming_a_column_does_not_let_units_through(read):
     with pytest.raises(Invalid, match="units"):
         read("a.csv", "question,mass\n,kg\nWhy?,1\nHow?,2\n", input_field="question")

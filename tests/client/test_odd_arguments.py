@@ -52,6 +52,7 @@ def test_a_key_that_an_earlier_release_stored_with_an_odd_nan_keeps_its_round(cr
     with monkeypatch.context() as patched:
         patched.setattr(aio_job, "hashes_of_input", lambda data: (hash_of_input(data), b""))
         job.submit(-math.nan, key="k").result(20)
+    assert job.submit(-math.nan, key="k").result(20).round == 1
     assert [seal.round for seal in job.map({"k": -math.nan})] == [1]
     job.submit(0, key="k", replace=True).result(20)
     assert job.submit(-math.nan, key="k", replace=True).result(20).round == 1

@@ -15,6 +15,7 @@ from tallyhouse.values import shown
 
 TOP, EVERY = ".", "*"  # in the path that --records takes
 MANY_TEXTS = 10  # more than a question has choices
+MANY_LINES = 100  # more than there would be files, if those were joined
 
 Steps = tuple[str, ...]
 
@@ -91,7 +92,7 @@ def json_records(text: str, is_document: bool, is_lines: bool) -> list[Record]:
     elif found:
         is_indented = any(each.last_line > each.first_line for each in found)
         if is_indented or not is_lines:
-            _check_not_joined(found, is_document or is_indented)
+            _check_not_joined(found, is_indented or (is_document and len(found) < MANY_LINES))
     return _one_each(found)
 
 

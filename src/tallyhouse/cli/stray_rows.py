@@ -18,15 +18,20 @@ _MISSING = re.compile(r"[-?.]*|#?n/?a|nan|null|none|-?inf", re.IGNORECASE)
 _UNLESS_A_RECORD = "Remove it, or give --header if it is a record"
 
 
-def check_no_rule(rows: Sequence[Row]) -> None:
-    """The line under the header of a Markdown table, or of one that a database's shell prints."""
+def check_no_rule(rows: Sequence[Row], is_stated: bool) -> None:
+    """The line under the header of a Markdown table, or of one that a database's shell prints.
+
+    Where the header `is_stated`, a rule in only one cell is that cell's text.
+    """
     for line, cells in rows[1:2]:
         is_framed = len(cells) > 2 and not cells[0] and not cells[-1]
-        if _RULE.fullmatch(text := " ".join(cells)) and re.search("-" if is_framed else "[-=:]{3}", text):
-            raise Invalid(
-                f"line {line}: {shown(cells)} is a rule under the header, as in Markdown. Remove it, or save "
-                "the table as CSV"
-            )
+        is_rule = _RULE.fullmatch(text := " ".join(cells)) and re.search(
+            "-" if is_framed else "[-=:]{3}", text
+        )
+        is_plain = is_framed or len(text.split()) > 1
+        if is_rule and (is_plain or not is_stated):
+            advice = "Remove it, or save the table as CSV" if is_plain else _UNLESS_A_RECORD
+            raise Invalid(f"line {line}: {shown(cells)} is a rule under the header, as in Markdown. {advice}")
 
 
 def check_not_repeated(header: list[str], body: Sequence[Row], is_stated: bool) -> None:

@@ -257,7 +257,7 @@ def _check_names(names: dict[int, str]) -> None:
 
 def _check_rows(rows: list[Row], names: list[str], dialect: Dialect) -> None:
     """Every row but the header must be a record. With --header, only what is plainly none is refused."""
-    stray_rows.check_no_rule(rows)
+    stray_rows.check_no_rule(rows, dialect.header or bool(dialect.columns))
     has_header = dialect.header or not dialect.columns
     body = rows[1:] if has_header else rows
     if len(names) > 1:

@@ -94,11 +94,11 @@ class Job:
             check_name("a key", key)
         data = encode_input(input)
         call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
-        call.input_hash, call.raw_hash = hashes_of_input(data)
+        call.input_hash, call.raw_hash = hashes = hashes_of_input(data)
         call.retry, call.replace = check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
-        return Round(self, await self._caller.submit(call, self._in_time()), key, call.input_hash, named)
+        return Round(self, await self._caller.submit(call, self._in_time()), key, hashes, named)
 
     async def map(
         self,
@@ -404,8 +404,10 @@ def _checked(seal: "Seal", namings: list[Named]) -> "Seal":
 class Round:
     """A submitted round. It runs whether or not anyone waits for it."""
 
-    def __init__(self, job: Job, round: int, key: str | None, input_hash: bytes, named: Named) -> None:
-        self.round, self.key, self._input_hash = round, key, input_hash
+    def __init__(
+        self, job: Job, round: int, key: str | None, hashes: tuple[bytes, bytes], named: Named
+    ) -> None:
+        self.round, self.key, self._hashes = round, key, hashes
         self._job, self._named, self._namings_before = job, named, len(job._namings)
 
     def __repr__(self) -> str:
@@ -417,7 +419,7 @@ class Round:
         Also if a forced recovery lost the round.
         """
         seal = await self._job.seal(self.round, timeout)
-        if not is_seal_of(seal.record, self.key, self._input_hash):
+        if not is_seal_of(seal.record, self.key, *self._hashes):
             raise Conflict(lost_round(seal.record))
         return _checked(seal, [self._named, *self._job._namings[self._namings_before :]])
 

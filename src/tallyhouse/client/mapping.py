@@ -323,8 +323,8 @@ class Mapper:
             return
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
-                if not is_seal_of(seal, item.key, item.input_hash):  # a forced recovery lost its round
-                    self._retries.put_back([item])
+                if not is_seal_of(seal, item.key, item.input_hash, item.raw_hash):
+                    self._retries.put_back([item])  # a forced recovery lost its round
                 elif seal.cancelled:
                     raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
                 elif not self._is_judged(item, seal):  # they were chosen or changed while it was queued

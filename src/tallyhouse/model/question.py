@@ -42,13 +42,15 @@ def is_of_unknown_version(version: str | None, question: bytes, input_hash: byte
     return version == ANY_VERSION and question != question_of(input_hash, key, version)
 
 
-def is_seal_of(seal: SealRecord, key: str | None, input_hash: bytes) -> bool:
+def is_seal_of(seal: SealRecord, key: str | None, *hashes: bytes) -> bool:
     """A forced recovery may give a round's number to another input, even under the same key.
 
     A seal from before format 4 may have a question of format 1, which cannot be checked from a hash.
     """
     is_old = key is not None and seal.aggregate_hash is None
-    return seal.key == key and (is_old or _asks(seal.question, input_hash, key, seal.version))
+    return seal.key == key and (
+        is_old or any(_asks(seal.question, each, key, seal.version) for each in hashes)
+    )
 
 
 def checkable(question: bytes, input_hash: bytes, key: str | None, version: str | None) -> bytes:

@@ -173,7 +173,8 @@ def _value(seal: SealRecord, job: JobInfo) -> Raw | None:
 
 
 def _json_if_judged(seal: SealRecord, job: JobInfo, call: Submit | FindKey) -> bytes:
-    if seal.key != call.key or (isinstance(call, Submit) and not is_seal_of(seal, call.key, call.input_hash)):
+    hashes = (call.input_hash, call.raw_hash) if isinstance(call, Submit) else ()
+    if seal.key != call.key or (hashes and not is_seal_of(seal, call.key, *hashes)):
         raise Conflict(lost_round(seal))
     if not has_judges(seal, call.version, call.needs):
         raise Conflict(other_judges(seal))

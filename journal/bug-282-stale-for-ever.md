@@ -1,0 +1,17 @@
+# Bug 282: a slow call was stale for ever beside another driver
+
+**Found by** an independent model tester of the clients. It came with the fix of bug 111, and was never released.
+
+**How it showed.** One driver set the input, or cancelled, twice a second. Another's `set_input` or `submit` of 800 KB on 8 Mbit/s timed out after 30 uploads.
+
+**Cause.** A stale call is made afresh, and each try was overtaken again.
+
+**Fix.** After two stale tries a caller takes a turn (`replica/turns.py`). The leader then holds other clients' changes to that job until the call is done, or for twice its last try and a second.
+
+**Weighed and dropped.** Letting such a call ignore stamps would let its late copy undo later calls again.
+
+**Limit.** A turn holds back changes and cancels, not submits. So a slow `replace` can still lose each race with another driver that keeps replacing the same key.
+
+**Test.** `test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn`.
+
+**Cost.** The call `TakeTurn`, within link protocol 4. Such a call is sent three times, and the job's other changes wait for the third, for 30 s at most if its driver dies then.
