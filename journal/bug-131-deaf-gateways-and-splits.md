@@ -25,6 +25,9 @@ A split must be followed by a grace, because its nodes return one by one: the si
 Now the node sends its only worker a frame, and asks the kernel whether it was acknowledged. A frozen process's machine does that, so its seat still leaves
 within 1 s. One late worker is enough to show loss, if it is 30% of the others.
 
+**Under lasting loss.** An independent model tester of the core dropped 30% of a node's packets for 7 s, and rounds were `complete` with 178 of 180. A worker that still
+hears its node stays there while TCP resends, but its grace ran from the verdict. Now a long round keeps such seats until 3 s after the loss was last seen, which takes a tenth of the workers being late.
+
 **Limits.** A proxy that acknowledges bytes and then holds them looks like a frozen worker. Loss that touches only one of several workers looks like that worker's cut.
 Nothing that reaches the node tells either pair apart.
 

@@ -145,3 +145,21 @@ def test_a_cut_that_is_long_over_gives_no_seat_a_free_attempt():
     spares = bench.hire("bb", work_s=0, value=FAIL)
     bench.run(6)
     assert len(doomed.tasks) == sum(len(worker.tasks) for worker in spares) == 1
+
+
+@pytest.mark.parametrize("late", [4, 12])
+def test_a_silent_worker_keeps_its_seat_for_as_long_as_its_node_loses_packets(late):
+    bench = Bench(fanout=30, deadline=20)
+    unlucky, *others = bench.hire("a" * 30, work_s=1)
+    bench.submit()
+    bench.run(0.3)
+    release = hold_frames(unlucky)
+    for _ in range(7):
+        releases = [hold_frames(worker) for worker in others[:late]]
+        bench.run(0.5)
+        for each in releases:
+            each()
+        bench.run(0.5)
+    release()
+    bench.run(0.2)
+    assert outcome(bench) == [("complete", {"fresh": 30})]
