@@ -6,6 +6,7 @@ import pytest
 
 from tallyhouse.relay.core import Relay
 from tallyhouse.timers import GREETING_S, LONGEST_GRACE_S
+from tallyhouse.wire.mesh import FillSeats, round_key
 from tests.relay.bench import LINK_HELLO, Machine, Node
 
 
@@ -39,3 +40,15 @@ def test_workers_are_back_within_the_grace_when_the_active_and_standby_nodes_bot
     well = [node for node in machine.nodes.values() if not node.stalled]
     took_s = machine.until(lambda: any(node.gateway.roster.live.any() for node in well))
     assert took_s < LONGEST_GRACE_S - 3 * GREETING_S
+
+
+def test_a_task_that_lies_in_a_frozen_relay_never_counts_as_having_reached_its_worker():
+    machine = machine_with("a")
+    node = machine.active
+    machine.frozen = {"relay"}
+    machine.ask(1, seats=1, deadline=20)
+    machine.run(6)
+    node.update(fills=[FillSeats(round_key(1, 1))])  # so that it reports the round again
+    machine.run(0.3)
+    [progress] = node.rounds[1].progress
+    assert progress.sent and not progress.reached

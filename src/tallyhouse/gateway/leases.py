@@ -77,6 +77,7 @@ class Leases:
         self.missed_since = np.full(
             size, math.inf
         )  # by connection; finite where the roster's `unsure` is set
+        self.is_behind = np.zeros(size, bool)  # the same workers, and those that have been missed for longer
         self.closings: dict[int, Closing] = {}  # by lease
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.excused_since = -math.inf  # the latest start of a grace
@@ -120,11 +121,13 @@ class Leases:
         mover = Mover(int(roster.worker[connection]), earliest, heard + RECONNECT_S)
         self._just_closed.append((lease, Kind.of(roster.hellos[connection]), mover))
         self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf
+        self.is_behind[connection] = False
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
         top = slice(self._roster.top)
         unsure, missed_since = self._roster.unsure[top], self.missed_since[top]
+        self.is_behind[top] = lost_since is not None and np.isfinite(lost_since)
         if lost_since is None:
             if unsure.any():
                 unsure[:], missed_since[:] = False, math.inf
