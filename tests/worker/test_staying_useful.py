@@ -7,8 +7,8 @@ import pty
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from io import FileIO
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -19,7 +19,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.redaction import redact
-from tests.worker.hosts import eventually, script, serving
+from tests.worker.hosts import eventually, running, script, serving
 from tests.worker.scripted import outcomes, tasks
 from tests.worker.test_commands import command
 from tests.worker.test_worker import gone, worker_of
@@ -401,16 +401,37 @@ def test_a_first_process_clears_orphans_and_takes_no_exit_code_from_the_program(
 
 
 def test_a_search_of_the_heap_spoils_no_tuple_that_another_thread_is_building():
-    over = threading.Event()
+    """Another thread can run between any two instructions, and needs the only reference to its tuple."""
+    building, counts, sought = tuple([] for _ in range(3)), set(), threading.Thread()
 
-    def build():
-        while not over.is_set():
-            tuple(time.sleep(0) for _ in range(30))
+    def look(frame, event, _):
+        frame.f_trace_opcodes = True
+        counts.add(sys.getrefcount(building))
+        return look
 
-    with ThreadPoolExecutor() as pool:
-        building = pool.submit(build)
-        try:
-            assert all(pool in instances(ThreadPoolExecutor) for _ in range(20))
-        finally:
-            over.set()
-        building.result()
+    look(SimpleNamespace(), None, None)
+    sys.settrace(look)
+    try:
+        found = instances(threading.Thread)
+    finally:
+        sys.settrace(None)
+    assert sought in found
+    assert len(counts) == 1
+
+
+@pytest.mark.parametrize("patched", ["thread=False", "thread=False, queue=False", ""])
+def test_under_gevent_a_worker_works_or_says_how_to_patch(gateway, profile, patched):
+    source = f"""
+from gevent import monkey
+monkey.patch_all({patched})
+import sys, time, tallyhouse as th
+worker = th.Worker(sys.argv[1])
+worker.handler("h")(lambda task: time.sleep(0.01) or 1)
+worker.run()
+"""
+    with running(sys.executable, "-c", source, profile) as process:
+        if patched:
+            gateway.accept()
+            assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 1)] * 2
+        else:
+            assert "Invalid: a worker needs real threads" in process.communicate(timeout=30)[1]

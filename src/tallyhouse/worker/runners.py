@@ -2,11 +2,11 @@
 
 import asyncio
 import threading
+from _queue import SimpleQueue  # gevent replaces that of `queue` with one that cannot wake another thread
 from collections.abc import Coroutine
 from concurrent.futures import Future
 from contextvars import ContextVar
 from functools import partial
-from queue import SimpleQueue
 from typing import Any, Protocol, cast
 
 from tallyhouse.worker import turns

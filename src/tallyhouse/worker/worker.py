@@ -4,6 +4,7 @@ import asyncio
 import inspect
 import os
 import socket
+import sys
 import weakref
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from contextlib import AsyncExitStack
@@ -175,6 +176,11 @@ class Worker:
             raise Invalid('the worker has no handler: register one with @worker.handler("name")')
         if self._hub is not None:
             raise Invalid("this worker is already serving")
+        if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_module_patched("threading"):
+            raise Invalid(
+                "a worker needs real threads for its heartbeats, and gevent has replaced them; "
+                "use monkey.patch_all(thread=False, queue=False)"
+            )
         with on_sigterm(self.drain, self.grace), Hub.shared() as hub:
             self._loop, self._hub, self._broken = hub.app.loop, hub, None
             self._grace_ends = monotonic() + self.grace if self._draining else inf
