@@ -30,7 +30,7 @@ def test_a_stuck_dial_starts_afresh_when_its_node_dials_in(tmp_path, monkeypatch
     monkeypatch.setattr(server, "Host", Mock())
     monkeypatch.setattr(server, "CatalogApp", lambda replica: Mock(notices=int, calls=int))
     monkeypatch.setattr(mesh, "dial", never_answered)
-    config = Mock(**{"address_of.return_value": "127.0.0.1:1"})
+    config = Mock(**{"addresses_of.return_value": ["127.0.0.1:1"]})
     config.name = "a"
     config.view.return_value = Mock(groups=[["a", "b", "c"]], holders=lambda group: ["a", "b", "c"])
     replica = server.Server(config, 0)

@@ -39,3 +39,13 @@ def test_a_shorter_period_holds_even_while_a_round_is_open_before_its_start():
     bench.change(spec={"every": 0.5})
     bench.run(1)
     assert job.opened > 2
+
+
+def test_a_chosen_start_that_passed_in_a_pause_does_not_put_off_a_shorter_period():
+    bench = Bench(every=3600)
+    bench.change(input=b"\x00", start_in=0.5, state="paused")
+    bench.run(1)
+    bench.change(state="running")
+    bench.change(spec={"every": 1})
+    bench.run(1.5)
+    assert bench.follower.machine.jobs[1].opened

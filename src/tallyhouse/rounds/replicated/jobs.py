@@ -418,6 +418,7 @@ def _wake(job: Job, clock: float, had_input: bool) -> None:
     """Starts that passed while a job was paused or had no input were not missed. It keeps its phase."""
     if job.spec.every and job.next_start < clock and not (job.runs and had_input):
         job.next_start = clock + (job.next_start - clock) % job.spec.every
+        job.has_chosen_start = False
 
 
 def _check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
