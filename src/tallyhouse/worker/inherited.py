@@ -29,11 +29,10 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, TypeVar
 
-from tallyhouse.worker.process import private_descriptors
+from tallyhouse.worker.process import DESCRIPTORS, private_descriptors
 
 T = TypeVar("T")
 
-DESCRIPTORS = "/proc/self/fd"
 _STANDARD = (0, 1, 2)
 _STATELESS = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, full, random and urandom
 

@@ -13,8 +13,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from io import FileIO
 
-from tallyhouse.worker.inherited import DESCRIPTORS
-from tallyhouse.worker.process import private
+from tallyhouse.worker.process import DESCRIPTORS, private
 
 _READ_BYTES = 1 << 16
 

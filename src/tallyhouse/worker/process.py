@@ -23,10 +23,9 @@ from contextlib import contextmanager, suppress
 from io import FileIO
 from typing import TypeVar
 
-import psutil
-
 Descriptor = TypeVar("Descriptor", socket.socket, FileIO)
 
+DESCRIPTORS = "/proc/self/fd"
 SPARE_FILES = 100
 LEAST_GRACE_S = 0.5  # even a worker with no grace needs a moment to close
 
@@ -59,8 +58,8 @@ def private_descriptors() -> list[int]:
 def make_room_for_files(count: int) -> None:
     """Raise the soft limit only if they need it, since `select` fails on a descriptor past the usual one."""
     limit, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= limit < psutil.Process().num_fds() + count + SPARE_FILES:
-        with suppress(ValueError, OSError):
+    with suppress(ValueError, OSError):  # off Linux, the limit stays
+        if 0 <= limit < len(os.listdir(DESCRIPTORS)) + count + SPARE_FILES:
             resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 

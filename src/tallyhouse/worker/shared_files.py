@@ -19,7 +19,8 @@ from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
 from tallyhouse.errors import Invalid
-from tallyhouse.worker.inherited import DESCRIPTORS, diverted, instances, is_regular
+from tallyhouse.worker.inherited import diverted, instances, is_regular
+from tallyhouse.worker.process import DESCRIPTORS
 
 ADVICE = "open it in the handler, or in an @worker.on_start(per_process=True) hook"
 
