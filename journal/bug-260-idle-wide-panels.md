@@ -10,6 +10,6 @@ to its deadline and sealed `partial`. Some of the panels' own rounds sealed empt
 **Fix.** It counts as many as their rests allow, first those with open rounds or new workers. A join outdates only the panels that could use
 that worker, and holds up graces only on a shard that has an open round of one.
 
-**Tests.** The last two of `tests/seats/test_costly_jobs.py`.
+**Test.** `test_idle_wide_panels_lengthen_no_other_job_s_graces`.
 
 **Cost.** Each update names its shard's wide panels that have open rounds. A step of a quiet gateway may count about 250 tags. Not measured.

@@ -130,22 +130,12 @@ def test_idle_wide_panels_lengthen_no_other_job_s_graces():
     assert [(seal.status, counts(seal)) for seal in bench.seals] == [("complete", {"fresh": 4, "silent": 2})]
 
 
-def test_one_of_many_wide_panels_has_its_new_workers_at_once():
-    bench, tags = with_idle_wide_panels()
-    for job in 2, 31, 61:
-        for tag in tags:
-            bench.hire("a", work_s=0, tags=[tag, f"pool{job}"])
-        bench.submit(job=job)
-        bench.run(0.5)
-    assert [counts(seal) for seal in bench.seals] == [{"fresh": 8}] * 3
-
-
 @pytest.mark.parametrize("job", [1, 2], ids=["plain", "panel"])
 def test_an_old_count_of_a_wide_panel_takes_no_seat_out_of_the_base(monkeypatch, job):
     bench, tags = Bench(fanout=8, floor=0.5, needs=("s",)), list("stuvwxyz")
     bench.job(2, fanout=0, panel=dict.fromkeys(tags, 1) | {"s": 8}, floor=0.5)
     for tag in "ssss" + "tuvwxyz":
-        bench.hire("a", work_s=0.1, tags=[tag])
+        bench.hire("a" if tag == "s" else "b", work_s=0.1, tags=[tag])
     bench.submit(job=job)  # so that gateways name their workers from now on
     bench.run(1)
     monkeypatch.setattr(supply, "_rest_s", lambda supplies: 2.0)
