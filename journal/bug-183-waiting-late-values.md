@@ -13,7 +13,10 @@ those that would wait, as `late_share`. A crowded gateway disconnects only sende
 
 **A wrong guess.** That the gateway could refuse them itself. A refusal must be as firm as a receipt, so it has to be logged.
 
-**Still open.** A job can fill a gateway with fresh values, if they come faster than the log takes them. A worker that it shares with another job
+**Later.** A job also starts no round while a gateway holds over 64 MiB of its fresh values, so a steady excess no longer fills the gateway.
+That costs it starts. It was tried on the made-up clock only.
+
+**Still open.** A job can fill a gateway with the fresh values of rounds that are open already, if they come faster than the log takes them. A worker that it shares with another job
 is then disconnected, and its other seats wait for it. The cure is a frame that tells a worker to hold one job's results, which the protocol lacks.
 Reading less from the connection would hold up the other job's results just the same. `tests/known/test_timing.py` shows it.
 

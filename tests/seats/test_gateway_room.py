@@ -3,8 +3,9 @@
 from collections import Counter
 
 from tallyhouse.aggregates import Collect
-from tallyhouse.gateway import room
+from tallyhouse.gateway import results, room
 from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.leading.grants import Grants
 from tests.seats.bench import Bench
 
 VALUE = bytes(10_000)
@@ -81,3 +82,26 @@ def test_a_crowded_gateway_sends_away_only_the_workers_of_the_job_that_filled_it
     bench.run(0.5)
     assert rejections(bench) == 1
     assert [seal.status for seal in bench.seals if seal.job_id == 2] == ["complete"]
+
+
+def test_a_job_whose_values_wait_to_be_logged_starts_no_more_until_they_are(monkeypatch):
+    shrink_room(monkeypatch)
+    monkeypatch.setattr(room, "FRESH_BYTES", 8 * len(VALUE), raising=False)
+    monkeypatch.setattr(results, "REPORT_BYTES", 100)
+    bench = Bench(aggregate=Collect(), fanout=1, input=0, every=0.1, deadline=20, needs=("bulky",))
+    bench.hire("a", work_s=0, value=VALUE, tags=["bulky"])
+    bench.run(1)
+    shard = bench.shards[1]
+    with monkeypatch.context() as slow_log:
+        slow_log.setattr(Grants, "give", lambda *arguments: None)
+        bench.job(2, fanout=1, needs=("other",))
+        bench.hire("a", work_s=0, tags=["other"])
+        bench.run(4)
+        bench.submit(job=2)
+        assert not rejections(bench) and bench.seals[-1].job_id == 2
+        assert "this job's open rounds" in shard.leader.why_blocked(shard.machine.jobs[1])
+    bench.run(1)
+    skipped = shard.machine.jobs[1].skipped
+    bench.run(1)
+    assert shard.machine.jobs[1].skipped == skipped > 0
+    assert {seal.status for seal in bench.seals} == {"complete"}

@@ -3,7 +3,8 @@
 A gateway cannot refuse a result, since a refusal must be logged. It has three remedies, the mildest first:
 
 1. It names to the shard each job with more late values than its next round could take, or than its share.
-   The leader refuses those of them that would otherwise wait.
+   The leader refuses those of them that would otherwise wait. It also names each job with more fresh values
+   than one round can take, and that job starts no round until they have been logged.
 2. Past CROWDED_BYTES it disconnects workers that send large values for a job that holds over its share.
 3. Past FULL_BYTES it does so for any job.
 
@@ -17,6 +18,7 @@ from tallyhouse import limits
 from tallyhouse.gateway.results import ResultQueue
 
 LATE_BYTES = limits.ROUND_BYTES // 2  # that one round can take
+FRESH_BYTES = limits.ROUND_BYTES  # likewise
 SHARED_BYTES = 256 * limits.MIB  # once jobs hold more, each has an equal part of this as its share
 CROWDED_BYTES = 512 * limits.MIB
 FULL_BYTES = 640 * limits.MIB
@@ -47,6 +49,10 @@ class Room:
         late_share = min(LATE_BYTES, _share([size for jobs in late for size in jobs.values()]))
         for queue, its_late in zip(queues, late, strict=True):
             queue.cannot_wait = [job for job, size in its_late.items() if size > late_share]
+        fresh = held - sum(late, Counter[int]())
+        backed_up = [job for job, size in fresh.items() if size > FRESH_BYTES]
+        for queue in queues:
+            queue.backed_up = backed_up
 
 
 def _share(sizes: list[int]) -> int:

@@ -2,6 +2,7 @@
 
 Jobs take turns for looks and for seals, so a costly job delays only its own rounds. That shows in no lag of
 the shard's, and overload.py sheds nothing for it. Yet each further round would seal later than the last.
+The same goes for a job whose values come faster than they are logged, and would fill the gateways.
 """
 
 import math
@@ -18,17 +19,20 @@ class Arrears:
     def __init__(self, rounds: OpenRounds) -> None:
         self._rounds, self._clock = rounds, -math.inf
         self._put_off_since: dict[int, float] = {}  # by job: every entry since has lacked time for its seal
+        self._backed_up: set[int] = set()  # jobs: see gateway/room.py
         self._held_at: dict[int, float] = {}  # by job
 
-    def follow(self, put_off: set[int], clock: float) -> None:
+    def follow(self, put_off: set[int], backed_up: set[int], clock: float) -> None:
         """Call it for each entry, with the jobs whose seals it had no time to finish."""
+        self._backed_up = backed_up
         self._clock, now = clock, self._rounds.looks.now
         self._put_off_since = {job: self._put_off_since.get(job, now) for job in put_off}
         self._held_at = {job: at for job, at in self._held_at.items() if at > clock - EXPLAINED_S}
 
     def holds(self, job: Job) -> bool:
         """Whether the job must start no round now."""
-        is_held = self._rounds.looks.wait_s(job.id) > BEHIND_S or self._has_seals_queued(job)
+        is_behind = self._rounds.looks.wait_s(job.id) > BEHIND_S or self._has_seals_queued(job)
+        is_held = is_behind or job.id in self._backed_up
         if is_held:
             self._held_at[job.id] = self._clock
         return is_held
