@@ -10,6 +10,8 @@ The roll took it as a witness that there were no more workers. A wide panel's ow
 
 **Fix.** The latest count stands. Once a worker that a wide panel could use joins or leaves the bench, its count is marked as outdated, and the roll takes no such count as a witness.
 
+Narrow panels' tags also put off the next count of every need, by a second for 300 of them. A new worker now waits only for the rest that the needs themselves earn.
+
 **Test.** `test_an_old_count_of_a_wide_panel_takes_no_seat_out_of_the_base`.
 
 **Cost.** Such a round's unoffered seats are unknown until its next count. `Supply` has one more field.

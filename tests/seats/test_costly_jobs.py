@@ -6,6 +6,7 @@ import pytest
 
 from tallyhouse.aggregates import Stats, coerce
 from tallyhouse.gateway import supply
+from tallyhouse.rounds.leading import tending
 from tallyhouse.rounds.leading.allowance import STEP_S
 from tests.seats.bench import TICK_S, Bench, counts
 from tests.seats.test_many_rounds import LONGEST_STEP_S, TimedBench
@@ -145,3 +146,30 @@ def test_an_old_count_of_a_wide_panel_takes_no_seat_out_of_the_base(monkeypatch,
     bench.submit(job=job)
     bench.run(5)
     assert [counts(seal) for seal in bench.seals[1:]] == [{"fresh": 8 if job == 1 else 15}]
+
+
+def test_a_death_under_a_backlog_of_wide_panels_is_made_good_in_every_round(monkeypatch):
+    monkeypatch.setattr(tending, "RELOOK_TAG_ROUNDS", 640)  # as if there were twenty times the rounds
+    tags = TAGS[:16]
+    bench = Bench(fanout=0, panel=dict.fromkeys(tags, 1), floor=1.0, deadline=6)
+    [doomed, *_] = [bench.hire("a", work_s=0, tags=[tag])[0] for tag in tags]
+    doomed.work_s = None
+    bench.submit(8)
+    bench.hire("b", work_s=1.5, tags=tags[:1])
+    bench.run(0.5)
+    doomed.hang_up()
+    bench.run(6)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 16}] * 8
+
+
+def test_a_new_worker_is_counted_at_once_beside_many_narrow_panels(monkeypatch):
+    monkeypatch.setattr(supply, "RECOUNT_S", 0.05)  # as if there were hundreds
+    bench = Bench()
+    for job in range(2, 8):
+        bench.job(job, fanout=0, panel=dict.fromkeys(TAGS[job : job + 7], 1))
+    bench.run(0.5)
+    shard = bench.shards[1]
+    for count in range(1, 5):
+        bench.hire("a")
+        bench.run(0.3)
+        assert shard.leader.fleet.eligible(shard.machine.jobs[1].spec) == count

@@ -363,7 +363,8 @@ class ShardApp(App):
         group, blocked = self.replica.group, self._disk_refusal()
         extra_s = self.replica.mesh.patience.extra_s
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
-        trips = {link.greeting.node: took_s for link in self._peers() if (took_s := link.round_trip_s)}
+        links = self.replica.mesh.links.items()
+        trips = {node: took_s for (of, node), link in links if of == group and (took_s := link.round_trip_s)}
         self._surroundings.network_lag_s = self._crowding.lag_s(trips, monotonic())
         is_starved |= self._crowding.is_unfit(self._surroundings.network_lag_s, monotonic())
         self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
