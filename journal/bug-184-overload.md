@@ -31,15 +31,15 @@ Narrowing one node to 4, 2 or 1 Mbit/s made no seal late, since its relays and l
 began with no lag and started every job, and was lost in turn. In one trace a shard had eight leaders in 20 s, and never shed.
 
 **Fix.** Every replica reads the kernel's round trips to its peers (`replica/crowding.py`). Time in queues counts as lag, sooner than commits show it,
-and a leader that is elected on a full network sheds at once. With only that, a leader on the one narrow node was no longer lost, and skipped
-nearly all of its starts. So it also hands over, as a starved one does.
+and a leader that is elected on a full network sheds at once. In an earlier form, a shard then skipped nearly all of its starts while just one node was narrow.
+So a leader whose network is full also hands over, as a starved one does.
 
 | Every node narrowed to | Late seals before | After | Complete rounds meanwhile, before | After |
 | --- | --- | --- | --- | --- |
-| 4 Mbit/s | 146, by up to 14 s | 8 and 24, by up to 2 s | 140 of 600 starts | 239 and 183 |
-| 2 Mbit/s | 76, by up to 16 s | 14 and 13, by up to 2.6 s | 32 | 75 and 64 |
+| 4 Mbit/s | 146, by up to 14 s | 39, by up to 4.2 s | 140 of 600 starts | 184 |
+| 2 Mbit/s | 76, by up to 16 s | 15, by up to 1.5 s | 32 | 79 |
 
-Each figure is one run on a busy host, the first of each pair without the hand-over. `tests/replica/test_crowding.py` is the test.
+Each figure is one run on a busy host. Two earlier forms, which by mistake went by just one peer's round trips, had 8 and 24 late seals at 4 Mbit/s, and 14 and 13 at 2. `tests/replica/test_crowding.py` is the test.
 
 **Cost.** Starts are also shed while other traffic adds over 0.12 s to the way to a majority, or for up to 30 s after that way has got so much longer for good.
 
