@@ -27,6 +27,7 @@ within 1 s. One late worker is enough to show loss, if it is 30% of the others.
 
 **Under lasting loss.** An independent model tester of the core dropped 30% of a node's packets for 7 s, and rounds were `complete` with 178 of 180. A worker that still
 hears its node stays there while TCP resends, but its grace ran from the verdict. Now a long round keeps such seats until 3 s after the loss was last seen, which takes a tenth of the workers being late.
+The first try missed seats that fell silent across an election or a change of route, and the script still showed the bug in 3 of 44 faults.
 
 **Limits.** A proxy that acknowledges bytes and then holds them looks like a frozen worker. Loss that touches only one of several workers looks like that worker's cut.
 Nothing that reaches the node tells either pair apart.

@@ -163,3 +163,25 @@ def test_a_silent_worker_keeps_its_seat_for_as_long_as_its_node_loses_packets(la
     release()
     bench.run(0.2)
     assert outcome(bench) == [("complete", {"fresh": 30})]
+
+
+@pytest.mark.parametrize("upset", ["election", "new route"])
+def test_a_seat_that_goes_silent_between_two_sessions_is_kept_while_its_node_loses_packets(upset):
+    bench = Bench(fanout=10, deadline=20)
+    unlucky, *others = bench.hire("a" * 10, work_s=1)
+    bench.submit()
+    bench.run(0.3)
+    release = hold_frames(unlucky)
+    bench.nodes["a"].lag()
+    bench.run(1.2)
+    bench.elect() if upset == "election" else bench.shards[1].attach((0, "a"), bench.now)
+    bench.nodes["a"].recover()
+    for _ in range(6):
+        releases = [hold_frames(worker) for worker in others[:4]]
+        bench.run(0.5)
+        for each in releases:
+            each()
+        bench.run(0.5)
+    release()
+    bench.run(0.2)
+    assert outcome(bench) == [("complete", {"fresh": 10})]
