@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 
 import msgspec
 import pytest
@@ -10,7 +11,7 @@ from tallyhouse.errors import Unavailable
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.node.old_view import judge_old_view
 from tallyhouse.node.sweep import _departed, keep_sweeping
-from tallyhouse.node.watcher import give_up_lost_shards
+from tallyhouse.node.watcher import give_up_lost_shards, spare_foreign_view
 from tallyhouse.storage.record import Format
 
 
@@ -137,3 +138,11 @@ def test_a_folder_that_is_written_again_starts_no_added_shard_before_it_has_the_
     nodes = first.nodes | {"d": NodeInfo("d.test:7000")}
     view = replace(first, version=4, nodes=nodes, groups=[*first.groups, list("dab")], born={2: 4})
     assert "d" not in load_node(init_node(tmp_path, view, "d", "d.test:7000")).view().holders(2)
+
+
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_a_view_that_reads_as_damaged_is_replaced_unless_the_folder_is_another_clusters(config, is_foreign):
+    write_log(config, "other" if is_foreign else config.cluster)
+    save_as_an_earlier_release(config, replace(config.view(), version=3))
+    with pytest.raises(Unavailable, match="another cluster's") if is_foreign else contextlib.nullcontext():
+        spare_foreign_view(config)

@@ -39,6 +39,17 @@ def renew_ca(ca: Pair) -> Pair:
     return _self_signed(issuer.subject, signer)
 
 
+def with_renewed(trusted: str, ca: Pair) -> str:
+    """These certificates, with the CA's new one in place of its old ones. Those of other CAs stay."""
+    renewed = x509.load_pem_x509_certificate(ca.cert.encode())
+    try:
+        certs = x509.load_pem_x509_certificates(trusted.encode())
+    except ValueError:
+        return trusted
+    kept = dict.fromkeys(renewed if cert.subject == renewed.subject else cert for cert in certs)
+    return "".join(cert.public_bytes(Encoding.PEM).decode() for cert in kept)
+
+
 def _load(ca: Pair) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
     try:
         issuer = x509.load_pem_x509_certificate(ca.cert.encode())

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tallyhouse.config.addresses import check_host
-from tallyhouse.config.certs import Pair, make_node_cert, renew_ca
+from tallyhouse.config.certs import Pair, make_node_cert, renew_ca, with_renewed
 from tallyhouse.config.files import read_text, write_file
 from tallyhouse.config.init import CA_CERT, CA_KEY, SHARED_NAMES, shared_names
 from tallyhouse.config.private import ignore_folder
@@ -33,7 +33,7 @@ def renew_certificates(root: Path, new_names: Sequence[str] = ()) -> list[Path]:
             for file, text in (CA_CERT, ca.cert), ("node.key", pair.key), ("node.pem", pair.cert):
                 write_file(root / name / file, text)
         for path, profile in profiles_in(root, admin.cluster).items():
-            write_profile(path, replace(profile, ca=ca.cert))
+            write_profile(path, replace(profile, ca=profile.ca and with_renewed(profile.ca, ca)))
         write_file(root / CA_CERT, ca.cert)
     except OSError as error:
         raise Invalid(f"cannot write under {root}: {error.strerror}") from None

@@ -16,7 +16,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View
 from tallyhouse.node.speed import keep_timing
-from tallyhouse.node.sweep import keep_sweeping
+from tallyhouse.node.sweep import has_foreign_log, keep_sweeping
 from tallyhouse.storage.store import mark_name
 from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import NewView
@@ -65,6 +65,7 @@ async def _follow(config: NodeConfig, mesh: Mesh) -> None:
             await changed.wait()
         view = mesh.view
         try:
+            spare_foreign_view(config)
             give_up_lost_shards(config, view)
             await found_new_shards(config, mesh, saved, view, nonce)
             config.save_view(view)
@@ -75,6 +76,14 @@ async def _follow(config: NodeConfig, mesh: Mesh) -> None:
             trouble = str(error)
             os.kill(supervisor, VIEW_SAVED)
             await asyncio.sleep(RETRY_S)
+
+
+def spare_foreign_view(config: NodeConfig) -> None:
+    """Raises if a view that reads as damaged lies beside another cluster's log, and so is that cluster's."""
+    if not config.view().version and (config.data / "view.json").exists() and has_foreign_log(config):
+        raise Unavailable(
+            f"{config.data} holds another cluster's files; put back this node's own, or empty it"
+        )
 
 
 def give_up_lost_shards(config: NodeConfig, view: View) -> None:
