@@ -205,8 +205,11 @@ def test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn(shared
     job, changes = crew.job(th.Sum(), fanout=1, deadline=20, **periodic), []
 
     async def drive():
-        async with th.aio.connect(shared.profile(), timeout=20) as client:
-            slow, quick = await client.job(job.name), await client.job(job.name)
+        async with (
+            th.aio.connect(shared.profile(), timeout=20) as far,
+            th.aio.connect(shared.profile()) as near,
+        ):
+            slow, quick = await far.job(job.name), await near.job(job.name)
             send, loop = slow._forward, asyncio.get_running_loop()
 
             async def overtaken(sent, *rest, **options):
