@@ -13,7 +13,9 @@ before it serves. A backup is held to one epoch. `map` asks again for a round th
 **Wrong guess.** The reviewed remedy had one cut for each epoch. But a forced winner commits its last entry, which the others may have replaced in a later term. Those records
 come before the epoch's cut, and differ. Hence a cut for each term, of which the last 32 and those beside a change of epoch are kept.
 
-A replica that returns with the only copy of a gap keeps it, and gives it to the others. But a file from before cuts cannot be compared, so `disown` still erases that one kind. A driver does not compare the job's name, since a recovery may rename a job, and ids are no longer used again.
+A replica that returns with the only copy of a gap keeps it, and gives it to the others. A file from before cuts is kept if the shard's first cut was in that file's epoch
+(`tests/replica/test_history_before_cuts.py`). Otherwise nothing shows where it parts from the log, and `disown` erases it, even if it has a gap's only copy.
+ A driver does not compare the job's name, since a recovery may rename a job, and ids are no longer used again.
 
 **Test.** `tests/wire/test_cuts.py`, `tests/replica/test_healing.py`, `tests/replica/test_simulated_shard.py` and `tests/faults/test_lost_rounds.py`.
 

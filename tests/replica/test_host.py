@@ -32,7 +32,7 @@ class Notes:
     def restore(self, data, now):
         self.applied = msgspec.msgpack.decode(data)
 
-    def disown(self):
+    def disown(self, epoch):
         pass
 
     def lead(self, term, now):

@@ -47,7 +47,7 @@ class Chain:
         self.restores += 1
         self._check()
 
-    def disown(self):
+    def disown(self, epoch):
         assert self._group.forced
 
     def lead(self, term, now):

@@ -65,7 +65,7 @@ class CatalogService:
         self.catalog = Catalog(_unpack(data, Stored))
         self.needs_purge = True
 
-    def disown(self) -> None:
+    def disown(self, epoch: int) -> None:
         """The catalog stores nothing outside its state."""
 
     def lead(self, term: int, now: float) -> None:

@@ -24,10 +24,10 @@ class Service(Protocol):
     def restore(self, data: bytes, now: float) -> None:
         """Replace the whole state with a snapshot."""
 
-    def disown(self) -> None:
+    def disown(self, epoch: int) -> None:
         """Drop whatever is stored outside the state, as a forced recovery may have undone it.
 
-        `restore` comes next.
+        `epoch` is that of the log that made it. `restore` comes next.
         """
 
     def lead(self, term: int, now: float) -> None:

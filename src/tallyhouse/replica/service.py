@@ -13,6 +13,7 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire.cuts import began_in
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +31,7 @@ class StoredShard(Shard):
     recent: RecentSeals
     needs_purge = False
     _coming_term: int | None = None
+    _disowned_epoch: int | None = None  # until the snapshot that follows
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()
@@ -46,13 +48,16 @@ class StoredShard(Shard):
         super().restore(data, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         self.recent.clear()
+        if self._disowned_epoch is not None and not began_in(self.machine.cuts, self._disowned_epoch):
+            self.archive.disown()
+        self._disowned_epoch = None
         self.archive.follow(self.machine.cuts, self.machine.seq)
         self.archive.skip_to(self.machine.seq)
         self.needs_purge = True
 
-    def disown(self) -> None:
-        super().disown()
-        self.archive.disown()
+    def disown(self, epoch: int) -> None:
+        super().disown(epoch)
+        self._disowned_epoch = epoch
 
     def store(self) -> None:
         self.archive.follow(self.machine.cuts, self.machine.seq)

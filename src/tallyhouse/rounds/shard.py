@@ -76,7 +76,7 @@ class Shard:
         self.machine = snapshot.restore(data)
         self.clock.at_least(self.machine.clock, now)
 
-    def disown(self) -> None:
+    def disown(self, epoch: int) -> None:
         self.machine.records = []
 
     def lead(self, term: int, now: float) -> None:

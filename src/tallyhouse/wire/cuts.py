@@ -39,6 +39,11 @@ def is_behind(cuts: Cuts, others: Cuts) -> bool:
     return cuts[-1].term < others[-1].term
 
 
+def began_in(cuts: Cuts, its_epoch: int) -> bool:
+    """Whether the first cut ever was in that epoch. Its histories that have no cuts then lead to it."""
+    return len(cuts) > 1 and not cuts[1].before and epoch(cuts[1].term) == its_epoch
+
+
 def agreed(cuts: Cuts, others: Cuts) -> float:
     """The number up to which two histories surely have the same records. It may be infinite."""
     if cuts == others:
