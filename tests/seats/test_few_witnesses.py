@@ -109,11 +109,18 @@ def test_a_wait_at_a_frozen_node_does_not_count_against_a_grace(is_frozen, fresh
     assert [seal.fresh for seal in bench.seals] == [fresh]
 
 
-@pytest.mark.parametrize(("waits_s", "fresh"), [(0.9, 3), (0.01, 2)], ids=["worker", "health check"])
-def test_a_worker_that_is_back_in_time_and_gives_up_on_a_slow_gateway_keeps_its_seat(waits_s, fresh):
+@pytest.mark.parametrize(
+    ("waits_s", "stalled_s", "fresh"),
+    [(0.9, 0.5, 3), (0.01, 0.5, 2), (0.9, 0, 2)],
+    ids=["worker", "health check", "mute peer"],
+)
+def test_a_worker_that_is_back_in_time_and_gives_up_on_a_slow_gateway_keeps_its_seat(
+    waits_s, stalled_s, fresh
+):
     bench = Bench(fanout=3, deadline=30, floor=0.1)
     unlucky = send_away(bench)
     bench.run(2.5)
+    bench.nodes["c"].gateway.relays.stalled_s = stalled_s
     connection = bench.nodes["c"].accept(unlucky)
     bench.run(waits_s)
     bench.nodes["c"].closed.append(connection)

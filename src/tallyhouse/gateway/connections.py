@@ -52,7 +52,7 @@ class Connections:
         self.inventories = Inventories(roster, self.streams.between_frames)
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
-        self.unwelcomed = 0  # connections that closed with no hello, after as long as a worker waits
+        self.unwelcomed = 0  # connections that waited as long as a worker does, while this gateway stalled
         self.shut = ""  # why no worker is let in
         self.opened_until = math.inf  # the owner sets it: any connection yet to be opened came later
         self.counters: dict[str, float] = defaultdict(float)
@@ -129,7 +129,7 @@ class Connections:
         self.streams.close(connection)
         self._strangers.pop(connection, None)
         waited_s = self.opened_until - self._came.pop(connection, math.inf)
-        self.unwelcomed += LEAST_PATIENCE_S < waited_s < HELLO_S
+        self.unwelcomed += bool(self._relays.stalled_s) and LEAST_PATIENCE_S < waited_s < HELLO_S
         if connection in self._relays.hellos:
             self._close_link(connection)
         elif connection in self._roster.hellos:

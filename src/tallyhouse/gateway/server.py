@@ -107,6 +107,7 @@ class Server:
         self._wake.clear()
         self.mesh.patience.look(now)
         core.relays.stalled_s = self.mesh.patience.extra_s
+        sockets.is_stalling = bool(core.relays.stalled_s)
         self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
         core.queued_since = sockets.queued_since(now)

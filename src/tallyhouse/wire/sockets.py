@@ -84,6 +84,7 @@ class Sockets:
         closed: Callable[[int], None],
     ) -> None:
         self.unwelcomed = 0  # connections that waited so long for TLS that they were given up, by either end
+        self.is_stalling = False  # the owner sets it. Otherwise a slow handshake is the other end's doing.
         self._tls, self._opened, self._closed = tls, opened, closed
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_FILES
         self._listener, self._numbers = listener, numbers
@@ -316,7 +317,7 @@ class Sockets:
             if not handshake.advance():
                 return
         except OSError:
-            self.unwelcomed += now - handshake.began > LEAST_PATIENCE_S
+            self.unwelcomed += self.is_stalling and now - handshake.began > LEAST_PATIENCE_S
             self._discard(connection, handshake.sock)
         else:
             assert self._encryption

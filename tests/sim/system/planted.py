@@ -178,7 +178,9 @@ def waiting_seats_leave_the_base(begin_sealing, tending, open_round, labels, *mo
 
 @bug(SeatTable, "evidence", "failover", workload="long")
 def takeover_does_not_wait(evidence, table, outlook, *workers):
-    return evidence(table, Outlook() if outlook.taking_over else outlook, *workers)
+    if outlook.taking_over:
+        table.adrift(outlook := Outlook())  # which ends those graces too
+    return evidence(table, outlook, *workers)
 
 
 @bug(Outages, "grace_ends", "no_majority", workload="scarce")
