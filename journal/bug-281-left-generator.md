@@ -9,6 +9,9 @@
 **Fix.** A seal waits up to 0.25 s for a read, so a quick source is left between two reads, as it used to be. The read of a slow one goes on, and the next `map` of that generator
 takes up its input or its error. Only a cancel of the caller ends the generator, as it always did.
 
+The first fix kept that read even when the program had dropped the generator, so it took the next input of a queue that a new generator was reading.
+Another independent tester found that. The read now ends once nothing else refers to the generator, which only its count of references shows.
+
 **Weighed and dropped.** Waiting for the read while closing would hang on a source that waits for a grade.
 
 **Limit.** After a slow generator's `map` has been left, only another `map` gets the input that was being read. A warning says so when it comes.

@@ -69,6 +69,34 @@ def test_the_next_map_takes_up_the_read_of_an_idle_source(run, comes, then):
     run(test)
 
 
+@pytest.mark.parametrize("dropped", ["at once", "later"])
+def test_a_generator_that_the_program_has_dropped_takes_nothing_more_from_its_queue(run, dropped):
+    async def test(job):
+        queue, ended = asyncio.Queue(), asyncio.Event()
+
+        async def rows():
+            try:
+                while pair := await queue.get():
+                    yield pair
+            finally:
+                ended.set()
+
+        queue.put_nowait(("first", 0))
+        held = [rows()]
+        async with contextlib.aclosing(job.map(held.pop() if dropped == "at once" else held[0])) as seals:
+            await anext(seals)
+        if dropped == "later":
+            await asyncio.sleep(0.1)
+            assert not ended.is_set()
+            held.clear()
+            await ended.wait()
+        for pair in ("a", 0), ("b", 0), None:
+            queue.put_nowait(pair)
+        assert [seal.key async for seal in job.map(rows())] == ["a", "b"]
+
+    run(test)
+
+
 def test_a_cancelled_map_takes_nothing_more_from_its_queue(run):
     async def test(job):
         queue = asyncio.Queue()

@@ -2,10 +2,13 @@
 
 Cancelling a read would end the caller's generator, whose other inputs would then vanish. So seals are given
 between reads where those are quick, and a read that `map` leaves behind goes on, for the next to take up.
+That is only while the program still has the generator, or it would take an input meant for another reader.
 """
 
 import asyncio
+import contextlib
 import inspect
+import sys
 from collections import deque
 from collections.abc import AsyncIterable
 from typing import Any
@@ -16,6 +19,10 @@ from tallyhouse.client.window import Window
 
 QUICK_S = 0.25  # for which a seal waits for a read, until one has taken longer
 IDLE_S = 2.0  # after which a version is chosen from the keys so far, as the source may be waiting for a grade
+LOOK_S = 0.02  # between looks at whether the program has dropped a generator
+OWN_REFERENCES = (
+    3  # to a generator that is being read: its source's, the read's, and that of the count itself
+)
 
 Pairs = AsyncIterable[tuple[str, Any]]
 
@@ -28,28 +35,51 @@ class _Source:
         self.arrived: deque[tuple[str, Any]] = deque()
         self.task: asyncio.Task[None] | None = None
         self.wanted = asyncio.Event()
+        self._inputs: Any = None
 
     def ask(self, inputs: Pairs) -> asyncio.Task[None]:
         if self.task is None:
-            self.wanted, self.task = asyncio.Event(), asyncio.create_task(self._read(inputs))
-            self.task.add_done_callback(self._wake)
+            self._inputs = aiter(inputs)
+            self.wanted, self.task = asyncio.Event(), asyncio.create_task(self._read())
+            self.task.add_done_callback(self._ended)
         if not self.arrived:
             self.wanted.set()
         return self.task
 
-    async def _read(self, inputs: Pairs) -> None:
-        await self.wanted.wait()
-        async for pair in inputs:
-            self.arrived.append(pair)
-            self.wanted.clear()
-            self._wake()
-            if not self.mappers:
-                log.warning("an input came after its map was left, and waits for the next map of that source")
-                self.task = None
-                return
-            await self.wanted.wait()
+    def stop(self) -> None:
+        if self.task:
+            self.task.cancel()
+        self.task = self._inputs = None
 
-    def _wake(self, _: object = None) -> None:
+    def stop_once_dropped(self, task: asyncio.Task[None]) -> None:
+        """Python would close a generator that the program has let go of, but this read keeps it alive."""
+        if task is not self.task or task.done() or self.mappers:
+            return
+        if sys.getrefcount(self._inputs) <= OWN_REFERENCES:
+            self.stop()
+        else:
+            asyncio.get_running_loop().call_later(LOOK_S, self.stop_once_dropped, task)
+
+    async def _read(self) -> None:
+        with contextlib.suppress(StopAsyncIteration):
+            while True:
+                await self.wanted.wait()
+                self.arrived.append(await anext(self._inputs))
+                self.wanted.clear()
+                self._wake()
+                if not self.mappers:
+                    log.warning(
+                        "an input came after its map was left, and waits for its generator's next map"
+                    )
+                    self.task = self._inputs = None
+                    return
+
+    def _ended(self, task: asyncio.Task[None]) -> None:
+        if task is self.task:
+            self._inputs = None
+        self._wake()
+
+    def _wake(self) -> None:
         for mapper in self.mappers:
             mapper.wake()
 
@@ -90,9 +120,11 @@ class Feed:
         source, caller = self._source, asyncio.current_task()
         source.mappers.discard(self._mapper)
         is_kept = self._is_generator and source.wanted.is_set() and not (caller and caller.cancelling())
-        if source.task and not source.mappers and not is_kept:
-            source.task.cancel()
-            source.task = None
+        if source.task and not source.mappers:
+            if is_kept:
+                asyncio.get_running_loop().call_soon(source.stop_once_dropped, source.task)
+            else:
+                source.stop()
 
     def _note_slow(self) -> None:
         self._is_slow = True
