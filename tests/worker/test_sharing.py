@@ -323,6 +323,27 @@ def start():
         assert process.stdout.readline() == "kept\n"
 
 
+def test_a_thread_that_serves_another_queue_with_the_same_code_is_no_reader(gateway, profile):
+    setup = """
+import queue, threading
+class Sink(threading.Thread):
+    def __init__(self):
+        super().__init__(daemon=True)
+        self.queue = queue.Queue()
+        self.start()
+    def run(self):
+        while True:
+            self.queue.get()
+audit = Sink()
+while not audit.queue.not_empty._waiters:
+    time.sleep(0.01)
+worker.on_start(per_process=True)(lambda: Sink())
+"""
+    with isolated(profile, setup, "audit.queue.put(1) or 7"):
+        gateway.accept()
+        assert ADVICE in gateway.ask(1)[1].decode()
+
+
 def test_a_thread_pool_of_multiprocessing_works_within_the_process(gateway, profile):
     setup = "from multiprocessing.pool import ThreadPool\npool = ThreadPool(2)"
     with isolated(profile, setup, "sum(pool.map(abs, [-3, 4])) + pool.apply(os.getpid) - os.getpid()"):

@@ -51,7 +51,8 @@ def _require_reader(waited_on: Any, functions: set[CodeType], refuse: Callable[[
         return wait(timeout)
 
     def is_served() -> bool:
-        return os.getpid() in served_in or any(frames[-1].f_code in functions for frames in _stacks())
+        starts = (frames[-1] for frames in _stacks() if frames[-1].f_code in functions)
+        return os.getpid() in served_in or any(_may_read(start, waited_on) for start in starts)
 
     def put_if_served(item: object) -> None:
         if not waited_on.not_full.wait_for(is_served, READER_START_S):
@@ -59,6 +60,14 @@ def _require_reader(waited_on: Any, functions: set[CodeType], refuse: Callable[[
         put(item)
 
     waited_on.not_empty.wait, waited_on._put = wait_as_reader, put_if_served
+
+
+def _may_read(frame: FrameType, waited_on: object) -> bool:
+    """Not if it was given other queues in place of that one, as a second instance of a class is."""
+    given = list(frame.f_locals.values())
+    attributes = [value for each in given for value in getattr(each, "__dict__", {}).values()]
+    queues = [each for each in given + attributes if isinstance(each, queue.Queue)]
+    return not queues or any(each is waited_on for each in queues)
 
 
 def _stacks() -> Iterator[list[FrameType]]:
