@@ -10,7 +10,8 @@
 workers by their set of tags. A gateway plans for its busy workers too, so a free one takes the seat that they cannot.
 
 **Wrong guesses.** Matching only the scarce tags left the others' seats on gateways whose workers were spoken for. And a waiting seat still moved
-to a gateway whose only candidate another tag was waiting for. Random fleets found both.
+to a gateway whose only candidate another tag was waiting for. Random fleets found both. An independent model tester of the seats found a third: with too few workers,
+the tag that sorted first took those that another needed for its floor. Floors are now matched first.
 
 **Tests.** `tests/seats/test_overlapping_tags.py`.
 

@@ -51,3 +51,15 @@ def test_a_matching_is_as_large_as_any(seed):
 
     subsets = (some for count in range(6) for some in itertools.combinations(tags, count))
     assert sum(wanted) - sum(each.total() for each in taken) == max(map(lack, subsets))
+
+
+@pytest.mark.parametrize("plenty", "az")
+@pytest.mark.parametrize("nodes", ["aaaaa", "abcab", "aabcc"])
+@pytest.mark.parametrize("slots", [1, 4])
+def test_too_few_workers_fill_each_tag_s_floor_first(plenty, nodes, slots):
+    bench = panel_bench({plenty: 4, "b": 4}, floor=0.5, deadline=0.5)
+    bench.hire(nodes[:3], work_s=0.05, tags=[plenty], slots=slots)
+    bench.hire(nodes[3:], work_s=0.1, tags=[plenty, "b"], slots=slots)
+    bench.submit(3)
+    bench.run(1.5)
+    assert [(seal.status, seal.panel["b"].fresh) for seal in bench.seals] == [("complete", 2)] * 3

@@ -1,17 +1,21 @@
 """Shares out workers among a panel's tags, where a worker may have several and can fill only one seat."""
 
 from collections import Counter, deque
-from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from collections.abc import Sequence
+from itertools import pairwise, product
 
 
 def match(
-    wanted: Sequence[int], pools: Sequence[Sequence[int]], stages: Iterable[Sequence[int]]
+    wanted: Sequence[int],
+    pools: Sequence[Sequence[int]],
+    stages: Sequence[Sequence[int]],
+    floors: Sequence[int] = (),
 ) -> list[Counter[int]]:
     """For each tag, how many workers it gets from each pool. As many seats are filled as can be.
 
     Tags and pools are numbered. `wanted` has each tag's seats, and `pools` the tags of each pool's workers.
     Each stage says how many workers each pool may give in all. Those of an earlier stage are used first.
+    If there are too few, the tags' `floors` come before any other seat, and then the earlier tags do.
     """
     taken, used = [Counter[int]() for _ in wanted], [0] * len(pools)
     pools_of = [[pool for pool, tags in enumerate(pools) if tag in tags] for tag in range(len(wanted))]
@@ -36,8 +40,8 @@ def match(
                         queue.append(other)
         return []
 
-    for sizes in stages:
-        for tag, seats in enumerate(wanted):
+    for goals, sizes in product((floors, wanted), stages):
+        for tag, seats in enumerate(goals):
             while (lacking := seats - taken[tag].total()) and (chain := find_chain(tag, sizes)):
                 spare = chain[0][1]
                 left = [(leaver, pool) for (leaver, _), (_, pool) in pairwise(chain)]

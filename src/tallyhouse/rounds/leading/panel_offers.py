@@ -103,8 +103,10 @@ class PanelOffers:
         able, free = [pool[2] for pool in pools], [pool[3] for pool in pools]
         share = min(1.0, sum(wanted.values()) / max(1, sum(free)))  # so that every gateway has its part
         stages = [math.floor(share * count) for count in free], free, able
+        specs = open_round.round.spec.by_tag
+        floors = [min(count, specs[tag].floor_count) for tag, count in wanted.items()]
         shares = {tag: Counter[Session]() for tag in wanted}
-        for tag, counts in zip(wanted, match(list(wanted.values()), tags_of, stages), strict=True):
+        for tag, counts in zip(wanted, match(list(wanted.values()), tags_of, stages, floors), strict=True):
             for pool, count in counts.items():
                 shares[tag][pools[pool][0]] += count
         return shares
