@@ -32,6 +32,15 @@ def test_an_update_that_is_refused_keeps_no_room():
     bench.shard.leader.check_room(2, spec_of(**large))
 
 
+def test_an_update_that_never_reaches_the_log_keeps_no_room():
+    leader, large = Bench().shard.leader, spec_of(fanout=40_000, every=0.1)
+    leader.check_room(1, large)
+    leader.check_room(2, large)
+    leader.command(CreateJob(job=2, name="other", spec=large), lambda answer: None)
+    with pytest.raises(Overloaded, match="seats a second"):
+        leader.check_room(1, large)
+
+
 def test_a_periodic_job_skips_starts_while_too_many_rounds_wait_for_late_work(monkeypatch):
     monkeypatch.setattr(limits, "SEALED_ROUNDS", 50)
     bench = Bench(input=0, every=0.01, deadline=0.02, late_window=3600)

@@ -18,9 +18,8 @@ from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 from tallyhouse.wire.link import Link
 
 LOOK_S = 1.0  # a group that has no leader at two looks in a row needs a detour
-CHECK_S = 0.1  # between checks that the follower still has its leader
+CHECK_S = 0.1  # between checks that the follower still reaches its leader
 ANSWER_S = 0.25
-CONTACT_S = 0.5  # a follower that was in touch with a majority this lately has a leader
 
 
 class _Detour:
@@ -64,9 +63,8 @@ class Detours:
                         keepers[group] = tasks.create_task(self._keep(group))
 
     async def _keep(self, group: int) -> None:
-        me = self._mesh.config.name  # whose own replica may hear the leader, but cannot answer it
         while not self._mesh.leader(group):
-            links = [link for key, link in self._mesh.links.items() if key[0] == group and key[1] != me]
+            links = [link for key, link in self._mesh.links.items() if key[0] == group]
             if found := await _first_led(links):
                 link, term = found
                 detour = self.open[group] = _Detour(link)
@@ -86,11 +84,10 @@ async def _first_led(links: list[Link]) -> tuple[Link, int] | None:
 
 
 async def _led_in(link: Link) -> int | None:
-    """The term in which that replica follows a leader, if it does."""
+    """The term of the leader that answers through that follower. One that only hears it is of no use."""
     with contextlib.suppress(TallyhouseError, TimeoutError):
         async with asyncio.timeout(ANSWER_S):
-            status: ReplicaStatus = await link.call(ReplicaState(), ReplicaStatus)
-        member = status.member
-        if member.role == "follower" and member.leader and member.contact_age < CONTACT_S:
-            return member.term
+            status: ReplicaStatus = await link.call(ToLeader(call=Raw(encode(ReplicaState()))), ReplicaStatus)
+        if status.member.role == "leader":
+            return status.member.term
     return None
