@@ -72,7 +72,8 @@ class SealedRound:
     def most_holders(self, holders):
         """A fault of the coordinator uses up no attempt, unless the job has only one.
 
-        It must have struck a holder's node or relay, between the first holder's task and the last's.
+        It must fall between the first holder's task and the last's. One of a node may have caused an
+        election, but one of a relay must have struck a holder's.
         """
         attempts = self.record.jobs[self.who[0]].attempts
         faults = self.record.faults_in(min(holders.values()) - RESTART_S, max(holders.values()))
@@ -80,7 +81,8 @@ class SealedRound:
         return attempts if attempts == 1 else attempts + len(touching)
 
     def _touched(self, fault, worker):
-        return fault.outage or not self._ways_during(fault, worker).isdisjoint(fault.nodes)
+        relays = {relay for relay, _, _ in self.record.rows["linked"]}
+        return relays.isdisjoint(fault.nodes) or not self._ways_during(fault, worker).isdisjoint(fault.nodes)
 
     def _ways_during(self, fault, worker):
         visits = self.record.visits.get(worker, [])
