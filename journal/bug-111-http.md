@@ -8,7 +8,8 @@ A change, a cancel, a create and a delete did the like.
 **Cause.** Over HTTP the front is the caller. It made a stale call afresh for as long as the connection was open.
 
 **Fix.** The front knows when it has stood still (`web/stalls.py`): a SIGCONT, or half a second without a tick. A request that was in hand or unread then gets 503
-before any step that could undo another. A submit goes on if its count of changes is older than the request, since the shard then refuses it only if it is stale.
+before any step that could undo another. A submit without `replace` goes on if its count of changes is older than the request, since the shard then refuses it only if it is stale.
+The first fix let a `replace` through too, and an independent tester found that it undid a key's first input, which leaves no stamp.
 
 **What no node can do.** A request that the network held, or the kernel of a frozen machine never took, arrives as a new one does. Its sender must close the connection.
 

@@ -15,6 +15,8 @@ Another independent tester found that. The read now ends once nothing else refer
 **Weighed and dropped.** Waiting for the read while closing would hang on a source that waits for a grade.
 
 **Limit.** After a slow generator's `map` has been left, only another `map` gets the input that was being read. A warning says so when it comes.
+Until then, closing or reading that generator raises Python's `RuntimeError`, as an independent tester found: `tests/known/test_281_generator_in_a_read.py`.
+A seal for an idle source must be given in the middle of a read, and only a cancel, which ends the generator, can stop one.
 
 **Tests.** `tests/client/test_left_sources.py`.
 

@@ -13,14 +13,15 @@ from tests.web.test_limits import rest
 
 
 @contextlib.contextmanager
-def given_up(cluster, method, path, request, job):
+def given_up(cluster, method, path, request, job, again=True):
     """Its node thaws and answers it after the block, which has another node to use."""
     frozen, well, body = Api(cluster, node="a"), Api(cluster, node="b"), json.dumps(request)
     head = f"{method} {path.format(job=job)} HTTP/1.1\r\nConnection: close\r\nContent-Length: {len(body)}"
     cluster.pause("a")
     try:
         connection = frozen.dial(f"{head}\r\n\r\n{body}")
-        well(method, path, request, job=job)
+        if again:
+            well(method, path, request, job=job)
         yield well
     finally:
         cluster.resume("a")
@@ -38,6 +39,17 @@ def test_a_submit_does_not_put_back_an_old_input(shared, crew):
     assert job.seal(key="k", timeout=20).value == 2
     Api(shared, node="a")("POST", ROUNDS, old | {"input": 3}, job=job.name)
     assert job.seal(key="k", timeout=20).value == 3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("path", [ROUNDS, JOB + "/batch"])
+def test_a_replace_does_not_undo_a_keys_first_input(shared, crew, path):
+    crew.hire(lambda task, number: task.input, 1, version="v")
+    job = crew.job(th.Sum(), fanout=1, deadline=20)
+    old = {"key": "k", "input": 1, "replace": True, "version": "v"}
+    with given_up(shared, "POST", path, old if path == ROUNDS else {"rounds": [old]}, job.name, False) as api:
+        job.seal(api("POST", ROUNDS, old | {"input": 2}, job=job.name)["round"], timeout=20)
+    assert job.seal(key="k", timeout=20).value == 2
 
 
 @pytest.mark.slow

@@ -34,6 +34,11 @@ T = TypeVar("T")
 _STUCK = "the answer took too long"
 
 
+def _only_adds(call: Forwarded) -> bool:
+    submits = call.submits if isinstance(call, SubmitMany) else [call]
+    return all(isinstance(each, Submit) and not each.replace for each in submits)
+
+
 class Exchange:
     path: Any  # these three are instances of the classes that the route names
     query: Any
@@ -95,11 +100,12 @@ class Exchange:
         """For the job's Caller. A request whose connection closes is cancelled, and so is not made afresh.
 
         The shard itself refuses a late submit, if the count that it carries is older than its request.
+        But a key's first input leaves no stamp, so a `replace` could undo that.
         """
         caller = self.site.caller(job.id)
 
         async def ask(call: Forwarded, reply: Any) -> Any:
-            is_guarded = isinstance(call, Submit | SubmitMany) and caller.seen_at < self._arrival
+            is_guarded = _only_adds(call) and caller.seen_at < self._arrival
             if not is_guarded and not isinstance(call, FindVersions | ReadSeals):
                 self.check_prompt()
             answer = await self.ask(Forward(shard=job.shard, call=call))
