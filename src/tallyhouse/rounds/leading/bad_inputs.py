@@ -25,7 +25,7 @@ class BadInputs:
         )  # by job: short keys asked since its last graded one
         self._requests: OrderedDict[bytes, int] = OrderedDict()
         self._failed_in: OrderedDict[tuple[int, str | None], int] = OrderedDict()  # a round, by job and key
-        self._failed: OrderedDict[int, None] = OrderedDict()  # rounds
+        self._failed: OrderedDict[int, int] = OrderedDict()  # by round: the last that had started by then
         self._answered: OrderedDict[int, int] = OrderedDict()  # by job: its highest round with results
 
     def __contains__(self, round_: object) -> bool:
@@ -36,18 +36,18 @@ class BadInputs:
         return round_.asked.request in self._requests or (is_again and self.failed_alone(*name))
 
     def failed_alone(self, job_id: int, key: str | None) -> bool:
-        """Whether a round of this key failed with too few others for an outage, and a later one did not."""
+        """Whether a round of this key failed with few others, and one that started later was answered."""
         failed = self._failed_in.get((job_id, key), 0)
-        if failed not in self._failed or self._answered.get(job_id, 0) <= failed:
+        if failed not in self._failed or self._answered.get(job_id, 0) <= self._failed[failed]:
             return False
         sides = (range(failed + step, failed + step * SPOILT_RUN, step) for step in (-1, 1))
         return 1 + sum(len(list(takewhile(self._failed.__contains__, side))) for side in sides) < SPOILT_RUN
 
-    def note_failed(self, round_: Round) -> None:
-        """Its handlers have failed on most of its seats."""
+    def note_failed(self, round_: Round, latest: int) -> None:
+        """Its handlers have failed on most of its seats. `latest` is the key of its job's last round."""
         if round_ in self:
             return
-        self._failed[round_.key] = None
+        self._failed.setdefault(round_.key, latest)
         if round_.asked.key is not None:
             self._failed_in[job_of(round_.key), round_.asked.key] = round_.key
         for kept in self._failed, self._failed_in:

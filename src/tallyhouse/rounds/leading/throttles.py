@@ -61,7 +61,8 @@ class Throttles:
         table, round_ = open_round.seats, open_round.round
         failed = table.failures.get(Code.HANDLER_ERROR, 0) & ~table.fresh
         if failed and any(is_most(failed, part) for part in _parts(open_round)):
-            self._bad_inputs.note_failed(round_)
+            job = self._machine.jobs[job_of(round_.key)]
+            self._bad_inputs.note_failed(round_, round_key(job.id, job.opened))
         elif table.fresh and all(table.fresh & part for part in _parts(open_round)):
             self._bad_inputs.note_answered(round_)
         if failed and round_ not in self._bad_inputs and not self._is_on_trial(open_round):
