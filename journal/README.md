@@ -144,6 +144,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [109](bug-109-foreign-history.md) | A node served another cluster's history as its own |
 | [110](bug-110-key-records.md) | A key lost its record while a round still needed it |
 | [111](bug-111-catalog.md) | A late copy of a create brought back a deleted job (the catalog's side) |
+| [111](bug-111-http.md) | An HTTP request that lay unread in a frozen node undid a later one |
 | [111](bug-111-late-copies.md) | A late copy of a submit or a change undid a later call (the shard's side) |
 | [112](bug-112-ctrl-c.md) | Ctrl-C of one `submit` withdrew another run's inputs |
 | [113](bug-113-stale-replica-serves-deleted-job.md) | A replica that was behind served a deleted job |
@@ -188,8 +189,10 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [164](bug-164-changes-of-nodes-hang.md) | Changes of nodes never finished |
 | [165](bug-165-machine-assumptions.md) | A cluster stayed down after a late name server or a stray `up`, and a node crashed on musl |
 | [166](bug-166-backup-never-ends.md) | A backup never ended, and a restored job ran when it should have waited |
+| [167](bug-167-http-batch.md) | An HTTP batch was short when it was the first to use a broken version |
 | [167](bug-167-throttle.md) | The throttle stopped a job after an outage, ignored a raised rate, and missed an outage in a roll-out |
 | [168](bug-168-behind-another-version.md) | An input waits behind its own job's inputs for another version (open) |
+| [168](bug-168-overlapping-tags.md) | A panel was short though workers with overlapping tags could fill it |
 | [168](bug-168-shares-and-waits.md) | An input waited beside idle workers, or one job got every seat or start |
 | [169](bug-169-workers-end-or-stay-useless.md) | One input ended every worker that got it, or left a worker live and useless |
 | [170](bug-170-drains-and-slots.md) | A drain outlasted its grace or lost a task, threads escaped their slots, and Python 3.14 broke hooks |
@@ -223,6 +226,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [186](bug-186-no-count-on-a-well-node.md) | A well node with a majority had no live count |
 | [187](bug-187-kept-values.md) | Kept values never expired if the aggregate had a `Collect` |
 | [188](bug-188-frozen-stream.md) | An HTTP stream goes silent while its node's front is frozen |
+| [188](bug-188-odd-arguments.md) | Unusual arguments gave bare errors, or could not be used |
 | [188](bug-188-stream-ids.md) | A stream could not be resumed from round 1,000,000,000 on |
 | [201](bug-201-failed-delete-lies-in-wait.md) | A delete that failed lay in wait, and a later read destroyed the job with all that it had sealed since |
 | [202](bug-202-http-unversioned.md) | Over HTTP a file could not be kept to workers that state no version |
@@ -251,6 +255,8 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [225](bug-225-idle-workers-on-trial.md) | The fix for bug 132 struck idle workers in rounds that nobody answered |
 | [226](bug-226-renamed-job-over-http.md) | After a recovery renamed a job, one node went on serving it under its old name |
 | [227](bug-227-relisting-too-large.md) | After a recovery of the catalog, no job could be created if one shard's definitions passed 80 MiB |
+| [228](bug-228-full-disks-give-no-cause.md) | When too few disks took writes, calls timed out with no cause |
+| [229](bug-229-tasks-told-the-old-deadline.md) | After `update` to a shorter deadline, tasks were still told the long one |
 | [230](bug-230-one-slot-two-threads.md) | With one slot, a plain handler ran on two threads in turn |
 | [231](bug-231-background-task-keeps-a-slot.md) | A background task that an async handler started kept that task's slot for good |
 | [232](bug-232-stuck-worker-stays-live.md) | A worker that was stuck on the GIL stayed live, and made other jobs' rounds short |
@@ -259,11 +265,44 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [235](bug-235-command-runs-twice.md) | With `attempts=1`, a command that exited with status 0 and no reply ran twice for one seat |
 | [236](bug-236-queue-with-a-new-thread.md) | A `queue.Queue` whose thread was started again after each fork failed every isolated task |
 | [237](bug-237-record-like-the-header.md) | A record with the header's words in another order refused its file, even with `--header` |
+| [238](bug-238-reader-of-another-queue.md) | A thread that served another queue passed for the reader of the worker's |
 | [240](bug-240-roll-and-two-tags.md) | A worker with two of a panel's tags kept a vacant seat unknown, so the round was `partial` |
 | [241](bug-241-panel-waits-for-old-version.md) | The fix for bug 142 made calls hang in a panel's roll-out |
 | [242](bug-242-stretch-handed-on.md) | The fix for bug 182 handed a long deadline on from round to round |
 | [243](bug-243-expired-current-input.md) | With `keep`, a key that had gone back from B to A gave B's grade once A's seal expired |
 | [244](bug-244-early-opening-taken-for-chosen-start.md) | The fix for bug 219 put off a new period that came just before a start |
-| [245](bug-245-backlog-behind-stragglers.md) | A backlog opens at once behind stragglers, and seals short (open) |
+| [245](bug-245-backlog-behind-stragglers.md) | A backlog opened at once behind stragglers, and sealed short |
 | [246](bug-246-stalling-leader-hears-everyone.md) | In a one-way cut, a leader that was short of CPU kept a node's workers from leaving it |
 | [247](bug-247-gapped-reads-one-at-a-time.md) | The fix for bug 209 read sealed rounds one at a time |
+| [250](bug-250-no-slack-on-the-way-back.md) | A round was `complete` without workers whose relay and a node froze together |
+| [251](bug-251-thawed-leader-vouches.md) | After a thaw, the live count was unknown for 3 s beside a node that stayed frozen |
+| [252](bug-252-old-cut-spares-an-attempt.md) | A seat ran three times in a job that allows two attempts |
+| [253](bug-253-count-too-low-under-loss.md) | Under packet loss the live count was too low |
+| [254](bug-254-task-in-a-frozen-relay.md) | Tasks that lay in a frozen relay counted as taken, and their round was `complete` without live workers |
+| [260](bug-260-idle-wide-panels.md) | Idle wide panels made other jobs wait for dead workers |
+| [261](bug-261-bad-rows-asked-again.md) | A driver's retries lined up a file's bad rows, and the run crawled |
+| [262](bug-262-old-counts-of-wide-panels.md) | An old count of a wide panel gave a false `complete` |
+| [263](bug-263-wide-panels-looked-at-too-seldom.md) | One death under a backlog of wide panels made rounds short beside a spare |
+| [270](bug-270-updates-pass-the-rate.md) | Updates that came together passed the limit on seats a second |
+| [271](bug-271-periodic-rounds-in-memory.md) | A fast periodic job with a long `late_window` kept 360,000 rounds in memory |
+| [272](bug-272-restored-round-past-the-limit.md) | A restored round could pass the limit on its input times its fan-out |
+| [273](bug-273-earlier-node-of-a-name.md) | A removed node was let back in once its name had been used again |
+| [274](bug-274-stale-line-for-a-reused-name.md) | Nodes went on dialling an earlier node's address for a name that was used again |
+| [275](bug-275-one-cut-link.md) | With one link cut, a node answered for none of the jobs that the other end led |
+| [276](bug-276-restored-job-awaits-a-retired-version.md) | A job that was restored after its fleet changed version never ran again |
+| [277](bug-277-chosen-start-outlives-its-time.md) | A chosen start that had passed in a pause put off a shorter period |
+| [278](bug-278-other-peoples-files.md) | A node overwrote another cluster's view, and `renew` another CA in a profile |
+| [280](bug-280-client-backoff.md) | After a cut, a client waited for the kernel's resends |
+| [281](bug-281-left-generator.md) | Leaving an async `map` ended its generator, and the other inputs vanished |
+| [282](bug-282-stale-for-ever.md) | A slow call was stale for ever beside another driver |
+| [283](bug-283-cancel-hides-grades.md) | After a cancel, `map` raised `Cancelled` for a key that had its grade |
+| [284](bug-284-sound-files-refused.md) | Two kinds of sound file were refused |
+| [290](bug-290-drain-runs-a-task-twice.md) | With `attempts=1`, a command that exited during a drain ran twice for one seat |
+| [291](bug-291-heap-search-breaks-tuples.md) | As PID 1, a search of the heap made sound handlers raise `SystemError` |
+| [292](bug-292-unawaited-gather-keeps-a-slot.md) | Background loops that a handler started with `gather` kept its slot for good |
+| [293](bug-293-cancel-uses-up-a-queue.md) | Each cancel could use up a place in a bounded `multiprocessing.Queue`, until every isolated task hung |
+| [294](bug-294-queue-with-a-slow-reader.md) | A `queue.Queue` whose thread loaded for over a second failed isolated tasks |
+| [295](bug-295-blank-line-kills-a-command.md) | A command whose reply came with a blank or repeated line was killed after every task |
+| [296](bug-296-isolated-writes-lost.md) | Some of an isolated handler's writes to the worker's files were lost in silence |
+| [297](bug-297-worker-under-gevent.md) | Under gevent a worker crashed, or stayed live and graded nothing |
+| [298](bug-298-open-files-of-a-worker.md) | A worker with many slots ran out of open files |
