@@ -68,3 +68,23 @@ def test_a_short_round_does_not_hide_an_earlier_partial_one():
         assert retries.take(1, 1) == [item]
         retries.sealed(item, outcome)
     assert item.outcome is partial
+
+
+@pytest.mark.parametrize(
+    "spoilt",
+    [
+        [seal(unknown=3)] * ASKS,
+        [seal(unknown=3), seal(eligible=0), seal(unknown=3), seal(silent=3)],
+        [seal(waiting=3), seal(unknown=3), seal(silent=3), seal(silent=3)],
+        [seal(waiting=3), seal(waiting=3), seal(silent=3), seal(silent=3)],
+    ],
+)
+def test_poison_is_told_apart_even_if_rounds_seal_before_its_workers_are_known_dead(spoilt):
+    seals = {str(n): iter(spoilt) for n in range(50)}
+    short, asked = run(50, lambda key, company: next(seals[key]) if "7" in company else seal("complete"))
+    assert short == {"7"} and max(asked.values()) <= ASKS
+
+
+def test_a_round_that_could_not_be_judged_does_not_use_up_the_excuse_of_an_outage():
+    seals = iter([seal(unknown=3), seal(silent=3, eligible=0), seal("complete")])
+    assert run(1, lambda key, company: next(seals)) == (set(), {"0": 3})

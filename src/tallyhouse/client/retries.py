@@ -8,7 +8,7 @@ Lost workers could be either. An input that ends its worker's process also takes
 ran there, and those would fail again for as long as they were asked in its company. So inputs that lose
 their workers are **suspects**. New inputs are held back, and the suspects are asked again apart: in small
 groups, and then singly. A suspect that was the only one among the rounds that ran together keeps its short
-seal.
+seal, unless its loss has an excuse.
 
 A round that fell short while its job was slowed by its provider is asked again too, once the run has had a
 grade. Until then the handler itself may be broken.
@@ -17,6 +17,7 @@ No input is asked more than `ASKS` times in one run, and a short round never hid
 not have seen all of a key's rounds, it **recalls** the key: it submits it once more, asking nothing again.
 """
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Callable
@@ -46,6 +47,7 @@ class Item:
     is_withdrawn: bool = False  # its driver has cancelled it, so it gets no new round
     asks: int = 0  # rounds of its that have sealed, under any version
     lost_workers: bool = False  # in an earlier round of this run
+    is_excused: bool = False  # the last such loss came with an outage, or was not certain
     asked_apart: bool = False
     outages_before: int = 0  # how many the run had seen when it was last sent
     slowdowns_before: int = 0  # likewise
@@ -64,7 +66,7 @@ class Item:
 
     def start_over(self) -> None:
         self.outcome = self.seal = self.grade = self.fallback = None
-        self.lost_workers = self.asked_apart = False
+        self.lost_workers = self.is_excused = self.asked_apart = False
 
 
 class Retries:
@@ -138,7 +140,7 @@ class Retries:
         is_last = not self.enabled or item.fallback is not None or item.asks + self.spared_asks >= ASKS
         if is_last or seal.status == "complete" or seal.closed_by == "decided":
             self._settle(item)
-        elif seal.status == "short" and seal.silent and not _handlers_failed(seal):
+        elif seal.status == "short" and self._may_have_lost_workers(item, seal):
             self._lost_workers(item, seal)
         elif self._fleet_was_missing(item, seal) or self._met_slowdown(item):
             self._unsent.append(item)
@@ -152,25 +154,32 @@ class Retries:
         if self._apart:
             self._groups.popleft()
         suspects, self._suspects = self._suspects, []
-        if len(suspects) == 1:
+        if len(suspects) == 1 and not suspects[0].is_excused:
             self._settle(suspects[0])
         elif suspects:
             self._split(suspects)
         self._apart = bool(self._groups)
 
+    def _may_have_lost_workers(self, item: Item, seal: SealRecord) -> bool:
+        """A round may seal before its workers are known to be dead, or while its seats wait for others."""
+        is_again = (item.lost_workers or item.is_excused) and self._fleet_was_missing(item, seal)
+        return bool(seal.silent or seal.unknown or is_again) and not _handlers_failed(seal)
+
     def _lost_workers(self, item: Item, seal: SealRecord) -> None:
         """An outage excuses it only once, since on a small fleet the input may be what causes one."""
-        if self._met_outage(item, seal) and not item.lost_workers:
+        is_first = not (item.lost_workers or item.is_excused)
+        item.is_excused = not seal.silent or (self._met_outage(item, seal) and not item.lost_workers)
+        if item.is_excused and is_first:
             self._unsent.append(item)
         else:
             self._suspects.append(item)
-        item.lost_workers = True
+        item.lost_workers |= bool(seal.silent)
 
     def _fleet_was_missing(self, item: Item, seal: SealRecord) -> bool:
         """An outage explains failed seats too, since a program that is ending may fail its tasks."""
         if self._met_outage(item, seal):
             return True
-        has_idle_seats = bool(seal.unoffered or seal.waiting or seal.unknown)
+        has_idle_seats = bool(seal.unoffered or seal.waiting)
         return seal.status == "short" and has_idle_seats and not _handlers_failed(seal)
 
     def _met_outage(self, item: Item, seal: SealRecord) -> bool:
@@ -180,11 +189,18 @@ class Retries:
         return self._has_grade and (self._is_slowed or self._slowdowns > item.slowdowns_before)
 
     def _split(self, suspects: list[Item]) -> None:
+        """No input has its last ask in another suspect's company."""
+        groups: list[deque[Item]] = []
         size = 1 if any(item.asked_apart for item in suspects) else math.isqrt(len(suspects))
+        for is_last, run in itertools.groupby(suspects, self._has_one_ask_left):
+            items, step = list(run), 1 if is_last else size
+            groups += [deque(items[at : at + step]) for at in range(0, len(items), step)]
         for item in suspects:
             item.asked_apart = True
-        groups = [deque(suspects[at : at + size]) for at in range(0, len(suspects), size)]
         self._groups.extendleft(reversed(groups))
+
+    def _has_one_ask_left(self, item: Item) -> bool:
+        return item.asks + self.spared_asks >= ASKS - 1
 
     def _settle(self, item: Item) -> None:
         assert item.seal is not None
