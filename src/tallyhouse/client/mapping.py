@@ -226,7 +226,8 @@ class Mapper:
         if self._judges.version == UNDECIDED:
             refusal = taken.lacks_workers
         has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
-        self._notice.update(refusal or (taken.lacks_workers if has_unsealed else "") or taken.slowdown)
+        slowdown = taken.slowdown if taken.submitted > taken.sealed else ""
+        self._notice.update(refusal or (taken.lacks_workers if has_unsealed else "") or slowdown)
         self._ramp.spend(sum(isinstance(n, int) and n > taken.sealed for n in taken.answers))
         replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
         grew = self._window.follow(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
@@ -321,6 +322,8 @@ class Mapper:
                 else:
                     self._retries.failed(item, error)
             return
+        if self._retries.enabled and any(map(self._may_be_the_providers_fault, seals)):
+            await self._ask_pace()
         for seal in seals:
             for item in self._awaited.pop(seal.round, ()):
                 if not is_seal_of(seal, item.key, item.input_hash, item.raw_hash):
@@ -334,6 +337,15 @@ class Mapper:
                     self._retries.put_back([item])
                 else:
                     self._retries.sealed(item, seal)
+
+    def _may_be_the_providers_fault(self, seal: SealRecord) -> bool:
+        return seal.round in self._awaited and seal.status != "complete" and bool(seal.failed)
+
+    async def _ask_pace(self) -> None:
+        """Rounds fail as soon as their provider does, so their seals can outrun the news of a slowdown."""
+        with contextlib.suppress(TimeoutError, Overloaded):
+            taken = await self._submit(SubmitMany(job=self._job_id, submits=[], **self._judges._asdict()))
+            self._retries.note_pace(is_slowed=bool(taken.slowdown))
 
     def _moved(self) -> None:
         self._retries.advance()

@@ -74,7 +74,7 @@ class Intake:
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
-        slowdown = self._leader().fleet.throttles.slowdown(job) or job.restored_wait
+        slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait
         submitted, lack = job.opened + len(job.queue), self._lack_of_workers(job, call)
         return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown)
 

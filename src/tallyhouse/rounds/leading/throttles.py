@@ -73,8 +73,12 @@ class Throttles:
 
     def slowdown(self, job: Job) -> str:
         """How its tasks' trouble holds the job back, or ""."""
+        return self.trouble(job) if job.queue or job.opened > job.sealed else ""
+
+    def trouble(self, job: Job) -> str:
+        """Likewise, even if it has no work left to hold back, as when an outage has failed it all."""
         throttle = self._by_job.get(job.id)
-        if throttle is None or throttle.is_free or (not job.queue and job.opened == job.sealed):
+        if throttle is None or throttle.is_free:
             return ""
         if throttle.probing_since is None:
             how = f"it has slowed to {throttle.rate:,.0f} tasks a second, as tasks asked to retry or failed"
