@@ -18,6 +18,9 @@ Another independent tester found that. The read now ends once nothing else refer
 Until then, closing or reading that generator raises Python's `RuntimeError`, as an independent tester found: `tests/known/test_281_generator_in_a_read.py`.
 A seal for an idle source must be given in the middle of a read, and only a cancel, which ends the generator, can stop one.
 
+**Tried for that limit.** With a wait of 2 s, a source of 0.3 s an input could be closed and read again. But an idle source's seals came 2 s late, which is past a short deadline
+and its second, and a slower source would still raise. So it was dropped. Nor can `map` mend it as it closes: after a plain `break`, Python closes `map` only later.
+
 **Tests.** `tests/client/test_left_sources.py`.
 
 **Cost.** One seal of a run may come 0.25 s later.
