@@ -17,3 +17,5 @@ A suspect's last ask is always by itself.
 **Tests.** The last two in `tests/client/test_retries.py`.
 
 **Cost.** New inputs wait while such suspects are asked apart, and last asks go one at a time. Not measured.
+
+**Limit.** With the whole test on one core, every sound input is graded, but it can still fail at `explain`: the poison's last round seals with its seats running, so nothing points at the input.
