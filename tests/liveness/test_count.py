@@ -197,7 +197,7 @@ def test_a_census_that_waited_out_a_stall_is_not_passed_off_as_new(replica):
     replica.contact = replica.now
     replica.hear(A, BOTH[A], stamp=490 + replica.now)
     assert replica.read().live.count is None
-    assert set(replica.run(1, {A: census([1]), B: census([])})) == {None, 1}
+    assert set(replica.run(2, {A: census([1]), B: census([])})) == {None, 1}
 
 
 def test_a_replica_that_has_never_heard_a_majority_does_not_know():
@@ -289,3 +289,28 @@ def test_a_filtered_count_is_exact_while_workers_of_any_pool_are_listed_twice(re
     assert sorted((group.workers, group.slots) for group in groups) == [(15, 30), (100, 200)]
     replica.hear(A, gateway(range(10, 25), range(100, 160)))  # while the last merge is still in use
     assert replica.read(handler="judge").live.count == 15
+
+
+def have_an_outage(replica, was_frozen):
+    """Returns the gateways, which their workers have left."""
+    deserted = {A: census([]), B: census([])}
+    if was_frozen:
+        replica.now += 6
+    else:
+        replica.run(0.8, {A: BOTH[A]}, in_touch=False)
+        replica.run(5, {A: census([], is_shut=True)}, in_touch=False)
+    return deserted
+
+
+@pytest.mark.parametrize("was_frozen", [False, True])
+def test_after_an_outage_the_count_is_unknown_until_the_workers_have_dialled_again(replica, was_frozen):
+    deserted = have_an_outage(replica, was_frozen)
+    assert set(replica.run(1, deserted | {B: census([4])})) == {None}
+    assert replica.read(in_reach=True).live.count == 1
+    assert replica.run(0.3, BOTH)[-1] == 4
+
+
+@pytest.mark.parametrize("was_frozen", [False, True])
+def test_workers_that_died_in_an_outage_do_not_keep_the_count_unknown(replica, was_frozen):
+    deserted = have_an_outage(replica, was_frozen)
+    assert replica.run(1.6, deserted | {B: census([4])})[-1] == 1

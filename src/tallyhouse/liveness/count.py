@@ -6,6 +6,7 @@ only **behind** keeps its workers. If the count lacks more than a few of those, 
 
 A gateway is behind when it has lately come back from a silence, and something on its node is still heard.
 The count is unknown too while a split may be hiding workers: see model/hearsay.py.
+So it is for a moment after an outage, in which workers leave every node, unless as many are heard as before.
 """
 
 import math
@@ -21,6 +22,7 @@ from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
 from tallyhouse.model.hearsay import Hearsay, may_have_leader
 from tallyhouse.model.view import CATALOG
+from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.census import UNHEARD_S, LiveWorkers
 from tallyhouse.wire.columns import Column
@@ -28,6 +30,7 @@ from tallyhouse.wire.columns import Column
 CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
+REDIAL_S = 1.5  # for workers to find a node again after an outage. The count is owed within 2 s.
 MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
 RETURN_S = 1.2  # for a node that some leader hears again to reach this replica too
 REUSE_S = 0.1  # for which one merge answers every call
@@ -135,6 +138,8 @@ class LiveCount:
         self._rumoured: dict[str, float] = {}  # and since when only others have heard it
         self._ticked = self._began = now
         self._trusted_from = now + SETTLE_S
+        self._usual = 0  # workers on the rolls, when all was last well
+        self._redial_until = -math.inf
 
     def hear(
         self, link: Hashable, gateway: Gateway, census: LiveWorkers, now: float, opened: float = math.inf
@@ -167,6 +172,12 @@ class LiveCount:
                 self._listings.pop(link).forget()
         if now - self._ticked > STALL_S or contact_age > CONTACT_S:
             self._trusted_from = now + SETTLE_S
+        away_s = max(now - self._ticked, contact_age)
+        if away_s > GATEWAY_SILENT_S:
+            self._redial_until = now + REDIAL_S
+        elif away_s <= STALL_S and now >= max(self._trusted_from, self._redial_until):
+            rolls = {roll for listing in self._fresh(now).values() for roll, _ in listing.rolls()}
+            self._usual = self._rolls.count(rolls, set())
         self._ticked = now
 
     def read(
@@ -186,7 +197,8 @@ class LiveCount:
         is_split = may_have_leader(unheard.difference(running), groups, CATALOG, recovered) or any(
             self._rumoured.get(node, now) < now - RETURN_S for node in unheard
         )
-        if merged.behind or (is_split and not query.in_reach) or now < self._trusted_from:
+        is_refilling = now < self._redial_until and merged.workers < (1 - MISSING_SHARE) * self._usual
+        if merged.behind or ((is_split or is_refilling) and not query.in_reach) or now < self._trusted_from:
             # It can still bear out another's count, or belie it.
             return Count(Live(count=None, age=0.0), *merged.gateways())
         live = Live(count=merged.workers, age=now - merged.oldest_look)
