@@ -186,7 +186,11 @@ class Intake:
         elif shard:
             self._session(shard).results.add((rows, blobs))
             self.answers.append(rows.tobytes())
-            if blobs and len(brought := inventories.brought(rows)):  # these may wait for a grant
+            # Blobs may wait for a grant, and a relay sends no HELD for a task that has its result.
+            brought = inventories.brought(rows)
+            if len(brought) and not blobs:
+                brought = brought[self._relays.is_relayed.take(brought["connection"])]
+            if len(brought):
                 self._session(shard).assignments.adopt(brought, attempt, came, now)
         elif not note:
             self._outbox.answer(rows, np.full(len(rows), Code.NOT_OFFERED, "<u4"))
