@@ -30,7 +30,8 @@ hears its node stays there while TCP resends, but its grace ran from the verdict
 The first try missed seats that fell silent across an election or a change of route, and the script still showed the bug in 3 of 44 faults.
 
 **Limits.** A proxy that acknowledges bytes and then holds them looks like a frozen worker. Loss that touches only one of several workers looks like that worker's cut.
-Nothing that reaches the node tells either pair apart.
+Nothing that reaches the node tells either pair apart: the same frames come and the same bytes are acknowledged, until the worker is heard again. A frozen or cut-off worker's seat
+must leave the base after about 1 s, so a wait that saved the one would break that for the other. `tests/known/test_131_lone_silences.py` shows both.
 
 **Tests.** `tests/seats/test_hearing.py` and `test_few_witnesses.py`, `tests/faults/test_only_workers.py`, `tests/relay/test_congestion.py`, the last two of `tests/worker/test_ways_back.py`, and the simulator's
 `hearing` mix and `split` workload. Its stricter rule for benching also found that one task could be two strikes, which `benching.py` now prevents.
