@@ -76,7 +76,8 @@ class SealedRound:
         election, but one of a relay must have struck a holder's.
         """
         attempts = self.record.jobs[self.who[0]].attempts
-        faults = self.record.faults_in(min(holders.values()) - RESTART_S, max(holders.values()))
+        first, last = min(holders.values()) - RESTART_S, max(holders.values())
+        faults = self.record.faults_in(max(self.began, first), min(self.read_at, last))
         touching = [fault for fault in faults if any(self._touched(fault, worker) for worker in holders)]
         return attempts if attempts == 1 else attempts + len(touching)
 

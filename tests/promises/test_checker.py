@@ -130,7 +130,12 @@ def _(lines):
         if line[0] == "fault":
             line[1].update(outage=True, nodes=["a", "b", "c"])
     began = first(lines, "fault")[1]["began"]
-    read = first(lines, "read", lambda _, job, __, at, ___: job == "patient" and at > began + 0.2)
+
+    def is_fit(_, job, round, at, __):
+        """By chance every seat of a round may have answered, which leaves none to take away."""
+        return job == "patient" and at > began + 0.2 and seal(lines, job, round)["owed"]
+
+    read = first(lines, "read", is_fit)
     seal(lines, "patient", read[3]).update(owed=0, waiting=0, unknown=0)
 
 
