@@ -9,6 +9,9 @@ changed in any way that left the result alone, `true` passed for `1`, and fields
 **Names.** A contributor's name was covered only where the result named it. A seal now holds a hash of all of them, in the list's order.
 A name that reads as its id gets no exception, or that would be a way to edit it. So names must last as long as their lists, which bug 139's fix sees to.
 
+**Only up to 256 contributors.** Hashing every round's names took 13% of the leaders' time in the storm, which then sealed late: see [bug 239](bug-239-storm-costs-more.md).
+A larger round's names can still be edited, as `tests/known/test_145_many_names.py` shows. A table of hashed names in an array would cost less, and was not tried.
+
 **Sound exports.** A TopK's ties go by bytes, and JSON drops a NaN's sign. The export now has the exact values in `kept`. In an older export, ties
 may fall either way if some value has a NaN. Writing `-nan` was rejected, as it would still lose payloads. A round can also close as `exhausted` with
 unknown seats that have no attempt left, which `verify` forbade.

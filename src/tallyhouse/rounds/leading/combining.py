@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.aggregates import Values
 from tallyhouse.model._packing import pack
 from tallyhouse.model.seal import SealRecord, name_lines, reference_to
 from tallyhouse.rounds.leading.head_starts import Begun
@@ -23,6 +24,7 @@ from tallyhouse.rounds.replicated.sheets import gathering
 from tallyhouse.wire.mesh import round_key
 
 PIECE_NAMES = 4096
+HASHED_NAMES = 256  # to look up more for every seal would make a busy leader late
 
 
 class Combined(NamedTuple):
@@ -62,7 +64,7 @@ def _combine(
     if people:
         combiner = (yield from begun.finish(recorded_runs, entry.runs)) if begun else aggregate
         result = yield from _stored_form(combiner.pieces(values, draft.fanout - draft.fresh))
-        names_hash = yield from _hashing_names(values.worker.tolist(), entry.names, machine.names)
+        names_hash = _hash_of_names(values, entry.names, machine.names)
         seal = replace(seal, result=result, names={}, names_hash=names_hash)
         named = sorted(set(values.worker.tolist())) if seal.is_stored_apart else aggregate.workers(result)
         for start in range(0, len(named), PIECE_NAMES):
@@ -72,19 +74,12 @@ def _combine(
     return Combined(seal, pack(people))
 
 
-def _hashing_names(
-    workers: list[int], just_told: dict[int, str], told: Names
-) -> Generator[bytes, None, bytes | None]:
-    """None if one is unknown, since a reader might be given it later."""
-    running = hashlib.sha256()
-    for start in range(0, len(workers), PIECE_NAMES):
-        if start:
-            yield b""
-        names = [just_told.get(each) or told.known(each) for each in workers[start : start + PIECE_NAMES]]
-        if not all(names):
-            return None
-        running.update(name_lines(names))
-    return running.digest()
+def _hash_of_names(values: Values, just_told: dict[int, str], told: Names) -> bytes | None:
+    """None if there are too many, or if one is unknown, since a reader might be given it later."""
+    if len(values.worker) > HASHED_NAMES:
+        return None
+    names = [just_told.get(each) or told.known(each) for each in values.worker.tolist()]
+    return hashlib.sha256(name_lines(names)).digest() if all(names) else None
 
 
 def _stored_form(pieces: Iterable[bytes]) -> Generator[bytes, None, bytes]:
