@@ -266,6 +266,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [236](bug-236-queue-with-a-new-thread.md) | A `queue.Queue` whose thread was started again after each fork failed every isolated task |
 | [237](bug-237-record-like-the-header.md) | A record with the header's words in another order refused its file, even with `--header` |
 | [238](bug-238-reader-of-another-queue.md) | A thread that served another queue passed for the reader of the worker's |
+| [239](bug-239-storm-costs-more.md) | The fixes since 0.2.0 cost enough CPU that the relayed storm breaks promise 3 |
 | [240](bug-240-roll-and-two-tags.md) | A worker with two of a panel's tags kept a vacant seat unknown, so the round was `partial` |
 | [241](bug-241-panel-waits-for-old-version.md) | The fix for bug 142 made calls hang in a panel's roll-out |
 | [242](bug-242-stretch-handed-on.md) | The fix for bug 182 handed a long deadline on from round to round |
@@ -306,3 +307,6 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [296](bug-296-isolated-writes-lost.md) | Some of an isolated handler's writes to the worker's files were lost in silence |
 | [297](bug-297-worker-under-gevent.md) | Under gevent a worker crashed, or stayed live and graded nothing |
 | [298](bug-298-open-files-of-a-worker.md) | A worker with many slots ran out of open files |
+| [300](bug-300-seals-before-the-news.md) | `map` gave sound rows as short when an outage failed the last of its rounds |
+| [301](bug-301-poison-among-unknown-seats.md) | On a busy host, the inputs that ran beside a poison input stayed short |
+| [302](bug-302-refusals-on-a-busy-host.md) | On an overloaded host, a rate limit costs more refused calls |

@@ -38,3 +38,6 @@ must leave the base after about 1 s, so a wait that saved the one would break th
 
 **Cost.** If all of a gateway's workers freeze, and their node has two or more such, their seats wait one grace. So does that of a node's only worker whose machine dies. While the nodes that are down are a
 majority of some shard, other shards' rounds with more seats than workers are `partial` at their deadlines. The link protocol gains fields.
+
+**A looser check.** With this fix the simulator also allows unknown seats for a node's only worker that is cut off, and for one silent worker beside 30% of the others late.
+It counts an absence within 2 s on either side as late, which is wider than the gateway's own rule. It never allows a false `complete`.

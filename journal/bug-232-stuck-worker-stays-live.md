@@ -9,7 +9,7 @@
 **Fix.** That process is gone, and [bug 134](bug-134-worker-stops-its-heartbeats.md) is fixed by shorter turns at the GIL. A heartbeat again shows that the worker can run.
 The process had also cost about a quarter of a worker's tasks a second, 17 MB, and [a second descriptor](bug-234-two-descriptors-a-worker.md) for each connection.
 
-**Tests.** `test_a_worker_that_is_stuck_on_the_gil_falls_silent_though_its_task_has_time` in `tests/worker/test_heartbeats.py`.
+**Tests.** `test_a_worker_that_is_stuck_on_the_gil_falls_silent_though_its_task_has_time_and_then_answers` in `tests/worker/test_heartbeats.py`.
 `test_handlers_that_hold_the_gil_count_once` again asserts that the worker drops out, returns, and has its result counted.
 
 **Cost.** One long native call drops its worker from the count, as in every release.

@@ -1,11 +1,13 @@
 """A large round's values are combined as they come, so little is left to do when it closes."""
 
+import time
 from random import Random
 
 import numpy as np
 import pytest
 
 from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, Values, Vote, coerce, fields, items
+from tallyhouse.limits import FANOUT
 from tallyhouse.rounds.leading import head_starts
 from tallyhouse.values import BLOB, Scored, encode
 from tests.seats.bench import Bench
@@ -87,3 +89,16 @@ def test_only_the_last_value_is_worked_on_as_the_round_closes(monkeypatch, kind,
     monkeypatch.setitem(KINDS, "top", (TopK(3), lambda rng: Scored(1, rng.random())))
     sealed(kind, with_election, count_from=calls.clear)
     assert 1 <= len(calls) <= 2  # to check it, and to combine it
+
+
+@pytest.mark.slow
+@pytest.mark.timed
+def test_the_widest_dict_of_stats_is_combined_within_a_second_of_its_close():
+    names, seats = list(map(str, range(64))), np.arange(FANOUT, dtype=np.uint64)
+    aggregate, blob = coerce(dict.fromkeys(names, Stats())), encode(dict.fromkeys(names, 1.5))
+    values = Values(np.full(FANOUT, BLOB, np.uint8), seats, seats, seats, seats, [blob] * FANOUT)
+    head_start = aggregate.head_start()
+    list(head_start.add(values.blobs))
+    began = time.thread_time()
+    assert b"".join(head_start.pieces(values, 0))
+    assert time.thread_time() - began < 1
