@@ -14,8 +14,8 @@ from collections.abc import AsyncIterable
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from tallyhouse.client.mapping import Mapper, log
-from tallyhouse.client.window import Window
+from tallyhouse.client.mapping import Mapper
+from tallyhouse.client.window import Window, log
 
 QUICK_S = 0.25  # for which a seal waits for a read, until one has taken longer
 IDLE_S = 2.0  # after which a version is chosen from the keys so far, as the source may be waiting for a grade
@@ -107,13 +107,15 @@ class Feed:
         finally:
             for timer in timers:
                 timer.cancel()
-        if source.arrived:
-            self._mapper.add(self._window.add(source.arrived.popleft()))
-        elif task.done():
+        if not source.arrived and not task.done():
+            return True
+        with self._window.reading():
+            if source.arrived:
+                self._mapper.add(self._window.add(source.arrived.popleft()))
+                return True
             source.task = None
             task.result()
-            return False
-        return True
+        return False
 
     def close(self) -> None:
         """A caller that is cancelled takes the read along, as if it had made that itself."""

@@ -21,7 +21,7 @@ from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.waiters import Waiters
-from tallyhouse.client.window import Keyed, Window, known_keys, pairs
+from tallyhouse.client.window import Keyed, Window, known_keys
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
@@ -136,8 +136,8 @@ class Job:
                         async for seal in due():
                             yield seal
             else:
-                for pair in pairs(inputs):
-                    mapper.add(taken.add(pair))
+                for item in taken.read(inputs):
+                    mapper.add(item)
                     async for seal in due():
                         yield seal
             taken.end()

@@ -7,7 +7,6 @@ While it only waits, the driver asks for that news with an empty batch. Every ba
 
 import asyncio
 import contextlib
-import logging
 import random
 from collections.abc import Awaitable, Callable, Container
 from time import monotonic
@@ -17,7 +16,7 @@ from tallyhouse.client.judges import Named
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.trial import Trial
-from tallyhouse.client.window import Window
+from tallyhouse.client.window import Window, log
 from tallyhouse.errors import Cancelled, Expired, Invalid, JobClosed, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, is_seal_of
@@ -41,8 +40,6 @@ FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
 QUIET_S = 1.0  # a shorter wait is not worth a message
 REMIND_S = 60.0
-
-log = logging.getLogger("tallyhouse")
 
 
 class Options(NamedTuple):

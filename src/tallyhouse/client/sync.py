@@ -15,7 +15,7 @@ from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
 from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import Keyed, Window, pairs
+from tallyhouse.client.window import Keyed, Window
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
@@ -153,8 +153,8 @@ class Job:
 
         running = self._loop.start(self._job._run(mapper))
         try:
-            for pair in pairs(inputs):
-                self._loop.call(mapper.add, taken.add(pair))
+            for item in taken.read(inputs):
+                self._loop.call(mapper.add, item)
                 yield from due()
             taken.end()
             yield from due()

@@ -1,5 +1,7 @@
 """The caller's side of `map`: how many inputs it takes ahead of its reader, and the order of its seals."""
 
+import contextlib
+import logging
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -21,9 +23,7 @@ _DICT_ITEMS: type[Any] = type({}.items())
 
 Keyed = Mapping[str, Any] | Iterable[tuple[str, Any]]
 
-
-def pairs(inputs: Keyed) -> Iterable[tuple[str, Any]]:
-    return inputs.items() if isinstance(inputs, Mapping) else inputs
+log = logging.getLogger("tallyhouse")
 
 
 def known_keys(inputs: object) -> list[str]:
@@ -54,6 +54,7 @@ class Window:
         self._input_bytes = 0
         self._open_rounds = 0
         self._ended = False
+        self._error: Exception | None = None  # that ended the inputs
 
     @property
     def items(self) -> list[Item]:
@@ -88,6 +89,22 @@ class Window:
         self._input_bytes += len(item.input)
         return item
 
+    def read(self, inputs: Keyed) -> Iterator[Item]:
+        with self.reading():
+            for pair in inputs.items() if isinstance(inputs, Mapping) else inputs:
+                yield self.add(pair)
+
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        """An error waits for the seals of the inputs before it, which their source may never give again."""
+        try:
+            yield
+        except Exception as error:
+            if not self._items:
+                raise
+            log.warning("map will raise %s once the earlier inputs have their seals", type(error).__name__)
+            self._error = error
+
     def end(self) -> None:
         """There are no more inputs."""
         self._ended = True
@@ -102,6 +119,8 @@ class Window:
             else:
                 self._input_bytes -= len(self._items[0].input)
                 yield self._items.popleft()
+        if self._error:
+            raise self._error
 
     def follow(self, open_rounds: int, replaying: bool) -> bool:
         """Resize, and return whether it grew.
