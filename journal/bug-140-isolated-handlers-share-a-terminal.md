@@ -14,6 +14,7 @@ well as inode, since all terminals' masters have one inode. A folder gets a posi
 **Not fixed, and why no fix is possible.** A random generator that another native library keeps for itself is still copied. Its state is some bytes of native memory
 that were drawn at random before the fork. So is a key, or the seed of a hash table, which every process must keep. The two differ only in later use, so the
 worker can neither seed nor refuse the first without breaking the second. Not to fork would break the promise that handlers share what the hooks loaded.
+Nor can it refuse at the start: a generator has no descriptor or type to know it by, so that would refuse every native library.
 The manual says to seed it with `task.seed`, and `tests/known/test_140_native_generator.py` shows it.
 
 **Tests.** The first three in `tests/worker/test_sharing.py`.

@@ -51,7 +51,7 @@ def instances(kind: type[T]) -> list[T]:
 
 
 def unshareable() -> dict[tuple[int, int], str]:
-    """What the program has open that a handler would find cut, with a name for each, by number and inode."""
+    """What the program has open that a handler could not use, with a name for each, by number and inode."""
     descriptors = dict(_descriptors())
     usable = {*private_descriptors(), *_shared_ends(), *_reconnecting(), *_file_objects()}
     exempt = {_identity(status) for number, status in descriptors.items() if number in usable}
@@ -61,7 +61,8 @@ def unshareable() -> dict[tuple[int, int], str]:
         if _identity(status) in exempt or (stat.S_ISREG(status.st_mode) and status.st_ino in mapped):
             continue
         with suppress(OSError):  # another thread has closed it, or it is a socket with no peer
-            if not _is_safe(number, status) and (name := _name(number, status)):
+            is_safe = _is_safe(number, status) and not _is_native_writer(number, status)
+            if not is_safe and (name := _name(number, status)):
                 found[number, status.st_ino] = name
     return found
 
@@ -112,6 +113,16 @@ def is_regular(file: FileIO) -> bool:
         return stat.S_ISREG(os.fstat(file.fileno()).st_mode)
     except (OSError, ValueError):  # it is closed
         return False
+
+
+def outputs() -> list[int]:
+    """The descriptors of files that are open for writing, other than the standard streams."""
+    found = []
+    for number, status in _descriptors():
+        with suppress(OSError):  # another thread has closed it
+            if stat.S_ISREG(status.st_mode) and _access(number) in (os.O_WRONLY, os.O_RDWR):
+                found.append(number)
+    return found
 
 
 def queue_ends() -> list["Connection[Any, Any]"]:
@@ -166,6 +177,12 @@ def _is_safe(number: int, status: os.stat_result) -> bool:
     if stat.S_ISCHR(status.st_mode):
         return status.st_rdev in _STATELESS
     return stat.S_ISDIR(status.st_mode) or _is_datagram(number, status)
+
+
+def _is_native_writer(number: int, status: os.stat_result) -> bool:
+    """Such code may keep writes in memory. Python opens nothing as inheritable, and a log is appended to."""
+    is_written = stat.S_ISREG(status.st_mode) and _access(number) == os.O_WRONLY
+    return is_written and os.get_inheritable(number) and not fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND
 
 
 def _name(number: int, status: os.stat_result) -> str | None:

@@ -13,7 +13,14 @@ from io import BufferedReader, BufferedWriter, FileIO
 import msgspec
 
 from tallyhouse.wire.worker import ERROR, Offer
-from tallyhouse.worker import forked_libraries, inherited, redaction, shared_files, thread_queues
+from tallyhouse.worker import (
+    forked_libraries,
+    inherited,
+    redaction,
+    shared_files,
+    thread_queues,
+    unshared_writers,
+)
 from tallyhouse.worker.calls import Handler, call_plain
 from tallyhouse.worker.hooks import Hook, call_hook
 from tallyhouse.worker.process import flush_output, ignore_sigterm, log, private
@@ -42,7 +49,9 @@ class Isolated:
     def prepare(self) -> Callable[[], Holdings]:
         """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
         self._generators = Generators()
+        shared_files.forget_native_buffers()
         shared_files.allow_only_writing()
+        unshared_writers.refuse_writes()
         forked_libraries.forget_the_workers_helpers(self._readers)
         shared = Shared()
         self._files = shared_files.Flusher()

@@ -9,18 +9,18 @@ import os
 from _io import _IOBase  # `io.IOBase` is abstract, which makes a search for it slow
 from bz2 import BZ2File
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from gzip import GzipFile
-from io import BufferedRandom, BufferedWriter, FileIO, RawIOBase, TextIOWrapper
+from io import BufferedRandom, BufferedWriter, FileIO, TextIOWrapper
 from lzma import LZMAFile
 from tarfile import TarFile
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
 from tallyhouse.errors import Invalid
-from tallyhouse.worker.inherited import diverted, instances, is_regular
-from tallyhouse.worker.process import DESCRIPTORS
+from tallyhouse.worker.inherited import diverted, instances, is_regular, outputs
+from tallyhouse.worker.process import DESCRIPTORS, libc
 
 ADVICE = "open it in the handler, or in an @worker.on_start(per_process=True) hook"
 
@@ -59,39 +59,22 @@ def forget_buffers() -> None:
             writer.flush()
 
 
+def forget_native_buffers() -> None:
+    """Likewise for the C library's files. The worker does not flush them, since that may wait for ever."""
+    with ExitStack() as stack:
+        for number in 1, 2, *outputs():
+            with suppress(OSError):  # it is closed
+                stack.enter_context(diverted(number))
+        libc.fflush(None)
+
+
 def allow_only_writing() -> None:
     """In a fork: make whatever else could be done to a shared file an error."""
     for stream in instances(_IOBase):
         if isinstance(stream, FileIO) and is_regular(stream) and stream.writable():
-            refuse = partial(_refuse, f"an isolated handler can only write on to the file {stream.name!r}")
-            vars(stream).update(dict.fromkeys(["read", "readall", "readinto", "truncate"], refuse))
-            vars(stream)["seek"] = partial(_seek, stream.seek, refuse)
-        elif _is_compressed(stream):
-            with suppress(ValueError):  # it is closed
-                if stream.writable():
-                    _refuse_writes(stream)
-
-
-class _Unshared(RawIOBase):
-    """In place of a compressed file, which it keeps so that no finalizer writes its end."""
-
-    def __init__(self, compressed: object) -> None:
-        self._compressed = compressed
-
-    def writable(self) -> bool:
-        return True
-
-    def write(self, _: object) -> NoReturn:
-        _refuse("processes cannot share a compressed file")
-
-
-def _refuse_writes(stream: Any) -> None:
-    """A text layer's own `write` may be held already, as by a `csv.writer`, so what is beneath it refuses."""
-    unshared: Any = _Unshared(_beneath_text(stream))
-    if isinstance(stream, TextIOWrapper):
-        TextIOWrapper.__init__(stream, unshared, stream.encoding, stream.errors, write_through=True)
-    else:
-        vars(stream)["write"] = unshared.write
+            refusal = partial(refuse, f"an isolated handler can only write on to the file {stream.name!r}")
+            vars(stream).update(dict.fromkeys(["read", "readall", "readinto", "truncate"], refusal))
+            vars(stream)["seek"] = partial(_seek, stream.seek, refusal)
 
 
 class Flusher:
@@ -104,6 +87,7 @@ class Flusher:
         self._positions: WeakKeyDictionary[Any, int] = WeakKeyDictionary()  # of those, when last flushed
         self._count = 0  # of those that were open after the last task
         self._descriptors: list[str] = []
+        self._has_native = False  # whether a file is open for writing with no buffer of Python's
 
     def flush(self) -> None:
         """A search is costly, so it is made only if a file may have been opened."""
@@ -112,6 +96,9 @@ class Flusher:
         if descriptors != self._descriptors or len(still_open) < self._count:
             still_open.update(writer for writer, file in _writers() if is_regular(file))
             self._compressed.update(filter(_is_compressed, instances(_IOBase)))
+            with suppress(ValueError):  # another thread has just closed one
+                buffered = {file.fileno() for file in map(_file_under, still_open) if file}
+                self._has_native = not buffered.issuperset(outputs())
         self._writers, self._count, self._descriptors = still_open, len(still_open), descriptors
         for stream in sorted(self._compressed, key=_depth, reverse=True):
             with suppress(ValueError):  # it is closed
@@ -119,6 +106,8 @@ class Flusher:
         for writer in still_open:
             with suppress(ValueError):  # another thread has just closed it
                 writer.flush()
+        if self._has_native:
+            libc.fflush(None)
 
     def _flush_compressed(self, stream: Any) -> None:
         """bzip2 and xz cannot flush, but one file may hold many of their streams."""
@@ -175,10 +164,10 @@ def _beneath_text(stream: object) -> object:
     return stream.buffer if isinstance(stream, TextIOWrapper) else stream
 
 
-def _seek(seek: Callable[[int, int], int], refuse: Callable[[], int], offset: int, whence: int = 0) -> int:
+def _seek(seek: Callable[[int, int], int], refusal: Callable[[], int], offset: int, whence: int = 0) -> int:
     """Buffers and log handlers ask where the position or the end is, which moves no write astray."""
-    return seek(0, whence) if offset == 0 and whence != os.SEEK_SET else refuse()
+    return seek(0, whence) if offset == 0 and whence != os.SEEK_SET else refusal()
 
 
-def _refuse(why: str, *_: object) -> NoReturn:
+def refuse(why: str, *_: object) -> NoReturn:
     raise Invalid(f"{why}, which the worker opened for writing; {ADVICE}")
