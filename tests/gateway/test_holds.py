@@ -17,6 +17,7 @@ def test_the_native_passes_follow_their_definitions(seed):
     of_connection = leases_of(np.arange(size))
     unsure, able = random.random((2, size)) < [[0.2], [0.7]]
     live = np.where((random.random(size) < 0.7) & ~unsure & (of_connection != 0), of_connection, -1)
+    missed = unsure, random.choice([-1.5, 2.25, 7.0, np.inf], size)
     leases = leases_of(random.integers(0, size, count))
     seats = random.integers(0, random.choice([9, 65_000]), count)
     attempts = random.choice([0, 0, 0, 1, 63], count)
@@ -25,7 +26,7 @@ def test_the_native_passes_follow_their_definitions(seed):
     tasks = given[connections_of(leases)] - random.integers(0, 8, count)
     others = random.integers(0, size, 4).tolist()
     for name, arguments in {
-        "sort_out": (leases, seats, attempts, tasks, live, of_connection, unsure, given, received),
+        "sort_out": (leases, seats, attempts, tasks, live, of_connection, *missed, given, received),
         "group": (seats, random.integers(0, random.choice([1, 3, 256]), count)),
         "count_able": (leases, others, live, able),
         "find_any": (np.array_split(leases, 7), np.unique(leases_of(random.integers(0, size, 3)))),

@@ -22,35 +22,62 @@ static void add_seat(Seats *set, size_t seat) {
     set->bytes[seat / 8] |= 1 << seat % 8;
 }
 
+/* Sets of seats in a dict, by a number that is mostly the same as the last. */
+typedef struct { PyObject *sets, *(*box)(double), *last; double number; } Filing;
+
+static int file_seat(Filing *filing, double number, size_t seat) {
+    if (!filing->last || filing->number != number) {
+        OWNED key = filing->box(number);
+        OWNED empty = PyByteArray_FromStringAndSize(NULL, 0);
+        if (!key || !empty || !(filing->last = PyDict_SetDefault(filing->sets, key, empty))) return -1;
+        filing->number = number;
+    }
+    size_t used = PyByteArray_GET_SIZE(filing->last);
+    if (used <= seat / 8) {
+        if (PyByteArray_Resize(filing->last, seat / 8 + 1) < 0) return -1;
+        memset(PyByteArray_AS_STRING(filing->last) + used, 0, seat / 8 + 1 - used);
+    }
+    PyByteArray_AS_STRING(filing->last)[seat / 8] |= 1 << seat % 8;
+    return 0;
+}
+
 static PyObject *sort_out(PyObject *module, PyObject *args) {
-    BORROWED(leases); BORROWED(seats); BORROWED(attempts); BORROWED(tasks);
-    BORROWED(live); BORROWED(of_connection); BORROWED(unsure); BORROWED(given); BORROWED(received);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*y*", &leases, &seats, &attempts, &tasks, &live, &of_connection, &unsure,
-                          &given, &received))
+    BORROWED(leases); BORROWED(seats); BORROWED(attempts); BORROWED(tasks); BORROWED(live); BORROWED(of_connection);
+    BORROWED(is_behind); BORROWED(missed_since); BORROWED(given); BORROWED(received);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*y*y*", &leases, &seats, &attempts, &tasks, &live, &of_connection,
+                          &is_behind, &missed_since, &given, &received))
         return NULL;
-    size_t size = COUNT(unsure, bool);
+    size_t size = COUNT(is_behind, bool);
     REQUIRE(leases.len == seats.len && leases.len == attempts.len && leases.len == tasks.len);
-    REQUIRE(COUNT(live, int64_t) == size && COUNT(of_connection, int64_t) == size);
+    REQUIRE(COUNT(live, int64_t) == size && COUNT(of_connection, int64_t) == size && COUNT(missed_since, double) == size);
     REQUIRE(COUNT(given, int64_t) == size && COUNT(received, uint16_t) == size);
-    Seats running, reached, unheard;
-    running.used = reached.used = unheard.used = 0;
+    Seats running;
+    running.used = 0;
+    OWNED reached_sets = PyDict_New(); OWNED unheard_sets = PyDict_New(); OWNED missed_sets = PyDict_New();
     OWNED rows = PyList_New(0);
-    for (size_t row = 0; rows && row < COUNT(leases, int64_t); row++) {
+    if (!reached_sets || !unheard_sets || !missed_sets || !rows) return NULL;
+    Filing reached = {reached_sets, PyLong_FromDouble}, unheard = {unheard_sets, PyLong_FromDouble};
+    Filing missed = {missed_sets, PyFloat_FromDouble};
+    for (size_t row = 0; row < COUNT(leases, int64_t); row++) {
         int64_t lease = AT(leases, int64_t, row);
         size_t connection = connection_of(lease), seat = AT(seats, int64_t, row);
         REQUIRE(connection < size && (!lease || seat < MOST_SEATS));
-        if (lease && AT(live, int64_t, connection) == lease) add_seat(&running, seat);
-        int is_open = lease && AT(of_connection, int64_t, connection) == lease;
-        if (is_open && !AT(unsure, bool, connection) && !AT(attempts, int64_t, row)) {
-            int64_t count = AT(given, int64_t, connection);
-            uint16_t on_their_way = count - AT(received, uint16_t, connection);
-            if (AT(tasks, int64_t, row) <= count - on_their_way) add_seat(&reached, seat);
-            if (AT(live, int64_t, connection) != lease) add_seat(&unheard, seat);
-        } else if (append_index(rows, row) < 0)
+        bool is_live = lease && AT(live, int64_t, connection) == lease;
+        if (is_live) add_seat(&running, seat);
+        if (!lease || AT(of_connection, int64_t, connection) != lease) {
+            if (append_index(rows, row) < 0) return NULL;
+            continue;
+        }
+        int64_t attempt = AT(attempts, int64_t, row), count = AT(given, int64_t, connection);
+        uint16_t on_their_way = count - AT(received, uint16_t, connection);
+        if (AT(tasks, int64_t, row) <= count - on_their_way && file_seat(&reached, attempt, seat) < 0) return NULL;
+        if (AT(is_behind, bool, connection)) {
+            double since = AT(missed_since, double, connection);
+            if (isfinite(since) && file_seat(&missed, since, seat) < 0) return NULL;
+        } else if (!is_live && file_seat(&unheard, attempt, seat) < 0)
             return NULL;
     }
-    if (!rows) return NULL;
-    return Py_BuildValue("y#y#y#O", running.bytes, running.used, reached.bytes, reached.used, unheard.bytes, unheard.used, rows);
+    return Py_BuildValue("y#OOOO", running.bytes, running.used, reached_sets, unheard_sets, missed_sets, rows);
 }
 
 static PyObject *group(PyObject *module, PyObject *args) {

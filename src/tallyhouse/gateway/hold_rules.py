@@ -1,5 +1,7 @@
 """What _holds.c does, in plain Python. `live` has each connection's lease if that is live, or else -1."""
 
+import numpy as np
+
 from tallyhouse.gateway.leases import NO_LEASE, connections_of
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.columns import Column, true_at
@@ -12,22 +14,29 @@ def sort_out(
     tasks: Column,
     live: Column,
     of_connection: Column,
-    unsure: Column,
+    is_behind: Column,
+    missed_since: Column,
     given: Column,
     received: Column,
-) -> tuple[bytes, bytes, bytes, list[int]]:
-    """The seats with a live lease; those of the usual holds whose tasks have arrived; those of the usual
-    holds whose workers are silent; and the rows of the other holds.
+) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], list[int]]:
+    """The seats with a live lease, three sets of those with an open one, and the rows of the other holds.
 
-    The usual hold is a first attempt, whose worker is connected and can be judged.
+    The three are: by attempt, those whose tasks have arrived; by attempt, those whose workers are silent;
+    and those whose workers are missed, by since when.
     """
     connections = connections_of(leases)
-    is_live = live[connections] == leases
+    is_live, is_behind = live[connections] == leases, is_behind[connections]
     is_open = (of_connection[connections] == leases) & (leases != NO_LEASE)
-    is_usual = is_open & ~unsure[connections] & (attempts == 0)
     has_arrived = tasks <= (given - ((given - received) & 0xFFFF))[connections]
-    running, reached, unheard = seats[is_live], seats[is_usual & has_arrived], seats[is_usual & ~is_live]
-    return _packed(running), _packed(reached), _packed(unheard), true_at(~is_usual).tolist()
+    reached, unheard = is_open & has_arrived, is_open & ~is_live & ~is_behind
+    missed = is_open & is_behind & np.isfinite(missed_since[connections])
+    return (
+        _packed(seats[is_live]),
+        dict(group(seats[reached], attempts[reached])),
+        dict(group(seats[unheard], attempts[unheard])),
+        dict(group(seats[missed], missed_since[connections][missed])),
+        true_at(~is_open).tolist(),
+    )
 
 
 def group(seats: Column, numbers: Column) -> list[tuple[int, bytes]]:
