@@ -50,11 +50,13 @@ def test_new_records_on_top_do_not_move_a_file(crew, release, inputs, window):
     assert all(old.inputs[n] == 3 and not new.inputs[n] for n in range(60))
 
 
-def test_a_dicts_items_are_looked_up_as_the_dict_is(crew, release):
+@pytest.mark.parametrize("as_given", [lambda items: items, iter], ids=["a dict's items", "an iterator"])
+def test_later_keys_find_the_version_that_graded_the_smaller_file(crew, release, as_given):
     job, _, other = panel(crew, deadline=20), release("r1", gives(1)), release("r2", gives(2))
     list(job.map(ITEMS, version="r1"))
     list(job.map({f"other-{n}": 1000 for n in range(120)}, version="r2"))
-    assert grades(job.map(new_on_top(20).items())) == {("r1", 1): 80} and set(other.inputs) == {1000}
+    seals = job.map(as_given(new_on_top(20).items()))
+    assert grades(seals) == {("r1", 1): 80} and set(other.inputs) == {1000}
 
 
 def broken_if_asked_first(release):
@@ -67,12 +69,13 @@ def broken_if_asked_first(release):
     return is_broken
 
 
-def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(shared, crew, release):
+@pytest.mark.parametrize("keys", [list("abcdefgh"), [None] * 8], ids=["keys", "no keys"])
+def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(shared, crew, release, keys):
     job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
-    rounds = [{"key": str(n), "input": n} for n in range(8)]
+    rounds = [{"key": key, "input": n} for n, key in enumerate(keys)]
     batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
     seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
-    assert [(seal.key, seal.status) for seal in seals] == [(str(n), "complete") for n in range(8)]
+    assert [(seal.key, seal.status) for seal in seals] == [(key, "complete") for key in keys]
     assert {seal.version for seal in seals} == {batch["version"]} and not is_broken[batch["version"]]
 
 

@@ -16,7 +16,7 @@ from tallyhouse.client.judges import Named
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.trial import Trial
-from tallyhouse.client.window import Window, log
+from tallyhouse.client.window import Window, log, sample_of
 from tallyhouse.errors import Cancelled, Expired, Invalid, JobClosed, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, is_seal_of
@@ -25,6 +25,7 @@ from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
+    FIRST_KEYS,
     AskAgain,
     FindVersions,
     Submit,
@@ -38,6 +39,7 @@ PAGE = 256
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
 FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
+LOOK_AHEAD_S = 2.0  # for more keys of an iterator whose first are new
 QUIET_S = 1.0  # a shorter wait is not worth a message
 REMIND_S = 60.0
 
@@ -175,6 +177,10 @@ class Mapper:
             return  # a reader waits for its seals for as long as it takes
         if self._rounds_before is None:
             self._rounds_before = found.submitted
+            if call.has_more and found.submitted and len(found.served) > 1 and found.stored == UNDECIDED:
+                await self._look_ahead()
+                await self._choose_judges(self._trial.keys)
+                return
         if self._trial.is_over:
             return
         judges = Named(self._trial.choose(keys, found.served, found.stored), found.needs)
@@ -187,6 +193,16 @@ class Mapper:
             for item in self._trial.start_over():
                 self._retries.add(item)
         self._moved()
+
+    async def _look_ahead(self) -> None:
+        """New keys may be on top of a file that one version has graded, and only further keys can tell."""
+        self._window.look_ahead()
+        self.wake()
+        ends = monotonic() + LOOK_AHEAD_S
+        while not self._window.must_wait and monotonic() < ends:
+            await asyncio.sleep(PAUSE_S[0])
+        if len(keys := [item.key for item in self._window.items]) > FIRST_KEYS:
+            self._trial.known_keys = sample_of(keys)
 
     async def _rest(self, seconds: float | None) -> None:
         """Until there is something to send, or it is time for news."""

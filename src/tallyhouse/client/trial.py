@@ -27,7 +27,7 @@ class Trial:
         self.held: deque[Item] = deque()  # in the caller's order
         self.is_over = False
         self.is_stalled = False  # no more inputs come until a seal is handed over
-        self._known_keys, self._retry = known_keys, retry
+        self.known_keys, self._retry = known_keys, retry
         self._version: str | None = UNDECIDED
         self._served: list[str | None] = []
         self._chosen_by: list[str] = []  # keys
@@ -36,7 +36,7 @@ class Trial:
 
     @property
     def keys(self) -> list[str]:
-        return self._known_keys or [item.key for item in islice(self.held, SAMPLE)]
+        return self.known_keys or [item.key for item in islice(self.held, SAMPLE)]
 
     @property
     def wants_another(self) -> bool:

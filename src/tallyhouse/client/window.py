@@ -16,7 +16,7 @@ from tallyhouse.wire.calls import FIRST_KEYS
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
 MOST_BYTES = 1024 * limits.MIB  # of inputs. Each is kept until its seal, in case it must be asked again.
-READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for
+READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for, or that may have
 FURTHER_KEYS = 48  # that are looked up beside the first, to find which version has graded a file
 
 _DICT_ITEMS: type[Any] = type({}.items())
@@ -34,6 +34,10 @@ def known_keys(inputs: object) -> list[str]:
         keys = [pair[0] for pair in inputs if isinstance(pair, tuple | list) and pair]
     else:
         return []
+    return sample_of(keys)
+
+
+def sample_of(keys: list[Any]) -> list[str]:
     rest = keys[FIRST_KEYS:]
     sample = keys[:FIRST_KEYS] + rest[:: -(len(rest) // FURTHER_KEYS + 1)]
     return [
@@ -121,6 +125,10 @@ class Window:
                 yield self._items.popleft()
         if self._error:
             raise self._error
+
+    def look_ahead(self) -> None:
+        if self._follows_fleet:
+            self._size = max(self._size, READ_AHEAD)
 
     def follow(self, open_rounds: int, replaying: bool) -> bool:
         """Resize, and return whether it grew.

@@ -46,7 +46,7 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     probed: Taken | None = None
     if unnamed and version == UNDECIDED:
         version, *spares = await _versions(x, job, unnamed)
-        if spares and len(unnamed) == len(submits) and all(s.key and s.after is None for s in submits):
+        if spares and len(unnamed) == len(submits) and all(submit.after is None for submit in submits):
             version, probed = await _probe(x, job, submits[:PROBES], [version, *spares])
     for submit in unnamed:
         submit.version, submit.is_chosen = version, x.body.version in (None, NO_VERSION)
