@@ -14,8 +14,13 @@ before it serves. A backup is held to one epoch. `map` asks again for a round th
 come before the epoch's cut, and differ. Hence a cut for each term, of which the last 32 and those beside a change of epoch are kept.
 
 A replica that returns with the only copy of a gap keeps it, and gives it to the others. A file from before cuts is kept if the shard's first cut was in that file's epoch
-(`tests/replica/test_history_before_cuts.py`). Otherwise nothing shows where it parts from the log, and `disown` erases it, even if it has a gap's only copy.
- A driver does not compare the job's name, since a recovery may rename a job, and ids are no longer used again.
+(`tests/replica/test_history_before_cuts.py`).
+A driver does not compare the job's name, since a recovery may rename a job, and ids are no longer used again.
+
+If an upgrade began with `recover`, the first cut is in a new epoch, and such a file used to be erased. But only one entry is ever in flight, so all before the winner's last one
+was committed in its old epoch. The first cut now has that epoch and number as its `origin`, and a file of that epoch keeps its records up to there. So it does if the snapshot
+that it is sent has no cuts yet, or if the first cut has been forgotten. On real nodes with 0.2.0's data, a seal that read as expired came back with the node.
+A file of any other epoch is still erased: an earlier release's recovery parted from it, at a place that nothing recorded.
 
 **Test.** `tests/wire/test_cuts.py`, `tests/replica/test_healing.py`, `tests/replica/test_simulated_shard.py` and `tests/faults/test_lost_rounds.py`.
 

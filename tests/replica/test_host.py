@@ -32,10 +32,10 @@ class Notes:
     def restore(self, data, now):
         self.applied = msgspec.msgpack.decode(data)
 
-    def disown(self, epoch):
+    def disown(self, epoch, next_epoch):
         pass
 
-    def lead(self, term, now):
+    def lead(self, term, now, fed_term):
         self.leading = True
 
     def follow(self, now):

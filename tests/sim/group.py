@@ -47,10 +47,10 @@ class Chain:
         self.restores += 1
         self._check()
 
-    def disown(self, epoch):
+    def disown(self, epoch, next_epoch):
         assert self._group.forced
 
-    def lead(self, term, now):
+    def lead(self, term, now, fed_term):
         assert self.term is None and term not in self._group.terms, "two leaders in one term"
         self._group.terms.append(term)
         self.term = term

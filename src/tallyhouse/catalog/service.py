@@ -65,10 +65,10 @@ class CatalogService:
         self.catalog = Catalog(_unpack(data, Stored))
         self.needs_purge = True
 
-    def disown(self, epoch: int) -> None:
+    def disown(self, epoch: int, next_epoch: int) -> None:
         """The catalog stores nothing outside its state."""
 
-    def lead(self, term: int, now: float) -> None:
+    def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         self.term = term
 
     def follow(self, now: float) -> None:

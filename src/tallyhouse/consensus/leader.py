@@ -101,7 +101,7 @@ class Leader:
         self._machine.apply(now)
         if not self.serving and self._machine.applied >= self._first:
             self.serving = True
-            self._machine.service.lead(self._term, now)
+            self._machine.service.lead(self._term, now, self._machine.fed_term)
         if now >= self._review_at or self.membership.unanimous or self._placement.retiring:
             self._review(now)
         if self._successor:

@@ -13,6 +13,7 @@ class Machine:
     def __init__(self, service: Service, log: Log, tuning: Tuning, random: Random) -> None:
         self.service = service
         self.applied = 0
+        self.fed_term = 0  # of the last entry or snapshot that the service took
         self.snapshot_index = 0
         self.snapshot_wanted = False
         self.saving = False
@@ -37,11 +38,13 @@ class Machine:
             self.applied += 1
             if entry.data is not None:
                 self.service.apply(entry.data, now)
+                self.fed_term = entry.term
         self._log.evict(self.applied, self._tuning.memory_bytes)
 
     def restore(self, snapshot: Snapshot, now: float) -> None:
         self.service.restore(snapshot.data, now)
         self.applied = self.snapshot_index = snapshot.position.index
+        self.fed_term = snapshot.position.term
 
     def may_save(self, now: float) -> bool:
         return not self.saving and now >= self._retry_at

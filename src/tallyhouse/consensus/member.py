@@ -380,7 +380,7 @@ class Member:
         diverged = follower is not None and follower.diverged
         if diverged or (position.index > log.commit and not log.has(position.index, position.term)):
             if diverged or epoch(position.term) > epoch(log.last_term):
-                self._machine.service.disown(epoch(log.last_term))
+                self._machine.service.disown(epoch(log.last_term), epoch(position.term))
             log.reset(position)
             self._machine.restore(snapshot, now)
             self._writer.change()  # the mark must cover the snapshot before anyone is told of it

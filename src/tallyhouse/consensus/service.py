@@ -24,14 +24,17 @@ class Service(Protocol):
     def restore(self, data: bytes, now: float) -> None:
         """Replace the whole state with a snapshot."""
 
-    def disown(self, epoch: int) -> None:
+    def disown(self, epoch: int, next_epoch: int) -> None:
         """Drop whatever is stored outside the state, as a forced recovery may have undone it.
 
-        `epoch` is that of the log that made it. `restore` comes next.
+        `epoch` is that of the log that made it. `restore` comes next, with a snapshot from `next_epoch`.
         """
 
-    def lead(self, term: int, now: float) -> None:
-        """Start leading, with every earlier entry applied. `term` rises across leaders and needs 64 bits."""
+    def lead(self, term: int, now: float, fed_term: int) -> None:
+        """Start leading, with every earlier entry applied. `term` rises across leaders and needs 64 bits.
+
+        `fed_term` is that of the last entry or snapshot that it was given.
+        """
 
     def follow(self, now: float) -> None:
         """Stop leading. This comes before any other leader's entry is applied."""

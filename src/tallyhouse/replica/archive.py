@@ -111,9 +111,9 @@ class Archive:
         """Block until everything added so far is synced, or raise OSError. Not for the loop's thread."""
         self._disk.submit(self._history.flush).result()
 
-    def disown(self) -> None:
+    def disown(self, last: int) -> None:
         """It blocks, and is for forced recoveries."""
-        self._disk.submit(self._history.disown).result()
+        self._disk.submit(self._history.disown, last).result()
 
     def close(self) -> None:
         """Let go of the file, once `run` is cancelled. What was not flushed is left to the log's replay."""

@@ -13,7 +13,7 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.cuts import began_in
+from tallyhouse.wire.cuts import NO_CUTS, Origin, disowned_above
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +31,8 @@ class StoredShard(Shard):
     recent: RecentSeals
     needs_purge = False
     _coming_term: int | None = None
-    _disowned_epoch: int | None = None  # until the snapshot that follows
+    _origin: Origin | None = None  # for the coming term's cut
+    _disowned: tuple[int, int] | None = None  # the history's epoch, and that of the snapshot that follows
 
     def snapshot(self) -> Callable[[], bytes]:
         self.store()
@@ -48,16 +49,18 @@ class StoredShard(Shard):
         super().restore(data, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         self.recent.clear()
-        if self._disowned_epoch is not None and not began_in(self.machine.cuts, self._disowned_epoch):
-            self.archive.disown()
-        self._disowned_epoch = None
+        if self._disowned:
+            (own, given), self._disowned = self._disowned, None
+            last = disowned_above(self.machine.cuts, Origin(given, self.machine.settled), own)
+            if last is not None:
+                self.archive.disown(last)
         self.archive.follow(self.machine.cuts, self.machine.seq)
         self.archive.skip_to(self.machine.seq)
         self.needs_purge = True
 
-    def disown(self, epoch: int) -> None:
-        super().disown(epoch)
-        self._disowned_epoch = epoch
+    def disown(self, epoch: int, next_epoch: int) -> None:
+        super().disown(epoch, next_epoch)
+        self._disowned = epoch, next_epoch
 
     def store(self) -> None:
         self.archive.follow(self.machine.cuts, self.machine.seq)
@@ -67,9 +70,11 @@ class StoredShard(Shard):
             self.recent.add(self.machine.records)
             self.machine.records = []
 
-    def lead(self, term: int, now: float) -> None:
+    def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         if self.anchor.outage(now) or epoch(term) != self.machine.epoch:
             self._coming_term = term
+            is_first = self.machine.cuts == NO_CUTS
+            self._origin = Origin(epoch(fed_term), self.machine.settled) if is_first else None
         else:
             super().lead(term, now)
 
@@ -87,7 +92,7 @@ class StoredShard(Shard):
                 outage,
             )
         clock = max(self.clock.read(now), self.machine.clock)
-        return encode(Entry(FORMAT, clock, outage=outage, term=self._coming_term))
+        return encode(Entry(FORMAT, clock, outage=outage, term=self._coming_term, origin=self._origin))
 
     def apply(self, entry: bytes, now: float) -> None:
         super().apply(entry, now)

@@ -76,10 +76,10 @@ class Shard:
         self.machine = snapshot.restore(data)
         self.clock.at_least(self.machine.clock, now)
 
-    def disown(self, epoch: int) -> None:
+    def disown(self, epoch: int, next_epoch: int) -> None:
         self.machine.records = []
 
-    def lead(self, term: int, now: float) -> None:
+    def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         self.clock.at_least(self.machine.clock, now)
         self.clock.heard(term, self.clock.read(now), now)
         self.leader = Leader(

@@ -9,7 +9,7 @@ import logging
 import shutil
 import threading
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -208,15 +208,26 @@ class History:
             self._forget_above(int(min(self.head, agreed(self._cuts, cuts))))
             self._cuts, self._followed = cuts, seq
 
-    def disown(self) -> None:
-        """A history with no cuts cannot show where it parts from the log, so all of it is copied afresh."""
+    def disown(self, last: int) -> None:
+        """Forget the records above `last`, if there are no cuts to show where they part from the log."""
         if self._cuts != NO_CUTS:
             return
+        for aside in _asides_of(self._folder):
+            shutil.rmtree(aside, ignore_errors=True)
         self.close()
+        if last:
+            with suppress(OSError):
+                self._use(lambda file: self._keep_up_to(file, last), with_pending=False)
+                return
         with self._lock:
             self._forget_above(0)
-        for folder in self._folder, *_asides_of(self._folder):
-            shutil.rmtree(folder, ignore_errors=True)
+        shutil.rmtree(self._folder, ignore_errors=True)
+
+    def _keep_up_to(self, file: HistoryFile, last: int) -> None:
+        if self.head > last:
+            with self._lock:
+                self._forget_above(last)
+            self._cut_off(file, last)
 
     def close(self) -> None:
         """Let go of the file. Pending records stay pending, and the next use opens it again."""
@@ -327,16 +338,17 @@ class History:
             last = int(min(file.state.head, agreed(self._cuts, file.state.cuts)))
             self.head = max(self.head, last)
         if last < file.state.head:
-            log.warning(
-                "history in %s drops its records after %d, which a recovery gave up", self._folder, last
-            )
-            history_work.cut_off(file, last)
-            file.start_wipe()
-            self._commit(file)
+            self._cut_off(file, last)
         with self._lock:
             self._stored, self.doubted = file.state.held, file.state.doubted
         self._is_empty = not (self._stored or self.doubted)
         return file
+
+    def _cut_off(self, file: HistoryFile, last: int) -> None:
+        log.warning("history in %s drops its records after %d, which a recovery gave up", self._folder, last)
+        history_work.cut_off(file, last)
+        file.start_wipe()
+        self._commit(file)
 
     def _apply(self, file: HistoryFile) -> None:
         with self._lock:

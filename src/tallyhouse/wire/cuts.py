@@ -14,20 +14,28 @@ from tallyhouse.consensus.ballot import epoch
 RECENT_CUTS = 32  # kept besides those on each side of a change of epoch
 
 
+class Origin(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Of a log from before cuts. Every history of this epoch has the same records up to `seq`."""
+
+    epoch: int
+    seq: int
+
+
 class Cut(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The records above `seq` are of this term, up to the next cut."""
 
     term: int
     seq: int
     before: int  # the term of the previous cut, which may have been forgotten
+    origin: Origin | None = None  # in the first cut ever, if a recovery may have made it
 
 
 Cuts = tuple[Cut, ...]
 NO_CUTS: Cuts = (Cut(0, 0, 0),)
 
 
-def with_cut(cuts: Cuts, term: int, seq: int) -> Cuts:
-    cuts = (*cuts, Cut(term, seq, cuts[-1].term))
+def with_cut(cuts: Cuts, term: int, seq: int, origin: Origin | None = None) -> Cuts:
+    cuts = (*cuts, Cut(term, seq, cuts[-1].term, origin))
     return tuple(
         cut
         for at, cut in enumerate(cuts)
@@ -39,9 +47,15 @@ def is_behind(cuts: Cuts, others: Cuts) -> bool:
     return cuts[-1].term < others[-1].term
 
 
-def began_in(cuts: Cuts, its_epoch: int) -> bool:
-    """Whether the first cut ever was in that epoch. Its histories that have no cuts then lead to it."""
-    return len(cuts) > 1 and not cuts[1].before and epoch(cuts[1].term) == its_epoch
+def disowned_above(cuts: Cuts, uncut: Origin, its_epoch: int) -> int | None:
+    """Where a history of that epoch, with no cuts, may part from a snapshot. None if `agreed` can tell.
+
+    `uncut` speaks for the snapshot if that has no cuts either.
+    """
+    if cuts != NO_CUTS and epoch(cuts[1].term) == its_epoch:
+        return None
+    origin = uncut if cuts == NO_CUTS else cuts[1].origin
+    return origin.seq if origin and origin.epoch == its_epoch else 0
 
 
 def agreed(cuts: Cuts, others: Cuts) -> float:

@@ -199,10 +199,10 @@ class Node(Machine):
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(data)
 
-    def _lead(self, lead, term, now):
+    def _lead(self, lead, term, now, fed_term):
         self.world.note(f"    {self.name} leads in term {term}")
         self.world.seen.elections.append(self.world.clock.now)
-        lead(term, now)
+        lead(term, now, fed_term)
 
     def _propose(self, process, shard, now):
         """Note when rounds open and seal, which nothing outside a leader can see exactly."""

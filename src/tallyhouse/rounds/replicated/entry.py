@@ -9,6 +9,7 @@ from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds.replicated.state import Earlier, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
+from tallyhouse.wire.cuts import Origin
 
 FORMAT = 4  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
@@ -77,6 +78,7 @@ class Entry(Struct, array_like=True):
     outage: float = 0.0  # seconds for which the clock stood still, which only periodic schedules count
     shelved: list[int] = []  # open rounds whose inputs move to history: see inputs.py
     term: int = 0  # in a leader's first entry, which makes a cut before all else: see wire/cuts.py
+    origin: Origin | None = None  # of that cut
 
 
 _decoder = Decoder(Entry)

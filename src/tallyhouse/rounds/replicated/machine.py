@@ -66,6 +66,7 @@ class Machine:
         self.seq = 0
         self.records: list[Record] = []  # for the history; the owner takes them
         self.cuts = NO_CUTS
+        self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
         self._has_whole_labels = False
 
     @property
@@ -91,10 +92,11 @@ class Machine:
             for job in self.jobs.values():
                 job.stamps.sweep()
         self.clock, self.jobs.format = entry.clock, entry.format
+        self.settled = self.seq
         if entry.term:
             for job in self.jobs.values() if epoch(entry.term) != self.epoch else ():
                 job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, job.opened))[-KEPT_EPOCHS:]
-            self.cuts = with_cut(self.cuts, entry.term, self.seq)
+            self.cuts = with_cut(self.cuts, entry.term, self.seq, entry.origin)
         if entry.format > 3 and not self._has_whole_labels:
             self._mend_labels()
         self._store_names(self.names.tell(entry.names, self.clock))

@@ -67,6 +67,7 @@ class _Live(Struct, array_like=True):
     stood_still: float = 0.0
     cuts: Cuts = NO_CUTS
     still_listed: dict[int, str] = {}
+    settled: int | None = None
 
 
 class _Body(Struct, array_like=True):
@@ -121,6 +122,7 @@ def restore(data: bytes) -> Machine:
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
     machine.jobs.still_listed = live.still_listed
+    machine.settled = live.seq if live.settled is None else live.settled
     machine.jobs.update((job.id, job) for job in jobs)
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
         if not at % PIECE_ROUNDS:
@@ -190,6 +192,7 @@ def _without_inputs(machine: Machine) -> _Live:
         machine.stood_still,
         machine.cuts,
         machine.jobs.still_listed,
+        machine.settled,
     )
 
 
