@@ -9,10 +9,14 @@ from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
 from tallyhouse.errors import Unavailable
 from tallyhouse.model.view import NodeInfo
-from tallyhouse.node.old_view import judge_old_view
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.node.old_view import end_trial, judge_old_view
 from tallyhouse.node.sweep import _departed, keep_sweeping
 from tallyhouse.node.watcher import give_up_lost_shards, spare_foreign_view
 from tallyhouse.storage.record import Format
+from tests.cli.test_admin import serving, wait_for_status
+from tests.operations.helpers import run
+from tests.worker.hosts import eventually
 
 
 @pytest.fixture
@@ -62,6 +66,8 @@ def test_a_view_that_an_earlier_release_saved_is_read_and_given_a_checksum(old, 
     assert old.view() == view
     judge_old_view(old)
     assert old.view() == view
+    assert not end_trial(old, view)
+    assert old.view() == view and old.requires_checksum
     path.write_bytes(path.read_bytes().replace(b'["t"]', b'["u"]'))
     assert old.view().version == 0
 
@@ -89,6 +95,47 @@ def test_an_earlier_releases_view_is_not_believed_in_a_folder_that_it_does_not_f
     save_as_an_earlier_release(old, foreign)
     judge_old_view(old)
     assert old.view() == own
+
+
+@pytest.mark.parametrize(("version", "is_foreign"), [(0, True), (3, True), (4, False)])
+def test_the_catalogs_view_replaces_one_on_trial_unless_it_may_follow_from_it(old, version, is_foreign):
+    latest = replace(old.view(), version=version)
+    write_log(old, old.cluster)
+    save_as_an_earlier_release(old, saved := replace(latest, version=3, revoked=["admin"]))
+    judge_old_view(old)
+    assert end_trial(old, latest) == is_foreign
+    assert old.view() == (latest if is_foreign else saved)
+
+
+def test_no_file_is_swept_for_a_view_on_trial(old):
+    write_log(old, old.cluster)
+    save_as_an_earlier_release(old, replace(old.view(), version=3, groups=[["b"], ["b"]]))
+    judge_old_view(old)
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(keep_sweeping(old), 0.1))
+    assert old.log(1).exists()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_upgraded_nodes_end_with_their_own_catalogs_view(tmp_path, is_foreign):
+    with LocalCluster(tmp_path, shards=1, gateways=1) as cluster:
+        configs = list(map(cluster.config, cluster.names))
+        run("token", "revoke", "worker", "--profile", cluster.profile("admin"))
+        eventually(lambda: all(each.view().revoked for each in configs), 20)
+        own = configs[0].view()
+        for config in configs:
+            cluster.kill(config.name)
+            (config.data / f"cluster-{config.cluster}").unlink()
+            save_as_an_earlier_release(
+                config, replace(own, version=9, revoked=["admin"]) if is_foreign else own
+            )
+        cluster.start()
+        eventually(lambda: all(each.requires_checksum for each in configs), 20)
+        assert [each.view().revoked for each in configs] == [["worker"]] * 3
+        cluster.wait()
+        wait_for_status(cluster, serving("abc"))
+        assert ("another cluster's" in cluster.log("a").read_text()) == is_foreign
 
 
 def test_a_moved_cluster_keeps_the_view_without_which_it_could_not_find_its_catalog(old):

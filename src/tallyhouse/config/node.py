@@ -122,17 +122,13 @@ class NodeConfig:
     def save_view(self, view: View) -> None:
         write_file(self.data / "view.json", self._with_checksum(msgspec.json.encode(view)[:-1]))
 
-    def add_checksum(self) -> None:
-        """To a view that an earlier release saved here. It must be known to be this cluster's."""
-        if (view := self.view()).version:
-            self.save_view(view)
-
     def require_checksum(self) -> None:
         """From now on, a view with none was put here from somewhere else."""
         write_file(self._claim, "")
 
     @property
     def requires_checksum(self) -> bool:
+        """Until it does, the saved view is on trial: see node/old_view.py."""
         return self._claim.exists()
 
     def _read_view(self) -> View:

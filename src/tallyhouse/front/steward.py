@@ -43,7 +43,7 @@ async def tend(router: Router) -> None:
     while True:
         await next_beat(LOOK_S if steward is None or layout.resting(mesh.view) else STEP_S)
         leader = mesh.leader(CATALOG)
-        if leader and leader.greeting.to == mesh.config.name:
+        if leader and leader.greeting.to == mesh.config.name and mesh.config.requires_checksum:
             steward = steward or _Steward(router)
             with contextlib.suppress(Unavailable):
                 await steward.look(mesh.view)

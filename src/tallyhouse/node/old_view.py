@@ -1,4 +1,8 @@
-"""Decides once whether a view that an earlier release saved, which names no cluster, is this node's own."""
+"""Decides whether a view that an earlier release saved, which names no cluster, is this node's own.
+
+One that fits the folder is on trial until the catalog is heard. The node goes by it, so that it keeps its
+revocations, but removes no file for it and imposes it on no other node.
+"""
 
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.model.view import CATALOG, View
@@ -7,10 +11,25 @@ from tallyhouse.node.sweep import has_foreign_log
 
 def judge_old_view(config: NodeConfig) -> None:
     """Before any replica writes a log. A view that fails counts as lost, and the catalog gives another."""
-    if not config.requires_checksum:
-        if _fits_folder(config, config.view()):
-            config.add_checksum()
+    if not config.requires_checksum and not ((view := config.view()).version and _fits_folder(config, view)):
         config.require_checksum()
+
+
+def end_trial(config: NodeConfig, latest: View) -> bool:
+    """Returns whether the catalog's latest view shows the saved one to be foreign, and has replaced it."""
+    saved = config.view()
+    if latest.version <= saved.version and _gist(latest) != _gist(saved):
+        config.save_view(latest)  # and that is on trial, until no process has the other
+        return True
+    config.save_view(saved)
+    config.require_checksum()
+    return False
+
+
+def _gist(view: View) -> tuple[object, ...]:
+    """What every release makes of the same log."""
+    addresses = {name: info.address for name, info in view.nodes.items()}
+    return view.version, addresses, view.groups, view.retiring, view.revoked
 
 
 def _fits_folder(config: NodeConfig, view: View) -> bool:

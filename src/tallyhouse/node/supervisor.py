@@ -28,7 +28,7 @@ from tallyhouse.replica import server as replica
 from tallyhouse.storage.folder import MemoryFolder, sync_path
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
-SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED}
+SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED, watcher.VIEW_REPLACED}
 # Workers move while leaders can still answer them.
 STOP_ORDER = "gateway", "replica", "porter", "front", "watcher"
 IDLE_S = 60.0
@@ -53,7 +53,9 @@ def serve(config: NodeConfig) -> None:
             received = _wait(children)
             if received in STOP_SIGNALS:
                 break
-            if received == watcher.VIEW_SAVED:
+            if received == watcher.VIEW_REPLACED:
+                children.converge({})
+            if received in (watcher.VIEW_SAVED, watcher.VIEW_REPLACED):
                 wanted = _wanted(config)
         _stop(children, wanted)
 

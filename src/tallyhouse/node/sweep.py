@@ -23,7 +23,7 @@ async def keep_sweeping(config: NodeConfig) -> None:
     while True:
         with suppress(OSError):  # its replica is still stopping, or the disk is failing and says so elsewhere
             departed = _departed(config)
-            if departed and not has_foreign_log(config):
+            if departed and config.requires_checksum and not has_foreign_log(config):
                 for group in departed:
                     _discard(config, group, trash)
         if trash.exists():

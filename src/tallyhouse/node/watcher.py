@@ -6,6 +6,7 @@ import os
 import secrets
 import signal
 from contextlib import closing, suppress
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -15,17 +16,22 @@ from tallyhouse.cluster.tasks import running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View
+from tallyhouse.node.old_view import end_trial
 from tallyhouse.node.speed import keep_timing
 from tallyhouse.node.sweep import has_foreign_log, keep_sweeping
 from tallyhouse.storage.store import mark_name
+from tallyhouse.wire.api import ReadView
 from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import NewView
 
 VIEW_SAVED = signal.SIGUSR1
+VIEW_REPLACED = signal.SIGUSR2  # by one that is no newer, which running processes would pass over
 RETRY_S = 0.5
+TRIAL_RETRY_S = 0.1
 ANSWER_S = 1.0
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 
 class _Door(Handler):
@@ -58,6 +64,10 @@ async def _follow(config: NodeConfig, mesh: Mesh) -> None:
     mesh.on_view = lambda view: changed.set()
     saved, nonce, trouble = config.view(), secrets.token_bytes(16), ""
     supervisor = os.getppid()
+    if await _was_foreign(config, mesh):
+        log.warning("the saved view was another cluster's, so every process restarts with the catalog's")
+        os.kill(supervisor, VIEW_REPLACED)
+        await asyncio.Event().wait()
     while True:
         os.kill(supervisor, VIEW_SAVED)
         if mesh.view == saved:
@@ -76,6 +86,16 @@ async def _follow(config: NodeConfig, mesh: Mesh) -> None:
             trouble = str(error)
             os.kill(supervisor, VIEW_SAVED)
             await asyncio.sleep(RETRY_S)
+
+
+async def _was_foreign(config: NodeConfig, mesh: Mesh) -> bool:
+    """Ends a saved view's trial. A follower's view counts only if it is newer, since it may be behind."""
+    while not config.requires_checksum:
+        with suppress(TallyhouseError, OSError):
+            is_newer = mesh.view.version > config.view().version
+            return end_trial(config, mesh.view if is_newer else await _ask(mesh, ReadView(), View))
+        await asyncio.sleep(TRIAL_RETRY_S)
+    return False
 
 
 def spare_foreign_view(config: NodeConfig) -> None:
@@ -113,16 +133,16 @@ async def found_new_shards(config: NodeConfig, mesh: Mesh, saved: View, view: Vi
         is_new = group >= len(saved.groups) or saved.born.get(group, 0) != born
         if is_new and config.name in view.groups[group]:
             claim = ClaimFounding(group=group, node=config.name, nonce=nonce, born=born)
-            if members := await _ask(mesh, claim):
+            if members := await _ask(mesh, claim, list[str]):
                 # An earlier shard of this number left its mark, by which the empty log would be a lost one.
                 (config.marks / mark_name(config.cluster, config.name, group)).unlink(missing_ok=True)
                 config.allow_founding(group, members)
 
 
-async def _ask(mesh: Mesh, claim: ClaimFounding) -> list[str]:
+async def _ask(mesh: Mesh, call: ClaimFounding | ReadView, reply: type[T]) -> T:
     """A watcher is spared the leader's heartbeats, so it tries each of the catalog's replicas."""
     for link in list(mesh.links.values()):
         with suppress(Unavailable, TimeoutError):
-            members: list[str] = await asyncio.wait_for(link.call(claim, list[str]), ANSWER_S)
-            return members
+            answer: T = await asyncio.wait_for(link.call(call, reply), ANSWER_S)
+            return answer
     raise Unavailable("the catalog has no leader")

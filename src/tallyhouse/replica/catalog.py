@@ -44,6 +44,7 @@ class CatalogApp(App):
         self._told: View = self.service.catalog.stored.view
         self._adopting: tuple[int, int] | None = None  # the term and version last proposed
         self._offered = self._told
+        self._may_impose = replica.config.requires_checksum  # or its view may be another cluster's
         self._unsettled: set[tuple[int, str]] = set()  # ids and states, when last asked
 
     @property
@@ -123,6 +124,8 @@ class CatalogApp(App):
                     term, self._recovered(term, [self._offered, view, stored]), random.randint(*JOB_GAP)
                 )
         elif view.version > stored.version and self._adopting != (term, view.version):
+            if stored.nodes and not self._may_impose:
+                return
             self._propose(term, view, 0)
 
     def _recovered(self, term: int, views: list[View]) -> View:
