@@ -1,5 +1,6 @@
 """A large round's values are combined as they come, so little is left to do when it closes."""
 
+import gc
 import time
 from random import Random
 
@@ -9,6 +10,7 @@ import pytest
 from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, Values, Vote, coerce, fields, items
 from tallyhouse.limits import FANOUT
 from tallyhouse.rounds.leading import head_starts
+from tallyhouse.rounds.leading.allowance import Allowance
 from tallyhouse.values import BLOB, Scored, encode
 from tests.seats.bench import Bench
 
@@ -102,3 +104,26 @@ def test_the_widest_dict_of_stats_is_combined_within_a_second_of_its_close():
     began = time.thread_time()
     assert b"".join(head_start.pieces(values, 0))
     assert time.thread_time() - began < 1
+
+
+@pytest.mark.parametrize("is_halfway", [False, True])
+def test_a_leader_that_resigns_frees_its_head_starts_with_no_collection(monkeypatch, is_halfway):
+    def begun():
+        return sum(isinstance(each, head_starts.Begun) for each in gc.get_objects())
+
+    monkeypatch.setattr(head_starts, "WORTH_BYTES", 1)
+    if is_halfway:
+        monkeypatch.setattr(Allowance, "advance", lambda *arguments: None)
+    bench = Bench(aggregate=coerce(NUMBERS), fanout=2, deadline=3)
+    bench.hire("a", work_s=0.1, value=numbers(Random(0)))
+    bench.hire("b", work_s=None)
+    gc.collect()
+    gc.disable()  # as in a replica, which collects old garbage only when its small objects have doubled
+    try:
+        bench.submit()
+        bench.run(0.5)
+        assert begun() == 1
+        bench.elect()
+        assert begun() == 0
+    finally:
+        gc.enable()

@@ -27,7 +27,8 @@ class Begun:
         """Returns whether it has caught up with the round's accepted runs."""
         while self._adding or (self._head_start.helps and len(runs) >= self._taken_bytes + WORTH_BYTES):
             if self._adding is None:
-                self._adding, self._taken_bytes = self._add(runs[self._taken_bytes :], b""), len(runs)
+                self._adding = _add(self._key, self._head_start, runs[self._taken_bytes :], b"")
+                self._taken_bytes = len(runs)
             if not allowance.advance(job_of(self._key), self._adding):
                 return False
             self._adding = None
@@ -36,13 +37,15 @@ class Begun:
     def finish(self, runs: memoryview, new_runs: bytes) -> Generator[bytes, None, HeadStart]:
         yield from self._adding or ()
         if self._head_start.helps:
-            yield from self._add(runs[self._taken_bytes :], new_runs)
+            yield from _add(self._key, self._head_start, runs[self._taken_bytes :], new_runs)
         return self._head_start
 
-    def _add(self, runs: memoryview, new_runs: bytes) -> Generator[bytes, None, bool]:
-        found = yield from gathering(self._key, runs, new_runs)
-        yield from self._head_start.add(found.values.blobs)
-        return True
+
+def _add(key: int, head_start: HeadStart, runs: memoryview, new_runs: bytes) -> Generator[bytes, None, bool]:
+    """Not a method, since a `Begun` that held it would then be in a cycle, and outlive its leader."""
+    found = yield from gathering(key, runs, new_runs)
+    yield from head_start.add(found.values.blobs)
+    return True
 
 
 class HeadStarts:
