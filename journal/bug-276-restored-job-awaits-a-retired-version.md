@@ -11,4 +11,4 @@ The old rounds then seal short, as they would have with no restore. `map` says w
 
 **Test.** `tests/rounds/test_restored_jobs.py`.
 
-**Cost.** One more field of a job in format 4. If a backup has one job's inputs for two versions, the first fleet to come ends the wait for both.
+**Cost.** One more field of a job in format 4. Bug 350 made the later version wait for 30 s.

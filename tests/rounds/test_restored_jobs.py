@@ -8,7 +8,7 @@ from tallyhouse.errors import JobClosed
 from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.rewind import put_back, rewound
-from tallyhouse.rounds.replicated.state import Job, Queued
+from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, Queued
 from tallyhouse.wire.mesh import round_key
 from tests.rounds.bench import Bench, spec_of
 
@@ -89,8 +89,19 @@ def test_a_version_that_is_gone_does_not_hold_a_job_for_ever(way_out):
         submission = bench.submission(4, key="k4")
         submission.call.version = None
         bench.command(submission)
+        bench.run(OTHER_VERSION_S)
     bench.run(1)
     assert job.opened >= 2 and not job.restored_wait
+
+
+def test_an_input_for_a_served_version_leaves_the_backlogs_workers_time_to_come():
+    bench, job = restored(2, 1, version="v1")
+    bench.run(OTHER_VERSION_S)
+    submission = bench.submission(4, key="k4")
+    submission.call.version = None
+    bench.command(submission)
+    bench.run(29)
+    assert job.opened == 0 and "version 'v1'" in job.restored_wait and "30 s" in job.restored_wait
 
 
 def test_inputs_past_the_limits_leave_room_for_other_jobs_and_count_down_to_nothing():

@@ -14,7 +14,7 @@ from tallyhouse.rounds.leading.setbacks import Setbacks
 from tallyhouse.rounds.leading.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import Claim, Supply, round_key
 
@@ -30,6 +30,7 @@ class Fleet:
         self.setbacks = Setbacks(machine.jobs, self.bad_inputs)
         self.throttles = Throttles(machine, self.served, self.bad_inputs)
         self._totals: dict[Need, Supply] = {}
+        self._passable_since: dict[int, float] = {}  # by restored job: a later input has had its workers
         self._versions: dict[Need, list[Need]] | None = None
 
     def recount(self) -> None:
@@ -122,8 +123,13 @@ class Fleet:
         if not job.awaits_workers:
             return False
         live = self.live_by_version(job.spec)
-        counts = (self.eligible(job.spec) if v == UNDECIDED else live.get(v, 0) for v in job.awaited_versions)
-        return max(counts) < job.spec.floor_count
+        live[UNDECIDED], floor, now = self.eligible(job.spec), job.spec.floor_count, self._sessions.judged_at
+        if live.get(job.awaited_version, 0) >= floor:
+            return False
+        if any(live.get(version, 0) >= floor for version in job.later_versions):
+            return now < self._passable_since.setdefault(job.id, now) + OTHER_VERSION_S
+        self._passable_since.pop(job.id, None)
+        return True
 
     def is_uncounted(self, spec: JobSpec) -> bool:
         """Whether some gateway has yet to say how many workers it has for a new job."""

@@ -17,6 +17,7 @@ from tallyhouse.rounds.replicated.stamps import Stamps
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
 LATEST_INPUTS = 256  # of a restored job, whose versions can end its wait
+OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its next input
 
 Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 
@@ -101,12 +102,19 @@ class Job(Struct, array_like=True):
         return min(self.room, self.to_reopen) if self.state == "paused" else self.room
 
     @property
-    def awaited_versions(self) -> set[str | None]:
-        """Those whose workers end a restored job's wait. No input waits for ever behind another version's."""
+    def awaited_version(self) -> str | None:
+        """That whose workers end a restored job's wait at once."""
         if self.spec.version is not None or self.was_cancelled or not self.queue:
-            return {UNDECIDED}
-        latest = (each for each in self.queue[-LATEST_INPUTS:] if not each.is_withdrawn)
-        return {each.bound_version for each in (self.queue[0], *latest)}
+            return UNDECIDED
+        return self.queue[0].bound_version
+
+    @property
+    def later_versions(self) -> set[str | None]:
+        """Those whose workers end it after a while. No input waits for ever behind another version's."""
+        if self.awaited_version == UNDECIDED:
+            return set()
+        latest = {each.bound_version for each in self.queue[-LATEST_INPUTS:] if not each.is_withdrawn}
+        return latest - {self.awaited_version}
 
     @property
     def restored_wait(self) -> str:
@@ -114,9 +122,9 @@ class Job(Struct, array_like=True):
             return "it was restored with --paused, and waits to be resumed"
         if not self.awaits_workers or not self.has_input:
             return ""
-        awaited = self.awaited_versions
-        version = "" if UNDECIDED in awaited else f" of {' or '.join(sorted(map(describe_version, awaited)))}"
-        return f"it was restored, and waits for enough workers{version} to reach its floor"
+        version = "" if self.awaited_version == UNDECIDED else f" of {describe_version(self.awaited_version)}"
+        limit = f", for up to {OTHER_VERSION_S} s once a later input has its own" * bool(self.later_versions)
+        return f"it was restored, and waits for enough workers{version} to reach its floor{limit}"
 
     @property
     def has_input(self) -> bool:
