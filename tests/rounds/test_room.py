@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded
+from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated import machine, snapshot
 from tallyhouse.rounds.replicated.state import Queued
 from tallyhouse.wire.calls import ChangeJob, CreateJob
@@ -57,6 +58,37 @@ def test_a_periodic_job_that_can_have_no_late_work_keeps_few_rounds_and_skips_no
     bench.run(10)
     job = bench.follower.machine.jobs[1]
     assert job.sealed > 190 and not job.skipped and len(bench.follower.machine.rounds) < 80
+
+
+def straggling(monkeypatch, late_seats):
+    """For 100 periods, eight of ten seats are fresh, and these come in the next round."""
+    monkeypatch.setattr(machine, "MANY_ROUNDS", 5)
+    monkeypatch.setattr(machine, "REVIEW_S", 1)
+    monkeypatch.setattr(limits, "SEALED_ROUNDS", 40)
+    bench = Bench(input=0, every=0.2, deadline=0.2, late_window=3600)
+    job = bench.follower.machine.jobs[1]
+    while bench.now < 20:
+        if (number := job.opened) > job.sealed:
+            if number > 1 and late_seats:
+                bench.send(number - 1, late_seats)
+            bench.send(number, range(8))
+        bench.run(0.01)
+    return bench, job
+
+
+def test_a_periodic_job_whose_stragglers_answer_late_keeps_few_rounds_and_skips_none(monkeypatch):
+    bench, job = straggling(monkeypatch, [8, 9])
+    assert job.sealed > 90 and not job.skipped and len(bench.follower.machine.rounds) < 15
+    assert bench.recall(50, [7, 9]) == [50, 51]
+    assert bench.recall(50, [9], worker=7) == [Code.SEAT_TAKEN]
+
+
+def test_a_round_with_a_seat_unanswered_stays_until_its_job_is_deleted(monkeypatch):
+    bench, job = straggling(monkeypatch, [8])
+    assert job.retired == 0 and snapshot.restore(snapshot.capture(bench.follower.machine)()).rounds
+    bench.change(state="deleted")
+    bench.run(1)
+    assert not bench.follower.machine.rounds
 
 
 @pytest.mark.parametrize("fields", [{"fanout": 5000}, {"fanout": 0, "panel": {"x": 4999, "y": 1}}])

@@ -79,6 +79,7 @@ class Entry(Struct, array_like=True):
     shelved: list[int] = []  # open rounds whose inputs move to history: see inputs.py
     term: int = 0  # in a leader's first entry, which makes a cut before all else: see wire/cuts.py
     origin: Origin | None = None  # of that cut
+    reviews: bool = False  # its seals' rounds may retire once late work fills them. Early format 4 lacks it.
 
 
 _decoder = Decoder(Entry)

@@ -28,7 +28,7 @@ from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command,
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs, fitted
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, new_sheet
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, is_filled, new_sheet
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
 from tallyhouse.rounds.replicated.state import (
     RECENT_ROUNDS,
@@ -46,6 +46,7 @@ from tallyhouse.wire.mesh import RETELL_S, Survivors, job_of, round_key
 
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 MANY_ROUNDS = 4000  # sealed and in memory: more than any period gives with the default late_window
+REVIEW_S = 30.0  # after the seal of a round of such a job, by when its stragglers have answered
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
 KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
@@ -112,7 +113,7 @@ class Machine:
         if entry.format > 3:
             self._keep_names([self.open[round_key(seal.job_id, seal.round)] for seal in entry.seals])
         for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
-            self._seal(seal, contributors, has_pages)
+            self._seal(seal, contributors, has_pages, entry.reviews)
         for skip in entry.skips:
             self._skip(skip)
         for opening in entry.opens:
@@ -171,7 +172,7 @@ class Machine:
             round_.version = seats.version
             round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
 
-    def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool) -> None:
+    def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool, reviews: bool) -> None:
         if self.jobs.format > 3 and (following := self.open.get(round_key(seal.job_id, seal.round + 1))):
             following.held_s = following.held_by(seal, self.clock)
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
@@ -191,7 +192,11 @@ class Machine:
         if self.jobs.format < 4:  # rounds retired in order
             retire_at = job.retire_at
         job.late_until = max(job.late_until, round_.expires)
-        heapq.heappush(self.retiring, (retire_at, round_.key))
+        has_many = bool(spec.every) and self.jobs.unretired[job.id] >= MANY_ROUNDS
+        round_.is_reviewed = reviews and has_many and retire_at > self.clock + REVIEW_S
+        heapq.heappush(
+            self.retiring, (self.clock + REVIEW_S if round_.is_reviewed else retire_at, round_.key)
+        )
         self.jobs.unretired[job.id] += 1
         expires = self.clock + (spec.keep or math.inf)
         job.kept_until = max(job.kept_until, expires)
@@ -343,7 +348,12 @@ class Machine:
         if key not in self.rounds:
             self._forget(job)
             return
-        round_ = self.rounds.pop(key)
+        round_ = self.rounds[key]
+        is_early = round_.is_reviewed and self.clock <= round_.expires and job.state != "deleted"
+        if is_early and not is_filled(self.sheets[key]):
+            heapq.heappush(self.retiring, (round_.expires, key))
+            return
+        del self.rounds[key]
         refusal = round_.late_refusal if self.clock < round_.expires else Code.TOO_OLD
         if refusal == Code.SEAT_TAKEN and self.jobs.format > 3 and job.state == "deleted":
             refusal = Code.JOB_CLOSED

@@ -10,6 +10,7 @@ from msgspec import Struct
 from tallyhouse import limits
 from tallyhouse.aggregates import Values
 from tallyhouse.model.job import share_of
+from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.model.seal import CONTRIBUTOR, KeptValues
 from tallyhouse.rounds.replicated._sheet import RoundResults, gather
 from tallyhouse.rounds.replicated.state import Round
@@ -50,6 +51,12 @@ def new_sheet(round_: Round, image: Image, cells: bytes) -> RoundResults:
 
 def image_of(sheet: RoundResults) -> Image:
     return Image(dict(sheet.others), sheet.accepted_runs)
+
+
+def is_filled(sheet: RoundResults) -> bool:
+    """Whether every seat has a receipt, for fresh work or late."""
+    outcomes = np.frombuffer(sheet.cells, SEAT_OUTCOME)["outcome"]
+    return bool(outcomes.min() > 0 and outcomes.max() < FIRST_CODE)
 
 
 def contributions(key: int, runs: bytes | memoryview, more_runs: bytes = b"") -> Contributions:

@@ -209,6 +209,7 @@ class Round(Struct, array_like=True):
     pages: int = 0  # of its values that are in history already
     shelved_bytes: int = 0  # of its input, once that has moved to history
     held_s: float = 0.0  # see `held_by`
+    is_reviewed: bool = False  # it comes up early for retirement, and goes then if every seat is taken
 
     @property
     def number(self) -> int:
