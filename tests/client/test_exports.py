@@ -12,7 +12,7 @@ from msgspec.structs import replace
 import tallyhouse as th
 from tallyhouse.errors import Invalid
 from tallyhouse.model.export import export, verify
-from tallyhouse.model.seal import Detail, KeptValues, TagSeats, digest_of
+from tallyhouse.model.seal import LISTED_NAMES, Detail, KeptValues, TagSeats, digest_of
 from tests.model.test_explain import exported, sealed
 
 
@@ -78,6 +78,17 @@ def test_a_workers_name_is_covered_though_the_result_names_nobody(crew, keep_val
     for name in "another", first["id"], second["worker"]:
         with pytest.raises(Invalid, match="names do not have their hash"):
             verify(edited(line, ("contributors", 0, "worker"), name))
+
+
+@pytest.mark.slow
+def test_a_name_is_covered_in_a_large_round(crew):
+    crew.hire(lambda task, number: 1, LISTED_NAMES + 1)
+    job = crew.job(th.Sum(), fanout=LISTED_NAMES + 1, quorum=1, floor=1, deadline=60)
+    assert job.submit(0).result(90).status == "complete"
+    line = line_of(job)
+    assert "contributors" in verify(line)
+    with pytest.raises(Invalid, match="names do not have their hash"):
+        verify(edited(line, ("contributors", 0, "worker"), "another"))
 
 
 def test_edges_changed_in_the_value_and_the_aggregate_fail(crew):

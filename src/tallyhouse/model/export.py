@@ -17,12 +17,14 @@ from tallyhouse.model.contributors import contributors_of, kept_values
 from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import (
     CONTRIBUTOR,
+    LISTED_NAMES,
     SEAT_STATES,
     Detail,
     KeptValues,
     SealRecord,
     digest_of,
     name_lines,
+    name_mark,
 )
 from tallyhouse.values import Scored
 
@@ -126,13 +128,23 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     for each in contributors:  # one whose name has expired goes by its id
         name = seal.names.get(int(each.id, 16), each.worker)
         _check(each.worker in (name, each.id), f"worker {each.id} is named {name!r} in the sealed record")
-    names_hash = hashlib.sha256(name_lines(each.worker for each in contributors)).digest()
-    _check(seal.names_hash in (None, names_hash), "the contributors' names do not have their hash")
+    _check(
+        seal.names_hash in (None, _hash_of_names(contributors)),
+        "the contributors' names do not have their hash",
+    )
     if all(each.value is UNSET for each in contributors):
         _check(evidence.kept is None or not contributors, "it has `kept` values that its contributors lack")
         return ["digest", "contributors"]
     _check_values(seal, evidence, contributors, rows)
     return ["digest", "contributors", "result"]
+
+
+def _hash_of_names(contributors: list[Contribution]) -> bytes:
+    if len(contributors) <= LISTED_NAMES:
+        return hashlib.sha256(name_lines(each.worker for each in contributors)).digest()
+    return hashlib.sha256(
+        b"".join(name_mark(int(each.id, 16), each.worker) for each in contributors)
+    ).digest()
 
 
 def _check_fields(line: dict[str, Any], shown: dict[str, Any], may_lack: Container[str]) -> None:

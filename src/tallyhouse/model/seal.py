@@ -18,6 +18,7 @@ ClosedBy = Literal["quorum", "deadline", "decided", "exhausted"]
 SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
 CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial number
+LISTED_NAMES = 256  # a seal with more contributors hashes their marks. It must not change.
 _APART = b"\xc1"  # the one byte that no MessagePack starts with
 
 
@@ -80,7 +81,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     aggregate_hash: bytes | None = None  # of the definition, without which the result cannot be read
     values_hash: bytes | None = None  # of its contributors' values, if the job keeps them
     retrying: int = 0  # the running seats whose tasks had asked to retry
-    names_hash: bytes | None = None  # of its contributors' names: see `name_lines`
+    names_hash: bytes | None = None  # of its contributors' names: see `name_lines` and `name_mark`
 
     @property
     def short_tags(self) -> list[str]:
@@ -118,6 +119,11 @@ def reference_to(result_hash: bytes) -> bytes:
 def name_lines(names: Iterable[str]) -> bytes:
     """What a seal's `names_hash` is the SHA-256 of, in the contributors' order. It must not change."""
     return "\n".join([*names, ""]).encode()
+
+
+def name_mark(worker: int, name: str) -> bytes:
+    """What stands for a name's line past LISTED_NAMES. With the id, a false name can aim at only one mark."""
+    return hashlib.sha256(worker.to_bytes(8, "little") + name.encode()).digest()[:8]
 
 
 def digest_of(seal: SealRecord) -> bytes:

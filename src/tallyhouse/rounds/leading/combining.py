@@ -13,18 +13,16 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.aggregates import Values
 from tallyhouse.model._packing import pack
-from tallyhouse.model.seal import SealRecord, name_lines, reference_to
+from tallyhouse.model.seal import SealRecord, reference_to
 from tallyhouse.rounds.leading.head_starts import Begun
+from tallyhouse.rounds.leading.name_marks import NameMarks
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import gathering
 from tallyhouse.wire.mesh import round_key
 
 PIECE_NAMES = 4096
-HASHED_NAMES = 256  # to look up more for every seal would make a busy leader late
 
 
 class Combined(NamedTuple):
@@ -36,11 +34,11 @@ Errors = Generator[bytes, None, list[str]]  # see samples.py
 
 
 def combine(
-    draft: SealRecord, errors: Errors, machine: Machine, entry: Entry, begun: Begun | None
+    draft: SealRecord, errors: Errors, machine: Machine, entry: Entry, begun: Begun | None, marks: NameMarks
 ) -> Generator[bytes, None, Combined]:
     """The round as it will stand once this entry is applied. No work is done until a piece is taken."""
     key = round_key(draft.job_id, draft.round)
-    return _combine(draft, errors, machine.sheets[key].accepted_runs, machine, entry, begun)
+    return _combine(draft, errors, machine.sheets[key].accepted_runs, machine, entry, begun, marks)
 
 
 def _combine(
@@ -50,6 +48,7 @@ def _combine(
     machine: Machine,
     entry: Entry,
     begun: Begun | None,
+    marks: NameMarks,
 ) -> Generator[bytes, None, Combined]:
     key = round_key(draft.job_id, draft.round)
     spec = machine.open[key].spec
@@ -64,7 +63,7 @@ def _combine(
     if people:
         combiner = (yield from begun.finish(recorded_runs, entry.runs)) if begun else aggregate
         result = yield from _stored_form(combiner.pieces(values, draft.fanout - draft.fresh))
-        names_hash = _hash_of_names(values, entry.names, machine.names)
+        names_hash = yield from marks.hashing(values.worker, entry.names, machine.names)
         seal = replace(seal, result=result, names={}, names_hash=names_hash)
         named = sorted(set(values.worker.tolist())) if seal.is_stored_apart else aggregate.workers(result)
         for start in range(0, len(named), PIECE_NAMES):
@@ -72,14 +71,6 @@ def _combine(
             for worker in named[start : start + PIECE_NAMES]:
                 seal.names[worker] = entry.names.get(worker) or machine.names.get(worker)[0]
     return Combined(seal, pack(people))
-
-
-def _hash_of_names(values: Values, just_told: dict[int, str], told: Names) -> bytes | None:
-    """None if there are too many, or if one is unknown, since a reader might be given it later."""
-    if len(values.worker) > HASHED_NAMES:
-        return None
-    names = [just_told.get(each) or told.known(each) for each in values.worker.tolist()]
-    return hashlib.sha256(name_lines(names)).digest() if all(names) else None
 
 
 def _stored_form(pieces: Iterable[bytes]) -> Generator[bytes, None, bytes]:
