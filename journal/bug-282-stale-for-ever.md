@@ -10,8 +10,9 @@
 
 **Weighed and dropped.** Letting such a call ignore stamps would let its late copy undo later calls again.
 
-**Limit.** A turn holds back changes and cancels, not submits. So a slow `replace` can still lose each race with another driver that keeps replacing the same key.
+At first a turn held back no submit, so a slow `replace` still lost each race with a driver that kept replacing its key. A turn now names its keys, and other replaces of those wait too.
+It begins once the job's earlier submits are answered, since a driver with no pause always has one on its way.
 
-**Test.** `test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn`.
+**Tests.** `test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn`, and the next in its file.
 
-**Cost.** The call `TakeTurn`, within link protocol 4. Such a call is sent three times, and the job's other changes wait for the third, for 30 s at most if its driver dies then.
+**Cost.** The call `TakeTurn`, within link protocol 4. Such a call is sent three times, and the job's other changes and replaces of its keys wait for the third, for 30 s at most if its driver dies then.

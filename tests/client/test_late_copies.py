@@ -228,6 +228,50 @@ def test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn(shared
     assert len(changes) < 10 and (call == "set_input" or job.info().submitted == 1)
 
 
+@pytest.mark.parametrize("call", ["submit", "map"])
+def test_a_slow_replace_gets_its_turn_beside_a_driver_that_keeps_replacing_its_key(shared, crew, call):
+    crew.hire(lambda task, _: task.input, 1)
+    name, uploads = crew.job(th.Sum(), fanout=1, deadline=20).name, []
+
+    async def drive():
+        async with (
+            asyncio.timeout(60),
+            th.aio.connect(shared.profile()) as far,
+            th.aio.connect(shared.profile()) as near,
+        ):
+            slow, quick = await far.job(name), await near.job(name)
+            send, replaced, is_done = slow._forward, asyncio.Semaphore(0), False
+
+            async def keep_replacing():
+                number = 0
+                while not is_done:
+                    await quick.submit(number := number + 1, key="k", replace=True)
+                    replaced.release()
+
+            async def overtaken(sent, *rest, **options):
+                nonlocal replaced
+                if isinstance(sent, Submit) or getattr(sent, "submits", None):
+                    uploads.append(sent)
+                    assert len(uploads) < 10
+                    replaced = asyncio.Semaphore(0)
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(0.5):
+                            for _ in range(3):
+                                await replaced.acquire()
+                return await send(sent, *rest, **options)
+
+            slow._forward, rival = overtaken, asyncio.create_task(keep_replacing())
+            if call == "submit":
+                seal = await (await slow.submit(-1, key="k", replace=True)).result()
+            else:
+                [seal] = [seal async for seal in slow.map({"k": -1}, replace=True)]
+            is_done = True
+            await rival
+            return seal.value
+
+    assert asyncio.run(drive()) == -1
+
+
 def test_ctrl_c_spares_what_another_driver_has_submitted_too(shared, job, tmp_path):
     job.update(version="*")
     job.submit(-1, key="0")  # the run's record is a conflict

@@ -95,6 +95,10 @@ class Lines(Generic[J]):
         outcome.add_done_callback(lambda _: self._note_answer(line))
         return outcome
 
+    def outcomes(self, job_id: int) -> list[asyncio.Future[Outcome]]:
+        """Of a job's submits, with all that have yet to be answered."""
+        return [waiting.outcome for waiting in self._arrivals if waiting.call.job == job_id]
+
     def _note_answer(self, line: _Line) -> None:
         line.unanswered -= 1
         self._answered += 1

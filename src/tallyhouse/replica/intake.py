@@ -94,6 +94,11 @@ class Intake:
             )
         return answer.round
 
+    async def drain(self, job_id: int) -> None:
+        """Until the job's submits that have come so far are answered."""
+        if outcomes := self._lines.outcomes(job_id):
+            await asyncio.wait(outcomes)
+
     async def count(self, job_id: int) -> int:
         return (await self.job(job_id)).stamps.count
 

@@ -188,8 +188,10 @@ class ShardApp(App):
             case ReadSeals():
                 return await self._reads.seals(call)
             case Submit():
+                await self._turns.admit(call.job, [call])
                 return await self._intake.submit(call)
             case SubmitMany():
+                await self._turns.admit(call.job, call.submits)
                 return await self._intake.submit_many(call)
             case FindKey():
                 return await self._intake.find(call)
@@ -217,6 +219,8 @@ class ShardApp(App):
             case TakeTurn():
                 await self._intake.job(call.job)
                 await self._turns.take(call)
+                if call.keys:
+                    await self._intake.drain(call.job)
                 return await self._intake.count(call.job)
             case DescribeJob():
                 await self._barrier()

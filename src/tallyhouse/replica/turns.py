@@ -9,13 +9,15 @@ from collections.abc import AsyncIterator
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from tallyhouse.wire.calls import ChangeJob, TakeTurn
+from tallyhouse.wire.calls import ChangeJob, Submit, TakeTurn
 
 
 class _Turn(NamedTuple):
     client: bytes
     lock: asyncio.Lock
     timer: asyncio.TimerHandle
+    keys: dict[bytes, str]  # by request
+    ended: asyncio.Event
 
 
 class Turns:
@@ -28,6 +30,16 @@ class Turns:
         async with contextlib.nullcontext() if self._has_turn(call) else self._lock(call.job):
             yield
 
+    async def admit(self, job: int, submits: list[Submit]) -> None:
+        """Waits out a turn whose keys these would replace."""
+        while turn := self._turns.get(job):
+            keys = set(turn.keys.values())
+            if not any(
+                each.replace and each.key in keys and each.request not in turn.keys for each in submits
+            ):
+                return
+            await turn.ended.wait()
+
     async def take(self, call: TakeTurn) -> None:
         """After the changes that came before it."""
         if self._has_turn(call):
@@ -35,7 +47,7 @@ class Turns:
         if call.seconds:
             await (lock := self._lock(call.job)).acquire()
             timer = asyncio.get_running_loop().call_later(call.seconds, self._end, call.job)
-            self._turns[call.job] = _Turn(call.client, lock, timer)
+            self._turns[call.job] = _Turn(call.client, lock, timer, call.keys, asyncio.Event())
 
     def _has_turn(self, call: ChangeJob | TakeTurn) -> bool:
         return call.job in self._turns and self._turns[call.job].client == call.client
@@ -46,4 +58,5 @@ class Turns:
     def _end(self, job: int) -> None:
         turn = self._turns.pop(job)
         turn.timer.cancel()
+        turn.ended.set()
         turn.lock.release()

@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import math
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any
@@ -63,7 +63,7 @@ class Caller:
         tries = _Tries()
         while True:
             try:
-                async with self._trying(tries, ask):
+                async with self._trying(tries, ask, [call]):
                     call = replace(call, seen=self._seen)
                     number: int = await ask(call, int)
                 return number
@@ -79,7 +79,7 @@ class Caller:
         tries, seen = _Tries(), self._seen
         while True:
             try:
-                async with self._trying(tries, ask):
+                async with self._trying(tries, ask, left):
                     seen = self._seen
                     reply: Taken = await ask(
                         replace(call, submits=[replace(s, seen=seen) for s in left]), Taken
@@ -144,7 +144,7 @@ class Caller:
         return info
 
     @contextlib.asynccontextmanager
-    async def _trying(self, tries: _Tries, ask: Ask) -> AsyncIterator[None]:
+    async def _trying(self, tries: _Tries, ask: Ask, submits: Iterable[Submit] = ()) -> AsyncIterator[None]:
         """Around each try of a call. One turn serves all of this caller's calls that go meanwhile."""
         seconds = min(limits.WAIT_S, TURN_S + 2 * tries.last_s)
         turn = TakeTurn(job=self._job, client=self._client, seconds=seconds)
@@ -152,7 +152,8 @@ class Caller:
         try:
             if takes_turn:
                 self._has_turn = True
-                await self._read_count(ask, turn)
+                keys = {each.request: each.key for each in submits if each.key is not None}
+                await self._read_count(ask, replace(turn, keys=keys))
                 began = monotonic()
             yield
         finally:
