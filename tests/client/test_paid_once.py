@@ -1,5 +1,6 @@
 """No fault, slow source or bad row moves a graded file to another version, through a real cluster."""
 
+import asyncio
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -144,6 +145,22 @@ def test_a_short_round_does_not_hide_the_thin_grade_that_it_was_to_better(crew, 
     [first] = job.map({"a": 0})
     [again] = job.map({"a": 0}, retry="thin")
     assert job.seal(2).status == "short" and again.round == first.round == 1
+
+
+@pytest.mark.parametrize("since", ["the workers have left", "the job has slowed"])
+def test_a_partial_grade_from_an_earlier_run_is_not_asked_again(crew, release, since):
+    def grade(task):
+        return raises(task) if task.input < 0 else asyncio.sleep(30 if task.seat == 0 else 0, 1)
+
+    workers, job = release("r1", grade, slots=8), panel(crew, quorum=1, deadline=3)
+    [first] = job.map({"a": 0})
+    assert first.status == "partial"
+    if since == "the workers have left":
+        workers.leave()
+    else:
+        list(job.map({str(n): n for n in range(-6, 0)}, retry=False))
+    [again] = job.map({"a": 0})
+    assert (again.round, again.reused, workers.inputs[0]) == (first.round, True, 3)
 
 
 def test_a_closed_job_gives_every_seal_of_a_file_that_has_a_short_key(crew, release):

@@ -290,6 +290,7 @@ class Mapper:
         for item, answer in zip(batch, taken.answers, strict=True):
             if isinstance(answer, int):
                 item.reused = answer <= (self._rounds_before or 0)
+                item.was_sealed = item.reused and answer <= taken.sealed
                 if self._options.retry == "thin":
                     self._submitted_keys.add(item.key)
                 self._await_round(answer, item)

@@ -53,7 +53,8 @@ class Item:
     slowdowns_before: int = 0  # likewise
     is_held: bool = False  # its outcome may yet be dropped for another version's: see trial.py
     reused: bool = False  # its round was there before this run
-    expired: int = 0  # such a round, whose seal was gone by the time that it was read
+    was_sealed: bool = False  # already when it was found, so nothing that this run has met touched it
+    expired: int = 0  # a reused round, whose seal was gone by the time that it was read
 
     def take_seal(self, on_conflict: OnConflict | None) -> SealRecord | None:
         """Its outcome, raised if it is an error that `on_conflict` does not take."""
@@ -138,7 +139,8 @@ class Retries:
         self._has_grade |= seal.status != "short"
         item.grade = item.grade if seal.status == "short" else seal
         is_last = not self.enabled or item.fallback is not None or item.asks + self.spared_asks >= ASKS
-        if is_last or seal.status == "complete" or seal.closed_by == "decided":
+        is_stored = item.was_sealed and seal.status != "short"
+        if is_last or is_stored or seal.status == "complete" or seal.closed_by == "decided":
             self._settle(item)
         elif seal.status == "short" and self._may_have_lost_workers(item, seal):
             self._lost_workers(item, seal)
