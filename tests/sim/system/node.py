@@ -48,6 +48,7 @@ class Config:
 
     cluster, secret, node_token, marks = "sim", b"secret", "token", None
     anchor = NodeConfig.anchor
+    requires_checksum = True
     settings = SimpleNamespace(joined=0)
 
     def __init__(self, name, data, view):
