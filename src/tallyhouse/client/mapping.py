@@ -12,12 +12,15 @@ from collections.abc import Awaitable, Callable, Container
 from time import monotonic
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from tallyhouse.client.corrections import Corrections
 from tallyhouse.client.judges import Named
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window, log, sample_of
-from tallyhouse.errors import Cancelled, Expired, Invalid, JobClosed, Overloaded, Unavailable
+from tallyhouse.errors import Cancelled, Conflict, Expired, Invalid, JobClosed, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, is_seal_of
 from tallyhouse.model.seal import SealRecord
@@ -32,6 +35,7 @@ from tallyhouse.wire.calls import (
     SubmitMany,
     Taken,
     Versions,
+    new_request,
     new_requests,
 )
 
@@ -75,6 +79,7 @@ class Mapper:
         self._options, self._ask, self._submit, self._read = options, ask, submit, read
         self._retries = Retries(options.retry)
         self._trial = Trial(options.known_keys, bool(options.retry))
+        self._corrections = Corrections()
         self._batch_bytes = FIRST_BATCH_BYTES
         self._sending = asyncio.Lock()
         self._judges = Named(UNDECIDED, None)  # of the rounds that it is submitting
@@ -215,10 +220,8 @@ class Mapper:
     async def _exchange(self, batch: list[Item]) -> tuple[str, bool]:
         """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
         try:
-            submits, began = list(map(self._call, batch, new_requests(len(batch)))), monotonic()
-            taken = await self._submit(
-                SubmitMany(job=self._job_id, submits=submits, **self._judges._asdict())
-            )
+            began = monotonic()
+            taken = await self._send(batch)
         except Overloaded as error:
             self._retries.put_back(batch)
             self._notice.update(str(error))
@@ -247,6 +250,19 @@ class Mapper:
         self._moved()
         return refusal, grew or (bool(batch) and not refusal)
 
+    async def _send(self, batch: list[Item]) -> Taken:
+        call = SubmitMany(job=self._job_id, submits=[], **self._judges._asdict())
+        submits = list(map(self._call, batch, new_requests(len(batch))))
+        taken = await self._submit(replace(call, submits=submits))
+        answered = zip(batch, submits, taken.answers, strict=True)
+        replacing = [item for item, submit, answer in answered if submit.replace and isinstance(answer, int)]
+        for item in self._corrections.undone_by(replacing, self._judges.version):
+            again = replace(self._call(item, new_request()), replace=True, retry=False, instead_of=0)
+            [answer] = (await self._submit(replace(call, submits=[again]))).answers
+            if not isinstance(answer, int):
+                raise answer.as_error()
+        return taken
+
     def _pace_batches(self, size: int, took_s: float) -> None:
         if took_s > BATCH_S:
             self._batch_bytes = max(FIRST_BATCH_BYTES, self._batch_bytes // 2)
@@ -268,7 +284,7 @@ class Mapper:
             version=self._judges.version,
             needs=self._judges.needs,
             retry=item.key not in self._retries.short_keys and retry,
-            replace=may_ask and self._options.replace,
+            replace=may_ask and self._options.replace and not item.seal,  # it may since have been replaced
             instead_of=item.seal.round if item.seal and may_ask else item.expired,
             only_finds=item.is_withdrawn,
             needs_workers=True,
@@ -297,6 +313,9 @@ class Mapper:
             elif isinstance(error := answer.as_error(), Overloaded | Unavailable):
                 refused.append(item)
                 refusal = answer.message
+            elif type(error) is Conflict and self._options.replace and item.seal:
+                item.fallback = item.grade or item.seal
+                self._retries.failed(item, error)
             elif isinstance(error, Invalid):
                 self._retries.failed(item, type(error)(f"key {item.key!r}: {error}"))
             else:
@@ -358,7 +377,7 @@ class Mapper:
     async def _ask_pace(self) -> None:
         """Rounds fail as soon as their provider does, so their seals can outrun the news of a slowdown."""
         with contextlib.suppress(TimeoutError, Overloaded):
-            taken = await self._submit(SubmitMany(job=self._job_id, submits=[], **self._judges._asdict()))
+            taken = await self._send([])
             self._retries.note_pace(is_slowed=bool(taken.slowdown))
 
     def _moved(self) -> None:

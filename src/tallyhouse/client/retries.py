@@ -32,7 +32,7 @@ ASKS = 4
 OnConflict = Callable[[str, Conflict], object]  # given a key that has another input, and the error
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True, weakref_slot=True, eq=False)
 class Item:
     """One (key, input) pair, from when it is taken until its outcome is known."""
 
@@ -40,6 +40,7 @@ class Item:
     input: bytes
     input_hash: bytes
     raw_hash: bytes = b""  # see Submit
+    place: int = 0  # among the run's inputs
     outcome: SealRecord | Exception | None = None
     seal: SealRecord | None = None  # of its latest round
     grade: SealRecord | None = None  # of its latest that was not short

@@ -1,6 +1,7 @@
 """The caller's side of `map`: how many inputs it takes ahead of its reader, and the order of its seals."""
 
 import contextlib
+import itertools
 import logging
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -55,6 +56,7 @@ class Window:
         self._follows_fleet = size is None
         self._size = size or FIRST_SIZE
         self._items: deque[Item] = deque()
+        self._places = itertools.count()
         self._input_bytes = 0
         self._open_rounds = 0
         self._ended = False
@@ -88,7 +90,7 @@ class Window:
         key, input = pair
         check_name("a key", key)
         data = encode_input(input)
-        item = Item(key, data, *hashes_of_input(data))
+        item = Item(key, data, *hashes_of_input(data), place=next(self._places))
         self._items.append(item)
         self._input_bytes += len(item.input)
         return item
