@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from tallyhouse.model.matching import match
+from tests.seats.bench import Bench
 from tests.seats.test_panels import panel_bench
 from tests.seats.test_roll_call import outcome
 
@@ -63,3 +64,33 @@ def test_too_few_workers_fill_each_tag_s_floor_first(plenty, nodes, slots):
     bench.submit(3)
     bench.run(1.5)
     assert [(seal.status, seal.panel["b"].fresh) for seal in bench.seals] == [("complete", 2)] * 3
+
+
+@pytest.mark.parametrize("seed", [3, 6, 11, 12, 15, 16])
+def test_too_few_workers_fill_the_floors_first_though_they_were_busy_when_the_round_opened(seed):
+    rng, bench = Random(seed), Bench(fanout=1, deadline=5)
+    panel = {tag: rng.choice([2, 4]) for tag in "xyz"[: rng.randint(2, 3)]}
+    floors = [tag for tag, count in panel.items() for _ in range(count // 2)]
+    rng.shuffle(floors)
+    nodes = rng.choice(["a", "abc"])
+    for tag in floors:
+        node, work_s = rng.choice(nodes), rng.uniform(0.6, 1)
+        tags = sorted({tag, *rng.sample(list(panel), rng.randint(0, 2))})
+        bench.hire(node, work_s=work_s, slots=1, tags=tags)
+    bench.submit(len(floors))
+    bench.job(2, fanout=0, panel=panel, floor=0.5, deadline=3, every=4, input=0)
+    bench.run(2.5)
+    assert [(seal.status, seal.fresh) for seal in bench.seals if seal.job_id == 2] == [
+        ("complete", len(floors))
+    ]
+
+
+def test_a_plentiful_tags_zones_and_workers_take_turns_beside_a_tag_that_is_contested():
+    bench = panel_bench({"x": 1, "y": 4})
+    bench.hire("a", work_s=0, tags=["x", "y"])
+    zones = [bench.hire("a" * 8, work_s=0, tags=["y"], zone=zone) for zone in ("east", "west")]
+    for _ in range(12):
+        bench.submit()
+    assert outcome(bench) == [("complete", {"fresh": 5})] * 12
+    assert all({"east", "west"} <= seal.zones.keys() for seal in bench.seals)
+    assert all(worker.tasks for workers in zones for worker in workers)

@@ -8,7 +8,7 @@ from tallyhouse.gateway.assignment import Assignment
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.job import Need
 from tallyhouse.model.matching import match
-from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.bitmaps import Bitmap, unpack
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import MOST_POOLS
 
@@ -29,7 +29,7 @@ def are_several(tags: Column) -> Column:
 def plan(round_: Assignment, roster: Roster, available: Column) -> list[tuple[Need, Bitmap, Column]] | None:
     """Each tag's waiting seats, with the workers to give them now. None if any choice will do.
 
-    What is left can still be filled by the busy workers, if all of it could before.
+    What is left can still be filled by the busy workers, if all of it could before. Or else the floors can.
     """
     parts = [(need, round_.waiting & seats) for need, seats in round_.parts if round_.waiting & seats]
     if len(parts) < 2:
@@ -45,17 +45,29 @@ def plan(round_: Assignment, roster: Roster, available: Column) -> list[tuple[Ne
     kinds, sizes = np.unique(tags[candidates], return_counts=True)
     if len(kinds) > MOST_POOLS:
         return None
-    turns = free[np.argsort(roster.busy_slots(free), kind="stable")]
+    assert round_.terms, "they stay while any seat waits"
+    turns = _take_turns(roster, round_.terms.need.untimed, free, seats)
     queues = [turns[tags[turns] == kind] for kind in kinds]
     pools = [[place for place in range(len(parts)) if kind >> place & 1] for kind in kinds.tolist()]
     stages = list(map(len, queues)), sizes.tolist()
     wanted, planned = [waiting.bit_count() for _, waiting in parts], []
-    for part, counts in zip(parts, match(wanted, pools, stages), strict=True):
+    floors = [(waiting & unpack(round_.terms.floors)).bit_count() for _, waiting in parts]
+    for part, counts in zip(parts, match(wanted, pools, stages, floors), strict=True):
         workers = np.concatenate([free[:0], *(queues[pool][:count] for pool, count in counts.items())])
         for pool, count in counts.items():
             queues[pool] = queues[pool][count:]
         planned.append((*part, workers))
     return planned
+
+
+def _take_turns(roster: Roster, need: Need, free: Column, seats: int) -> Column:
+    """The least busy first, and then in the order of the ring, which gives each zone its share."""
+    is_free = np.zeros(roster.top, bool)
+    is_free[free] = True
+    turns = roster.next_in_ring(need, is_free)
+    if len(turns):
+        roster.pass_turn(need, turns[:seats][-1])
+    return turns[np.argsort(roster.busy_slots(turns), kind="stable")]
 
 
 def _is_contested(roster: Roster, part: tuple[Need, Bitmap], seats: int, tags: Column, free: Column) -> bool:

@@ -115,6 +115,8 @@ class PanelOffers:
         terms = self._offers.terms(open_round)
         scarcest_first = sorted(open_round.parts, key=self._offers.spare_workers)
         terms.panel = [(part.tag, bitmaps.pack(part.seats.seats)) for part in scarcest_first]
+        floors = (bitmaps.lowest(part.seats.seats, part.round.spec.floor_count) for part in scarcest_first)
+        terms.floors = bitmaps.pack(bitmaps.union(floors))
         return terms
 
 
