@@ -17,6 +17,4 @@ whose tasks are past their deadlines, and a round that cannot do without them st
 
 **Cost.** Inputs wait longer behind stragglers. The one input that starts on the prospect of such a slot can still seal short, on each shard. `Supply` has two more counts.
 
-**Open.** An independent model tester of the seats showed the other side. If every round needs a worker that is stuck in a sealed round's task, inputs start one
-for each deadline until that task's own deadline has passed. That breaks promise 3, and nothing tells such a task from one that is about to end.
-No further fix was tried. The last of `tests/known/test_168_waits.py` shows it.
+**Later.** This fix caused bug 322.

@@ -5,8 +5,6 @@ import pytest
 
 import tallyhouse as th
 from tests.known.symptom import known, shows
-from tests.seats.bench import Bench
-from tests.seats.test_held_slots import KeepingSlots
 from tests.seats.test_rivals import tasks_given_to_a_backlog_of_each_priority
 from tests.worker.hosts import eventually
 
@@ -32,17 +30,3 @@ def test_a_wide_job_with_a_tight_deadline_gets_slots_before_a_lower_priority():
     share = given["j2"] / given.total()
     shows(0.45 < share <= 0.9)
     assert share > 0.9
-
-
-@known("a task that has outlasted its round may end at any moment, until its own deadline")
-def test_inputs_do_not_start_one_for_each_deadline_behind_a_stuck_task_of_a_sealed_round():
-    bench = Bench(quorum=0.6, deadline=300)
-    bench.job(2, deadline=1)
-    bench.hire("a", slots=1, wrap_core=lambda core: KeepingSlots(core.hello, id))
-    bench.hire("bc", work_s=0, slots=1)
-    bench.submit(key="first")
-    bench.run(1)
-    bench.submit(6, job=2)
-    bench.run(2.5)
-    shows(1 < len(bench.seals) < 5)
-    assert len(bench.seals) == 7

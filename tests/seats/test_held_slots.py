@@ -109,3 +109,29 @@ def test_a_wide_job_whose_rounds_were_quick_does_not_count_on_slots_that_have_lo
         worker.work_s = 0
     bench.run(0.2)
     assert seals_of(bench, 2) == [{"fresh": 6}] * 2
+
+
+def behind_a_stuck_task(**spec):
+    """Six inputs have needed for 2.5 s a worker whose task, of a round that has sealed, has 300 s to run."""
+    bench = Bench(quorum=0.6, deadline=300)
+    bench.job(2, deadline=1, **spec)
+    [stuck] = bench.hire("a", slots=1, wrap_core=lambda core: KeepingSlots(core.hello, id))
+    bench.hire("bc", work_s=0, slots=1)
+    bench.submit(key="first")
+    bench.run(1)
+    bench.submit(6, job=2)
+    bench.run(2.5)
+    return bench, stuck
+
+
+def test_inputs_do_not_start_one_for_each_deadline_behind_a_stuck_task_of_a_sealed_round():
+    bench, _ = behind_a_stuck_task()
+    assert [(seal.status, seal.fresh) for seal in bench.seals[1:]] == [("partial", 2)] * 6
+
+
+def test_a_backlog_whose_floor_needs_a_stuck_worker_is_not_all_sealed_short():
+    bench, stuck = behind_a_stuck_task(floor=1.0)
+    stuck.work_s = 0
+    stuck.core.free_slot(bench.now)
+    bench.run(0.5)
+    assert [seal.status for seal in bench.seals[3:]] == ["complete"] * 4

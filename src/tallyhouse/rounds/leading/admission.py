@@ -31,6 +31,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading import rivals
@@ -249,7 +251,7 @@ class Admission:
     def _claim(self, line: _Line, head: Job, need: Need, clock: float) -> None:
         """For a head that has to wait. It saves all the slots that it is short of, and enough of others."""
         priority, turn, specs = head.spec.priority, line.turn(line.jobs[0][0]), _specs(head.spec)
-        parts = [(tag, part, self._fleet.total(part)) for tag, part in _parts(need)]
+        parts = [(tag, part, self._supply(head, specs[tag], part)) for tag, part in _parts(need)]
         if any(supply.free for *_, supply in parts):
             line.saving_since = min(line.saving_since, clock)
             line.free_since = min(line.free_since, clock)
@@ -338,7 +340,8 @@ class Admission:
         for need in choices:
             wants, may_open = [], True
             for tag, part in _parts(need):
-                supply, demand = self._fleet.total(part), self._demand.setdefault(part.untimed, Demand())
+                supply = self._supply(job, specs[tag], part)
+                demand = self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
                 if supply.claims and (ahead := self._ahead_of(job, part, line)):
                     may_open &= _has_slots_to_spare(specs[tag], supply, demand, ahead)
@@ -354,6 +357,14 @@ class Admission:
                 self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)
                 return Open(job.id, clock, live, need.version)
         return None
+
+    def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:
+        """Once a round has waited in vain for stalled workers, they count as overdue if its floor allows."""
+        supply = self._fleet.total(need)
+        if supply.stalled > supply.overdue and _ran_out_of_time(job):
+            is_spared = supply.able - supply.stalled >= spec.floor_count
+            return replace(supply, overdue=supply.stalled) if is_spared else supply
+        return supply
 
     def _takes_what_it_saved(self, head: Job, need: Need, demand: Demand, line: _Line, clock: float) -> bool:
         if line.is_saving(clock) or demand.blocked or demand.untried or not _frees_slots_in_time(head):
@@ -445,6 +456,10 @@ def _share_workers(need: Need, other: Need) -> bool:
 
 def _has_spare_time(job: Job) -> bool:
     return bool(job.recent) and max(took for _, took in job.recent) <= SPARE_TIME_SHARE * job.spec.deadline
+
+
+def _ran_out_of_time(job: Job) -> bool:
+    return any(status != "complete" and took >= job.spec.deadline for status, took in job.recent[-1:])
 
 
 def _frees_slots_in_time(job: Job) -> bool:
