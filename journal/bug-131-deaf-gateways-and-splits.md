@@ -29,9 +29,21 @@ within 1 s. One late worker is enough to show loss, if it is 30% of the others.
 hears its node stays there while TCP resends, but its grace ran from the verdict. Now a long round keeps such seats until 3 s after the loss was last seen, which takes a tenth of the workers being late.
 The first try missed seats that fell silent across an election or a change of route, and the script still showed the bug in 3 of 44 faults.
 
-**Limits.** A proxy that acknowledges bytes and then holds them looks like a frozen worker. Loss that touches only one of several workers looks like that worker's cut.
-Nothing that reaches the node tells either pair apart: the same frames come and the same bytes are acknowledged, until the worker is heard again. A frozen or cut-off worker's seat
-must leave the base after about 1 s, so a wait that saved the one would break that for the other. `tests/known/test_131_lone_silences.py` shows both.
+**Still open: one worker's silence.** `tests/known/test_131_lone_silences.py` shows two cases. Each has a twin, whose seat must leave the base within 1.4 s at that test's deadline:
+1 s, and a fiftieth of the deadline. Until the worker is heard again, 1.6 s later, a node reads the same bytes at the same times in both, and gets the same acknowledgements.
+The bench's records of each pair's reads are equal. So whatever the node does in one, it does in the other.
+
+| Case | Its twin | Why a probe does not help |
+| --- | --- | --- |
+| A proxy acknowledges the worker's bytes and holds them. | The worker froze. | The proxy acknowledges the probe, as a frozen worker's machine does. Only the worker could answer it, and its answer is held too. |
+| Loss touches only one of a node's several workers. | The worker's machine died, or was cut off. | Nothing acknowledges the probe. That rules out a freeze, but not a death. |
+
+**Tried.** The gateway probed every overdue worker, and took a missing acknowledgement as a sign of loss. On the bench the second case was then `complete` with all three workers. But a dead machine's seat
+was owed for 3.8 s, up from 1.1 s, which breaks that bound for an ordinary death. The first case did not change. It was not kept.
+
+**Considered.** Only a second path can tell the twins apart, so the worker would have to be on another node 0.75 s after its last frame. Its next beat is 0.25 s later, so it would have to leave after one
+lost packet and one lost resend, and behind a proxy after under two beats with no answer. Workers would then leave every distant or briefly busy node. They do now leave after three resends (bug 323),
+so lasting loss keeps one away for under 3 s.
 
 **Tests.** `tests/seats/test_hearing.py` and `test_few_witnesses.py`, `tests/faults/test_only_workers.py`, `tests/relay/test_congestion.py`, the last two of `tests/worker/test_ways_back.py`, and the simulator's
 `hearing` mix and `split` workload. Its stricter rule for benching also found that one task could be two strikes, which `benching.py` now prevents.
