@@ -8,6 +8,7 @@ a round could close without a worker that did nothing wrong. The assertions at t
 BEAT_S = 0.25  # a worker sends some frame at least this often
 GATEWAY_BEAT_S = 0.9  # and its gateway or relay this often
 GATEWAY_SILENT_S = 1.5  # after which the worker leaves
+MOST_RESENDS = 3  # or once TCP has sent the same bytes again so often, which takes about as long
 
 # A worker's way back. Each pause counts from the start of the attempt before it.
 CONNECT_S = 0.45  # for TCP alone: a new attempt beats the kernel's ever slower retries

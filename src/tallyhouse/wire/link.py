@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import socket
 import ssl
-import struct
 from collections.abc import Awaitable, Callable
 from functools import cache
 from time import monotonic
@@ -21,6 +19,7 @@ from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, deco
 from tallyhouse.wire.handshakes import serve
 from tallyhouse.wire.names import resolve
 from tallyhouse.wire.preamble import GroupListener, connect_to_group
+from tallyhouse.wire.tcp import tcp_info
 
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
 GREET_S = 3.0
@@ -29,8 +28,6 @@ BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
 SERIAL_BYTES = 32  # at most, around a call in its frame
 CALLS = 20_000  # being answered for one peer
-
-_TCP_INFO = struct.Struct("2xB65xI")  # resends, and the round trip in microseconds
 
 log = logging.getLogger(__name__)
 
@@ -122,18 +119,12 @@ class Link(asyncio.Protocol):
     @property
     def resends(self) -> int:
         """How often in a row the kernel has sent the same bytes again, each time after twice the wait."""
-        return self._ask_kernel()[0]
+        return tcp_info(self._transport).resends
 
     @property
     def round_trip_s(self) -> float:
         """The kernel's running mean, or 0 if it has none."""
-        return self._ask_kernel()[1] / 1e6
-
-    def _ask_kernel(self) -> tuple[int, ...]:
-        if self._transport.is_closing() or not hasattr(socket, "TCP_INFO"):  # a driver may not be on Linux
-            return 0, 0
-        sock = self._transport.get_extra_info("socket")
-        return _TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+        return tcp_info(self._transport).round_trip_us / 1e6
 
     @property
     def answering(self) -> int:

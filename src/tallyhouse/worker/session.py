@@ -14,11 +14,12 @@ from typing import Any
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.timers import CONNECT_S
+from tallyhouse.timers import BEAT_S, CONNECT_S, MOST_RESENDS
 from tallyhouse.wire.names import resolve
+from tallyhouse.wire.tcp import tcp_info
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Moved, NoWelcome
+from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
 from tallyhouse.worker.slots import Runners, Slots
@@ -63,6 +64,7 @@ class Session:
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
         self._leave_at = inf
+        self._checked_at = -inf
         self._leaving = asyncio.Event()
         self._left = False
         self._complained_at: dict[object, float] = {}
@@ -247,8 +249,17 @@ class Session:
     def _wake(self) -> None:
         self._timer, self._timer_at = None, inf
         if self._transport is not None and not self._transport.is_closing():
-            self._transport.write(self._core.flush(monotonic()))
+            now = monotonic()
+            self._transport.write(self._core.flush(now))
+            if now >= self._checked_at + BEAT_S / 2:
+                self._check_delivery(self._transport, now)
             self._follow()
+
+    def _check_delivery(self, transport: asyncio.Transport, now: float) -> None:
+        """On a lossy path the node's frames may still come, while TCP waits ever longer to resend ours."""
+        self._checked_at = now
+        if self._dialer.dial.port and tcp_info(transport).resends >= MOST_RESENDS:
+            self._core.hangup = self._core.hangup or Lost("the node is not getting this worker's bytes")
 
     def _complain_of_dial(self, dial: Dial, why: TallyhouseError) -> None:
         if dial.node == RELAY:

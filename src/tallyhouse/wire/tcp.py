@@ -1,0 +1,20 @@
+"""What the kernel knows of a TCP connection."""
+
+import asyncio
+import socket
+import struct
+from typing import NamedTuple
+
+_TCP_INFO = struct.Struct("2xB65xI")
+
+
+class TcpInfo(NamedTuple):
+    resends: int = 0  # of the same bytes in a row, each after twice the wait. A full window causes none.
+    round_trip_us: int = 0
+
+
+def tcp_info(transport: asyncio.BaseTransport) -> TcpInfo:
+    if transport.is_closing() or not hasattr(socket, "TCP_INFO"):  # a driver or worker may not be on Linux
+        return TcpInfo()
+    sock = transport.get_extra_info("socket")
+    return TcpInfo(*_TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))
