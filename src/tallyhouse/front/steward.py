@@ -39,15 +39,19 @@ log = logging.getLogger(__name__)
 
 async def tend(router: Router) -> None:
     """Only the front beside the catalog's leader acts. A step made from an old view is dropped."""
-    mesh, steward = router.mesh, None
+    mesh, steward, introducer = router.mesh, None, Introducer(router.mesh)
     while True:
         await next_beat(LOOK_S if steward is None or layout.resting(mesh.view) else STEP_S)
         leader = mesh.leader(CATALOG)
-        if leader and leader.greeting.to == mesh.config.name and mesh.config.requires_checksum:
-            steward = steward or _Steward(router)
+        if not mesh.config.requires_checksum:
+            continue
+        if leader is None:  # it may need the vote of a node that has lost its view
+            introducer.tell(mesh.view, set(mesh.view.holders(CATALOG)) - {mesh.config.name})
+        elif leader.greeting.to == mesh.config.name:
+            steward = steward or _Steward(router, introducer)
             with contextlib.suppress(Unavailable):
                 await steward.look(mesh.view)
-        elif leader:
+        else:
             steward = None
 
 
@@ -58,11 +62,11 @@ class _Founding(NamedTuple):
 
 
 class _Steward:
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: Router, introducer: Introducer) -> None:
         self._router = router
         self._balancer = Balancer()
         self._told: dict[int, float] | None = None  # the loads that the catalog has
-        self._relister, self._introducer = Relister(router), Introducer(router.mesh)
+        self._relister, self._introducer = Relister(router), introducer
         self._foundings: dict[int, _Founding] = {}
 
     async def look(self, view: View) -> None:
