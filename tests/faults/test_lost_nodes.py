@@ -156,17 +156,27 @@ def test_a_job_that_outlives_the_catalog_keeps_its_name_and_its_first_definition
         assert client.job("j", **JOB).id > job.id
 
 
-def test_a_job_whose_name_was_taken_while_its_shard_was_away_is_kept_under_another(cluster):
-    async def hide(job):
-        """As a recovery does that loses its name."""
-        mesh = Mesh(cluster.config("a"), "front")
-        async with running(mesh.run()):
-            await mesh.call(CATALOG, Mark(name=job.name, job=job.id, event="gone"), patience=10)
+async def hide(cluster, job):
+    """As a recovery does that loses its name."""
+    mesh = Mesh(cluster.config("a"), "front")
+    async with running(mesh.run()):
+        await mesh.call(CATALOG, Mark(name=job.name, job=job.id, event="gone"), patience=10)
 
+
+def test_a_job_that_the_catalog_has_yet_to_list_again_is_deleted(cluster):
+    with th.connect() as client:
+        job = client.job("j", **JOB)
+        asyncio.run(hide(cluster, job))
+        job.delete()
+        assert client.jobs() == []
+        job.delete()
+
+
+def test_a_job_whose_name_was_taken_while_its_shard_was_away_is_kept_under_another(cluster):
     with th.connect() as client:
         old = client.job("j", **JOB)
         seal = old.submit(1).result(20)
-        asyncio.run(hide(old))
+        asyncio.run(hide(cluster, old))
         new = client.job("j", **JOB)
         for name in "abc":
             cluster.kill(name)
@@ -231,6 +241,12 @@ def test_a_name_is_used_again_and_an_empty_disk_finds_a_catalog_of_strangers(tmp
         cluster.names.remove(old)
     wipe(cluster, "c")
     cluster.restart("c")
+    wait_for_status(cluster, serving("acd"))
+    for name in "acd":  # a power cut, after which the catalog has no leader without c
+        cluster.kill(name)
+        shutil.rmtree(cluster.config(name).marks)
+    wipe(cluster, "c")
+    cluster.start(wait=False)
     wait_for_status(cluster, serving("acd"))
 
 

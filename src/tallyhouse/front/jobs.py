@@ -83,8 +83,11 @@ class Jobs:
         except Unavailable:
             if shard is None or self._router.mesh.leader(CATALOG):
                 raise
-            with contextlib.suppress(NotFound):
-                await self._router.leader(shard, _deletion(id, still_listed=True))
+        else:
+            if shard is None or shard >= len((await self._router.view()).groups):
+                return
+        with contextlib.suppress(NotFound):  # the catalog is out of reach, or a recovery has lost the name
+            await self._router.leader(shard, _deletion(id, still_listed=True))
 
     async def all(self) -> list[JobInfo]:
         return await read_all_jobs(self.some)

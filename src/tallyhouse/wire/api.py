@@ -89,7 +89,7 @@ class DeleteJob(Call, kw_only=True):
 
     name: str
     job: int  # its id, so that a delayed retry spares a later job of the same name
-    shard: int | None = None  # its shard, which a node that is cut off from the catalog needs
+    shard: int | None = None  # its shard, for when the catalog is out of reach or does not list it
 
 
 class AllJobs(Call, kw_only=True):
