@@ -1,5 +1,7 @@
 """No grace ends while a gateway's relays are behind together, and bytes still come from some."""
 
+import cProfile
+import pstats
 from random import Random
 
 import pytest
@@ -49,3 +51,20 @@ def test_a_full_network_holds_graces_and_dead_machines_do_not(trickles):
             node.unread[machines[0]._places[slow]] += backlog[:1]
             slow.outbox[:] = [backlog[1:]]
     assert (node.greeted < began + 1.5) == trickles
+
+
+def calls_to_describe_a_lagging_round(workers):
+    machine = Machine(workers)
+    machine.ask(1, workers, deadline=30, wait_s=0.2)
+    node, machine.cut = machine.active, True
+    machine.run(0.3)
+    assert len(node.seats(1, "excused")) == workers
+    [session] = node.gateway.sessions.values()
+    [round_] = session.assignments
+    with cProfile.Profile() as profile:
+        round_.describe(node.gateway.roster, node.gateway.leases, 0.0, node.now)
+    return pstats.Stats(profile).total_calls
+
+
+def test_a_gateway_that_is_behind_does_nothing_in_python_for_each_lagging_seat():
+    assert calls_to_describe_a_lagging_round(40) == calls_to_describe_a_lagging_round(4)
