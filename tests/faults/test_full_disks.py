@@ -9,7 +9,9 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.limits import MIB
+from tests.cli.test_admin import add, run
 from tests.faults.rig import SHARD
+from tests.operations.helpers import is_ready
 
 ROOM_BYTES = 2048 * MIB  # memory is used only for what is stored
 
@@ -70,6 +72,29 @@ def test_service_goes_on_when_the_leaders_disk_fills(rig):
     volumes[name].free()
     rig.settle()
     rig.audit()
+
+
+def test_a_node_that_cannot_write_is_not_ready(rig):
+    volume = Volume(rig, "c")
+    volume.fill()
+    rig.until(lambda: alarmed(rig, "c", "cannot write the log"))
+    assert not is_ready(rig.cluster, "c")
+    volume.free()
+    rig.until(lambda: is_ready(rig.cluster, "c"))
+
+
+def test_a_node_that_rebooted_on_a_full_disk_can_be_replaced(rig):
+    volume = Volume(rig, "c")
+    volume.fill()
+    rig.until(lambda: alarmed(rig, "c", f"shard {SHARD}: cannot write the log"))
+    rig.cut_power("c")
+    volume.fill()
+    rig.cluster.restart("c")
+    rig.until(lambda: alarmed(rig, "c", "cannot write the log"))
+    add(rig.cluster, rig.stack, "d")
+    run("node", "remove", rig.cluster.dir, "c", "--timeout", 30)
+    rig.advance()
+    assert [node.name for node in rig.client.status().nodes] == list("abd")
 
 
 def test_service_goes_on_when_the_leaders_disk_is_nearly_full(rig):

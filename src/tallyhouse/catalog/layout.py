@@ -47,8 +47,9 @@ def step(
 ) -> View:
     """The next view, or the same one. A group changes one replica at a time.
 
-    `crowded` nodes still have workers. A `sound` group has exactly its listed nodes as members, all voting
-    and with whole history. A `steady` one lacks only a minority, which are down and were not joining it.
+    `up` nodes run and can write. `crowded` ones still have workers.
+    A `sound` group has exactly its listed nodes as members, all voting and with whole history.
+    A `steady` one lacks only a minority, which are not up or are leaving, and were not joining it.
     A `stalled` shard is new, and has not got started. `loads` are the shards', as measured.
     """
     plan = _Plan(view, up, sound, steady, loads)

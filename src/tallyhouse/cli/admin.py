@@ -304,7 +304,7 @@ def _hindrance(name: str, view: View, seen: api.Status) -> str:
     held = [str(group or "catalog") for group in range(len(view.groups)) if name in view.holders(group)]
     causes = [f"it holds replicas of {', '.join(held)}" if held else "its workers are moving"]
     for other in seen.nodes:
-        if other.name != name and other.state != "serving":
+        if other.state != "serving":
             causes.append(
                 f"node {other.name} is {other.state}" + "".join(f" ({why})" for why in other.waiting[:1])
             )

@@ -214,6 +214,7 @@ class Member:
             waiting=self._waiting(leader, now),
             alarm=self._writer.alarm(now) or self._machine.error or damage,
             contact_age=now - self._contact_at,
+            is_jammed=bool(self._writer.error),
         )
 
     def jam(self, now: float) -> str:
@@ -269,6 +270,8 @@ class Member:
     def _waiting(self, leader: str | None, now: float) -> str:
         if not leader:
             return self._election.obstacle or "waiting for an election"
+        if self._writer.error:
+            return self._writer.error
         if not self._is_voting():
             return f"catching up from {leader} before it votes"
         return f"catching up from {leader}" if self._follower and now - self._level_at > BEHIND_S else ""

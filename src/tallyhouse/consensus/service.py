@@ -69,3 +69,4 @@ class MemberStatus(msgspec.Struct, frozen=True):
     waiting: str  # what it waits for, or the command to run; empty if nothing
     alarm: str  # trouble with its disk; empty if none
     contact_age: float  # seconds since it last knew it was in touch with a majority; infinite if never
+    is_jammed: bool = False  # its last write to the log failed

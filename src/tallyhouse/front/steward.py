@@ -98,9 +98,11 @@ class _Steward:
         live = await count_live(self._router, CountLive(detail=True, in_reach=True))
         if live.count is None:
             return view
-        up = live.nodes.keys() | {node for _, node in replicas}
+        jammed = {node for (_, node), status in replicas.items() if status.member.is_jammed}
+        up = (live.nodes.keys() | {node for _, node in replicas}) - jammed
         crowded = {node for node, workers in live.nodes.items() if workers}
-        sound, steady = _sound(view, replicas), _steady(view, replicas, up)
+        leaving = {name for name, info in view.nodes.items() if info.leaving}
+        sound, steady = _sound(view, replicas), _steady(view, replicas, up - leaving)
         return layout.step(
             view, up, crowded, sound, self._balancer.loads, steady, self._stalled(view, replicas)
         )
@@ -155,7 +157,7 @@ def _sound(view: View, replicas: Survey) -> set[int]:
 
 
 def _steady(view: View, replicas: Survey, up: set[str]) -> set[int]:
-    """The groups that would be sound but for a minority that is down, and that has no move to finish."""
+    """The groups that would be sound but for a minority that is not `up`, and has no move to finish."""
 
     def is_steady(group: int, leader: str) -> bool:
         listed, members = set(view.groups[group]), replicas[group, leader].member.members
