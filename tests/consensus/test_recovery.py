@@ -1,7 +1,9 @@
+import itertools
 from dataclasses import replace
 
 import pytest
 
+from tallyhouse.cli.recovery import SURVEY_S
 from tallyhouse.consensus.ballot import FIRST_EPOCH_AT, FORCE_COMMAND, epoch, least_epoch_at
 from tallyhouse.consensus.messages import Force, Order, Vote, VoteRequest
 from tests.sim.group import SMALL, Group
@@ -253,12 +255,35 @@ def test_a_second_recovery_outranks_a_first_that_its_disk_never_heard_of():
         assert epoch(group.terms[-1]) > epoch(group.terms[-2]) >= 10_000
 
 
+def epoch_of_a_recovery_on(group, name, least_epoch):
+    group.forced = True
+    for replica in group.up:
+        replica.kill()
+    group.run(5)  # so that no message of the last leader's arrives
+    group.start(name).run(1)
+    force(group, name, "abc", least_epoch)
+    group.until(lambda: group.leader)
+    return epoch(group.terms[-1])
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_recoveries_in_quick_succession_each_outrank_the_last(seed):
+    group, leasts = Group(seed=seed).start().settle(), itertools.count(10_000 + seed, SURVEY_S)
+    epochs = [epoch_of_a_recovery_on(group, name, next(leasts)) for name in "cba"]
+    assert epochs == sorted(set(epochs))
+
+
+def test_three_sides_that_are_forced_in_one_second_share_no_epoch():
+    assert len({epoch_of_a_recovery_on(Group().start().settle(), name, 10_000) for name in "abc"}) == 3
+
+
 def test_one_full_disk_raises_an_alarm_and_heals():
     group = Group().start().settle()
     group.run(0.3)
     group.a.disk.full = True
     assert all(group.commits(0.07) for _ in range(50))
     assert "No space left" in group.a.status().alarm
+    assert "No space left" in group.a.status().waiting
     group.a.disk.full = False
     group.settle()
 

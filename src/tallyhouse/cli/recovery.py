@@ -5,6 +5,7 @@ One node's word is not enough: it may be cut off from a majority that is well.
 
 import asyncio
 import contextlib
+import itertools
 import ssl
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from tallyhouse.config.profile import Profile
 from tallyhouse.config.tokens import OTHER_CLUSTER
-from tallyhouse.consensus.ballot import epoch, least_epoch_at
+from tallyhouse.consensus.ballot import EPOCH_TURNS, epoch, least_epoch_at
 from tallyhouse.errors import Conflict, NotFound, TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, FRONT_PORT, View, endpoint
 from tallyhouse.wire.api import Order, ReadSighting, Recover, Sighting
@@ -25,6 +26,7 @@ ANSWER_S = 4.0  # for a node, after which it is taken to be frozen
 ORDER_S = 15.0
 LOOKS = 3  # unless every group has a leader and every replica answers
 LOOK_GAP_S = 1.0
+SURVEY_S = EPOCH_TURNS  # likewise. By then the clock has passed the epochs that an earlier command gave.
 LED_S = 1.0  # a replica that was in touch with a majority this lately has a leader
 
 Replicas = dict[tuple[int, str], ReplicaStatus]  # by group and node
@@ -39,13 +41,14 @@ async def recover(profile: Profile, through: str | None, without: Sequence[str])
     """Every node is asked what it sees. The orders go through each that answered, or only one."""
     if through is not None and through not in profile.nodes:
         raise NotFound(f"the profile has no node {through!r}; it has {', '.join(profile.nodes)}")
-    survey = _Survey(profile, without)
-    for look in range(LOOKS):
-        await asyncio.sleep(LOOK_GAP_S if look else 0)
+    survey, ends = _Survey(profile, without), time.monotonic() + SURVEY_S
+    for looks in itertools.count(1):
         await survey.look()
+        is_last = looks >= LOOKS and time.monotonic() >= ends
         call, out_of_reach = plan(survey.sightings, time.time())
-        if not out_of_reach and not any(order.force or order.gone for order in call.orders):
+        if is_last or not (out_of_reach or any(order.force or order.gone for order in call.orders)):
             break
+        await asyncio.sleep(LOOK_GAP_S)
     survey.check_refusals(node for order in call.orders for node in order.gone)
     if not call.orders:
         return Outcome([], out_of_reach)

@@ -6,6 +6,7 @@ from tallyhouse.consensus.messages import Vote
 EPOCH_SHIFT = 32
 FIRST_EPOCH_AT = 1_767_225_600  # the start of 2026, in Unix time
 MOST_LEAST_EPOCH = 1 << 30  # so that a wrong wall clock leaves room for later recoveries
+EPOCH_TURNS = 6  # one for each of five replicas, and one for a replica that is no longer wanted
 FORCE_COMMAND = "tallyhouse recover --accept-data-loss"
 
 
@@ -17,6 +18,11 @@ def epoch(term: int) -> int:
 def least_epoch_at(unix_s: float) -> int:
     """An epoch above those of earlier recoveries, even ones that no replica within reach has heard of."""
     return min(max(0, int(unix_s) - FIRST_EPOCH_AT), MOST_LEAST_EPOCH)
+
+
+def own_epoch(least: int, rank: int) -> int:
+    """Replicas take epochs in turn, so that two sides of a partition, both forced, share no term."""
+    return least + (rank - least) % EPOCH_TURNS
 
 
 class Ballot:

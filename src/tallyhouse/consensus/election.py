@@ -3,7 +3,7 @@
 import math
 from random import Random
 
-from tallyhouse.consensus.ballot import EPOCH_SHIFT, Ballot, epoch
+from tallyhouse.consensus.ballot import EPOCH_SHIFT, Ballot, epoch, own_epoch
 from tallyhouse.consensus.consent import Consent
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.log import Log
@@ -12,9 +12,6 @@ from tallyhouse.consensus.messages import Force, Vote, VoteRequest
 from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
-
-EPOCH_SPREAD = 1000  # so that two sides of a partition, both forced, are unlikely to share terms
-LEAST_SPREAD = 100  # likewise, above the order's least epoch
 
 
 class Election:
@@ -141,8 +138,8 @@ class Election:
         term, membership = self._writer.state.term + 1, self.membership
         roll = self.trial.granted if self.trial else {}
         if forced:
-            least = self.consent.order.least_epoch + self._random.randrange(LEAST_SPREAD)
-            term = max(epoch(term) + self._random.randint(1, EPOCH_SPREAD), least) << EPOCH_SHIFT
+            least = max(self.consent.order.least_epoch, epoch(term) + 1)
+            term = own_epoch(least, self._placement.rank(self._placement.me)) << EPOCH_SHIFT
             membership = Membership(dict.fromkeys(roll, VACANT))
         self._writer.change(term=term, vote=self._writer.state.identity)
         self.trial, self._is_hurried = None, False
