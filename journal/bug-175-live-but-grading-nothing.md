@@ -11,18 +11,26 @@
 | From a terminal, a handler that ran `ffmpeg` was stopped. | Its group was in the terminal's background. | Each child has a session of its own. |
 | `Retry` in a task group failed the seat. | The group was not looked into. | It is, for `Abstain` too. |
 
-**Locks.** Each process records, in memory that the forker shares, the locks that it holds and whether it is writing a message. The forker kills between
-messages, and gives back the locks of the dead. A crash in the middle of a message cannot be mended, so the worker then exits with that reason.
+**Locks.** Each process records, in memory that the forker shares, the locks that it holds. The forker gives back those of the dead.
 To ask the process to stop itself would not do, since code that holds the GIL is what isolation is for.
+
+**Messages.** At first the forker killed only between messages, and a crash in the middle of one ended the worker. Now a message too long for a pipe to take at once is sent with `sendfile`
+from a file in memory that the forker has too. That file's position says exactly how much has gone, and the forker sends the rest before it gives back the locks.
+A count kept by the process would not do, since it may die between a write and its count.
+
+**Sudden deaths.** Writers that a timer killed at random moments showed that the record of locks lagged the locks. A lock stayed held, or was given back twice, or a queue lost a place.
+A lock and its record now change in one native call, and a queue's places are recorded like locks. A process with several threads polls for a lock, at most 5 ms apart.
+A kill from outside can still fall between the two. With every process killed in its first 50 ms of writing, while its pages are still being copied, 3 runs of 9 ended with a lock held, in 240 kills each.
+After six writes to warm each process, none of 9 did. To close that gap needs a lock that the kernel gives back, and the worker's own threads use the plain one. No test can aim at it.
 
 **A start that hangs** must not be kept for ever. A cancel kills a process that has read nothing for 30 s, and that time doubles at each such kill.
 
 **What is left.** A command that reads its first line and only then loads is killed with its task. No fix is possible: it has read a task and not answered, exactly
 like one at work, which a cancel must kill. To spare every first task would leave each hung one running, since a killed program's successor is on its first task too.
 
-A crash in the middle of a write to a queue still ends the worker, and a cancel still waits for such a write. To mend those, every message would have to go through a process that is
-never killed, with a buffer and a record of its own. That was designed and not built. `tests/known` shows all three.
+A cancel still waits for the items that a process has put on a `Queue` and not yet sent. They may be earlier tasks', so to kill at once would lose them.
+The forker would have to hold every such item, and take the queue's lock in turn with the living. That was not built. `tests/known` shows both.
 
 **Tests.** Those of locks and torn messages in `tests/worker/test_sharing.py`, and one for each other row in `tests/worker/test_staying_useful.py`.
 
-**Cost.** A cancel can wait up to 30 s for a queue's reader. Shared locks are slower in isolated handlers; not measured.
+**Cost.** A cancel can wait up to 30 s for a queue's reader. A message over 4 KB is copied once more, and counts against a process's limit on file size. Shared locks are slower in isolated handlers; not measured.

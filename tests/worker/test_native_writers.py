@@ -69,6 +69,7 @@ def test_a_hook_that_leaves_a_native_writer_open_must_say_who_uses_it(profile):
 
 def test_a_hook_may_leave_open_a_native_log_and_a_bare_descriptor(gateway, profile):
     hook = "lambda: (opened(b'a'), os.open(sys.argv[1] + '.bare', os.O_WRONLY | os.O_CREAT))"
-    with isolated(profile, f"{STDIO}\nworker.on_start({hook})", "7"):
+    shell = ["sh", "-c", f'exec "$@" 9>{profile}.lock', "sh"]  # what it inherits is no hook's doing
+    with isolated(profile, f"{STDIO}\nworker.on_start({hook})", "7", prefix=shell):
         gateway.accept()
         assert gateway.ask(1) == (values.INT, 7)

@@ -193,15 +193,59 @@ def test_a_cancel_does_not_tear_a_message_on_a_queue(gateway, profile, kind):
         assert {"1000000\n", "1\n"} <= {process.stdout.readline() for _ in range(4)}
 
 
-def test_a_crash_that_tears_a_message_stops_the_worker_with_the_reason(gateway, profile):
-    with isolated(profile, WRITER.format(kind="SimpleQueue"), "write(task.input)") as process:
-        gateway.accept()
-        gateway.send(tasks(1, input=1_000_000))
-        writer = psutil.Process(int(process.stdout.readline()))
-        gateway.frame(), gateway.frame(), gateway.frame()
-        writer.kill()
-        assert "halfway through a write" in process.communicate(timeout=10)[1]
-        assert process.returncode == 1
+HALF_WRITTEN = """
+import multiprocessing, pathlib, threading
+queue, go = multiprocessing.{kind}, pathlib.Path(sys.argv[1] + ".go")
+text = "".join(map(str, range(200_000)))
+def read():
+    while queue.empty():
+        time.sleep(0.01)
+    print("begun", flush=True)
+    while not go.exists():
+        time.sleep(0.01)
+    print([queue.get() for _ in range(2)] == [text, "next"], flush=True)
+(reader := threading.Thread(target=read, daemon=True)).start()
+def write(is_long):
+    is_long and print(os.getpid(), flush=True)
+    queue.put(text if is_long else "next")
+    return time.sleep(60 * is_long) or 7
+"""
+
+
+def start_write(gateway, process):
+    gateway.accept()
+    gateway.send(tasks(1, input=True, remaining_ms=60_000))
+    writer = psutil.Process(int(process.stdout.readline()))
+    assert process.stdout.readline() == "begun\n"
+    return writer
+
+
+@pytest.mark.parametrize(
+    ("kind", "ending"), [("SimpleQueue()", "crash"), ("Queue(1)", "crash"), ("SimpleQueue()", "cancel")]
+)
+def test_a_message_whose_writer_dies_halfway_arrives_whole(gateway, profile, kind, ending):
+    with isolated(profile, HALF_WRITTEN.format(kind=kind), "write(task.input)") as process:
+        writer = start_write(gateway, process)
+        if ending == "crash":
+            writer.kill()
+            assert wire.ERROR in gateway.row()
+        else:
+            gateway.send(outcomes(Code.CANCELLED, 1))
+        eventually(lambda: not psutil.pid_exists(writer.pid))
+        profile.with_suffix(".toml.go").touch()
+        assert gateway.ask(2, False) == (values.INT, 7)
+        assert next(line for line in process.stdout if line in ("True\n", "False\n")) == "True\n"
+
+
+def test_a_queue_is_whole_after_a_drain_that_killed_its_writer(gateway, profile):
+    setup, last = (
+        HALF_WRITTEN.format(kind="SimpleQueue()"),
+        "worker.run()\ngo.touch()\nwrite(0)\nreader.join()",
+    )
+    with isolated(profile, setup, "write(task.input)", options="grace=0.5", last=last) as process:
+        start_write(gateway, process)
+        process.terminate()
+        assert process.communicate(timeout=10)[0].endswith("True\n")
 
 
 def test_hooks_may_use_multiprocessing_with_a_fork_server(gateway, profile, tmp_path):
@@ -375,6 +419,38 @@ class Slow:
         gateway.send(outcomes(Code.CANCELLED, 1))
         eventually(lambda: not psutil.pid_exists(writer))
         assert [gateway.ask(origin) for origin in (2, 3)] == [(values.INT, 7)] * 2
+
+
+def test_a_crash_during_a_put_costs_a_queue_none_of_its_places(gateway, profile):
+    setup = """
+import multiprocessing
+queue = multiprocessing.Queue(1)
+class Fatal:
+    __reduce__ = lambda self: os._exit(1)
+"""
+    with isolated(profile, setup, "queue.put(Fatal()) if task.input else queue.qsize()"):
+        gateway.accept()
+        assert gateway.ask(1, True)[0] == wire.ERROR
+        assert gateway.ask(2) == (values.INT, 0)
+
+
+def test_a_crash_while_another_thread_waits_for_a_lock_does_not_keep_it(gateway, profile):
+    setup = """
+import multiprocessing, threading
+lock, holding_the_gil = multiprocessing.Lock(), ctypes.PyDLL(None)
+def crash():
+    sys.setswitchinterval(5)
+    lock.acquire()
+    threading.Thread(target=lock.acquire).start()
+    time.sleep(0.02)
+    lock.release()
+    holding_the_gil.usleep(100_000)
+    os._exit(1)
+"""
+    with isolated(profile, setup, "crash() if task.input else int(lock.acquire(timeout=2))"):
+        gateway.accept()
+        assert gateway.ask(1, True)[0] == wire.ERROR
+        assert gateway.ask(2) == (values.INT, 1)
 
 
 def test_a_crash_gives_back_the_places_of_the_items_that_it_had_not_sent(gateway, profile):

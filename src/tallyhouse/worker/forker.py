@@ -15,11 +15,11 @@ import struct
 import threading
 import traceback
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from io import FileIO
-from itertools import count
+from itertools import chain, count
 from math import inf
 from time import monotonic
 from typing import NoReturn, Protocol
@@ -28,13 +28,13 @@ from tallyhouse.worker import inherited, shared_files
 from tallyhouse.worker.process import flush_output, libc, private
 from tallyhouse.worker.shared_locks import Holdings
 
-SPARED_S = 30.0  # at most, for a child that is to be killed to finish writing to a queue
+SPARED_S = 30.0  # at most, for a child that is to be killed to send what it has put on a queue
 _LOOK_S = 0.01
 _EXIT_S = 0.2
 
 # A message is what happened or should, the child's number, and a pid, an exit code or an errno.
 _MESSAGE = struct.Struct("<iqi")
-_SPAWN, _KILL, _SPAWNED, _NOT_SPAWNED, _EXITED, _TORE_A_QUEUE = range(6)
+_SPAWN, _KILL, _SPAWNED, _NOT_SPAWNED, _EXITED = range(5)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 
@@ -131,14 +131,9 @@ class Forker:
             self._pids[number] = value
         elif what == _NOT_SPAWNED:
             self._exits.pop(number).set_exception(OSError(value, os.strerror(value)))
-        elif what == _EXITED:
+        else:
             del self._pids[number]
             self._exits.pop(number).set_result(value)
-        else:
-            self._on_broken(
-                "a handler's process died halfway through a write to a multiprocessing queue, which "
-                "spoils all that follows on it"
-            )
 
 
 @dataclass
@@ -164,6 +159,7 @@ class _Parent:
         self._children: dict[int, _Process] = {}  # by number, until each has both exited and been killed
         self._numbers: dict[int, int] = {}  # by pid, until each has exited
         self._doomed: dict[int, float] = {}  # by number: when to kill each, whatever it is doing
+        self._dead: dict[Holdings, list[int]] = {}  # not yet given back, and the full pipes that are why
         self._signals, self._wakeup = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(self._wakeup, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -171,20 +167,33 @@ class _Parent:
         libc.prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
 
     def serve(self) -> None:
-        events = select.poll()
-        events.register(self._link, select.POLLIN)
-        events.register(self._signals, select.POLLIN)
+        actions = {self._link.fileno(): self._obey, self._signals: self._reap}
         try:
             with suppress(ConnectionError):
                 while True:
-                    for number, _ in events.poll(_LOOK_S * 1000 if self._doomed else None):
-                        (self._reap if number == self._signals else self._obey)()
+                    for number, _ in self._poll(actions, _LOOK_S * 1000 if self._doomed else None):
+                        actions.get(number, self._give_back)()
                     self._kill_the_doomed()
         finally:
             for child in self._children.values():
                 _kill(child)
-            for pid in self._numbers:
+            for pid, number in self._numbers.items():
                 os.waitpid(pid, 0)
+                self._dead[self._children[number].holdings] = []
+            self._give_back()  # the worker's program may go on using its queues
+            while self._dead and self._poll((), SPARED_S * 1000):
+                self._give_back()
+
+    def _poll(self, inputs: Iterable[int], wait_ms: float | None) -> list[tuple[int, int]]:
+        events = select.poll()
+        for number in inputs:
+            events.register(number, select.POLLIN)
+        for number in chain(*self._dead.values()):
+            events.register(number, select.POLLOUT)
+        return events.poll(wait_ms)
+
+    def _give_back(self) -> None:
+        self._dead = {holdings: full for holdings in self._dead if (full := holdings.give_back())}
 
     def _obey(self) -> None:
         message, descriptors, _, _ = socket.recv_fds(self._link, _MESSAGE.size, 2)
@@ -199,13 +208,17 @@ class _Parent:
     def _spawn(self, number: int, descriptors: list[int]) -> None:
         try:
             holdings = self._new_holdings()
+            self._dead[holdings] = []  # unless it is forked
+            holdings.open_spools()
             pid = _fork(lambda: self._become_child(descriptors, holdings))
         except OSError as error:
+            self._give_back()
             self._link.send(_MESSAGE.pack(_NOT_SPAWNED, number, error.errno or 1))
             return
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)
+        del self._dead[holdings]
         self._children[number], self._numbers[pid] = _Process(pid, holdings), number
         self._link.send(_MESSAGE.pack(_SPAWNED, number, pid))
 
@@ -239,8 +252,8 @@ class _Parent:
                 if (number := self._numbers.pop(ended[0], None)) is not None:
                     child = self._children[number]
                     child.has_exited = True
-                    if not child.holdings.give_back():
-                        self._link.send(_MESSAGE.pack(_TORE_A_QUEUE, number, 0))
+                    self._dead[child.holdings] = []
+                    self._give_back()
                     self._link.send(_MESSAGE.pack(_EXITED, number, os.waitstatus_to_exitcode(ended[1])))
 
 

@@ -1,8 +1,8 @@
 """The locks and queues of `multiprocessing` that a worker shares with its isolated processes.
 
 Such a process may be killed at any moment. A lock that it held would then stay held, and half a message would
-stay in a queue. So it keeps a record in memory that the forker shares. The forker waits for a moment between
-messages before it kills, and gives back the locks of the dead.
+stay in a queue. So it keeps a record in memory that the forker shares. The forker finishes the messages of
+the dead, and gives back their locks. It kills only once the items that a process has put are sent.
 """
 
 import ctypes
@@ -17,17 +17,20 @@ from contextlib import contextmanager
 from functools import partial
 from math import inf
 from multiprocessing.reduction import ForkingPickler
+from operator import add, call
 from queue import Full
-from time import monotonic
+from time import monotonic, sleep
 from types import SimpleNamespace
 from typing import Any
 
 from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.inherited import instances, queue_ends
-from tallyhouse.worker.process import libc
+from tallyhouse.worker.process import libc, make_room_for_files
+from tallyhouse.worker.spools import Spool
 
 _TRY_S = 0.05  # a wait for a lock is made in steps, between which the process may be killed
-_DOOMED, _STEPS, _WRITES, _FIRST_LOCK = range(4)
+_POLL_S = 0.005
+_DOOMED, _STEPS, _FIRST_LOCK = range(3)
 
 
 class Shared:
@@ -36,7 +39,8 @@ class Shared:
     def __init__(self) -> None:
         kinds = multiprocessing.synchronize
         self.queues: list[Any] = instances(multiprocessing.queues.Queue)
-        self.ends = queue_ends()
+        self.ends: list[Any] = queue_ends()
+        self.spools: set[Spool] = set()  # of every process
         self.conditions: list[Any] = instances(kinds.Condition)
         self.values: list[Any] = instances(multiprocessing.sharedctypes.SynchronizedBase)
         owners = [*self.queues, *self.conditions, *instances(kinds.Event)]
@@ -55,20 +59,35 @@ class Holdings:
         self._owed = [*self._locks, *(each._woken_count for each in (shared.conditions if shared else []))]
         self._owed += [queue._sem for queue in (shared.queues if shared else [])]  # places of unsent items
         self._record = memoryview(mmap.mmap(-1, 8 * (_FIRST_LOCK + len(self._owed)))).cast("q")
+        self._spools: dict[Any, Spool] = {}  # by the end of a queue
+
+    def open_spools(self) -> None:
+        """In the forker, just before the fork."""
+        if self._shared and self._shared.ends:
+            make_room_for_files(len(self._shared.spools) + len(self._shared.ends))
+            for end in self._shared.ends:
+                self._spools[end] = Spool(end.fileno())
+                self._shared.spools.add(self._spools[end])
 
     def may_be_killed(self) -> bool:
         """In the forker. From the first call on, the process begins no new step."""
         self._record[_DOOMED] = 1
         return not self._record[_STEPS]
 
-    def give_back(self) -> bool:
-        """In the forker, once the process is dead. Returns whether its queues are sound."""
+    def give_back(self) -> list[int]:
+        """In the forker, once the process is dead. If it returns pipes, call it again when one has room."""
+        if full := [spool.pipe for spool in self._spools.values() if not spool.finish()]:
+            return full
+        for spool in self._spools.values():
+            assert self._shared
+            self._shared.spools.remove(spool)
+            spool.close()
         for at, lock in enumerate(self._owed, _FIRST_LOCK):
             raw = lock._semlock
             for _ in range(min(self._record[at], raw.maxvalue)):  # a recursive lock is taken only once
                 if raw._get_value() < raw.maxvalue:
                     libc.sem_post(ctypes.c_void_p(raw.handle))  # `release` is for its owner alone
-        return not self._record[_WRITES]
+        return []
 
     def keep(self) -> None:
         """In the process: have its locks and queues keep this record from now on."""
@@ -84,9 +103,13 @@ class Holdings:
                 counter.release = partial(self.release, counter.release, at, change)
         for value in self._shared.values:  # a `Value` or an `Array` has its lock's methods from before
             value.acquire, value.release = value.get_lock().acquire, value.get_lock().release
-        for end in self._shared.ends:
-            vars(end)["_send_bytes"] = partial(self._write, end._send_bytes)  # type: ignore[attr-defined]
+        for spool in self._shared.spools.difference(self._spools.values()):
+            spool.close()
+        for end, spool in self._spools.items():
+            end._send_bytes = spool.send
         for at, queue in enumerate(self._shared.queues, len(self._record) - len(self._shared.queues)):
+            queue._sem._semlock = _Recorded(queue._sem._semlock, self, at)
+            queue._sem._make_methods()
             queue._thread = feeder = Errands("tallyhouse-queue")  # its own would keep no record of a backlog
             queue._buffer = SimpleNamespace(append=partial(self._put, queue, at, feeder), clear=lambda: None)
         for kind in multiprocessing.queues.Queue, multiprocessing.queues.JoinableQueue:
@@ -112,10 +135,23 @@ class Holdings:
             self._thread.steps -= 1
             self.count(_STEPS, -1)
 
+    def acquire(self, acquire: Callable[..., bool], at: int, wait_s: float | None) -> bool:
+        """No bytecode runs between the taking and its record, so no other thread can crash there."""
+        with self.step(), self._changing:
+            before = self._record[at]
+            counts = map(add, [before], map(acquire, [wait_s is not None], [wait_s]))
+            next(map(self._record.__setitem__, [at], counts))
+            return self._record[at] > before
+
     def release(self, release: Callable[[], None], at: int, change: int) -> None:
-        with self.step():
-            release()
-            self.count(at, change)
+        """Likewise. The record goes first, since a release that wakes a process may lose the CPU to it."""
+        with self.step(), self._changing:
+            before = self._record[at]
+            try:
+                list(map(call, [partial(self._record.__setitem__, at, before + change), release]))
+            except (AssertionError, ValueError):  # it was not held
+                self._record[at] = before
+                raise
 
     def count(self, at: int, change: int) -> None:
         with self._changing:
@@ -127,14 +163,6 @@ class Holdings:
         if self._record[_DOOMED] and not self._thread.steps:
             self.count(_STEPS, -1)
             threading.Event().wait()
-
-    def _write(self, send: Callable[[bytes], None], message: bytes) -> None:
-        with self.step():
-            self.count(_WRITES, 1)
-            try:
-                send(message)
-            finally:
-                self.count(_WRITES, -1)
 
     def _in_steps(self, put: Callable[..., None]) -> Any:
         """A `put` takes a place in its queue well before it hands over the item, so all of it is one step."""
@@ -158,7 +186,6 @@ class Holdings:
             queue._sem.release()
             raise
         self.count(_STEPS, 1)
-        self.count(at, 1)
         feeder.submit(self._feed, queue, at, message)
         with self.step():  # a doomed process goes no further
             pass
@@ -167,8 +194,10 @@ class Holdings:
         self._thread.steps = 1  # the one that `_put` began
         try:
             with queue._wlock:
-                self.count(at, -1)
-                queue._writer.send_bytes(message)
+                if spool := self._spools.get(queue._writer):
+                    spool.send(message, partial(self.count, at, -1))
+                else:
+                    queue._writer.send_bytes(message)
         finally:
             self.count(_STEPS, -1)
 
@@ -176,6 +205,8 @@ class Holdings:
         """What a handler forks is not the forker's to clear up after."""
         self._record = memoryview(bytearray(self._record.nbytes)).cast("q")
         self._changing = threading.Condition()
+        while self._spools:
+            del self._spools.popitem()[0]._send_bytes
 
 
 class _Thread(threading.local):
@@ -200,14 +231,16 @@ class _Recorded:
         return getattr(self._raw, name)
 
     def acquire(self, block: bool = True, timeout: float | None = None) -> bool:
-        give_up_at = _deadline(block, timeout)
+        """Beside other threads it polls. A wait could win the lock, and then need the GIL to record that."""
+        began, give_up_at = monotonic(), _deadline(block, timeout)
         while True:
-            with self._holdings.step():
-                if self._raw.acquire(True, _try_s(give_up_at)):
-                    self._holdings.count(self._at, 1)
-                    return True
+            is_alone = threading.active_count() == 1
+            if self._holdings.acquire(self._raw.acquire, self._at, _try_s(give_up_at) if is_alone else None):
+                return True
             if monotonic() >= give_up_at:
                 return False
+            if not is_alone:
+                sleep(min(_POLL_S, _try_s(give_up_at), (monotonic() - began) / 8))
 
     def release(self, *_: object) -> None:
         self._holdings.release(self._raw.release, self._at, -1)
