@@ -163,6 +163,29 @@ def hold(ending):
         assert gateway.ask(2)[1] == 7
 
 
+@pytest.mark.parametrize(("taker", "left"), [("hook", 2), ("thread", 2), ("task", 1)])
+def test_a_semaphore_kept_across_tasks_is_given_back_and_a_signal_is_not(gateway, profile, taker, left):
+    setup = f"""
+import multiprocessing, threading
+places, is_first, inside = multiprocessing.Semaphore(2), multiprocessing.RawValue("i", 1), threading.Event()
+def hold():
+    with places:
+        inside.set(), time.sleep(60)
+def take(taker):
+    if taker == "{taker}" and is_first.value and os.getpid() != parent:
+        is_first.value = 0
+        threading.Thread(target=hold).start() or inside.wait() if taker == "thread" else places.acquire()
+parent = os.getpid()
+worker.on_start(per_process=True)(lambda: take("hook"))
+"""
+    answer = "os._exit(1) if task.input else take('thread') or take('task') or places.get_value()"
+    with isolated(profile, setup, answer, options="slots=1"):
+        gateway.accept()
+        assert [gateway.ask(origin)[1] for origin in (1, 2)] == [1, 1]
+        assert gateway.ask(3, True)[0] == wire.ERROR
+        assert gateway.ask(4)[1] == left
+
+
 WRITER = """
 import multiprocessing, pathlib, threading
 queue, go = multiprocessing.{kind}(), pathlib.Path(sys.argv[1] + ".go")

@@ -69,7 +69,7 @@ class Isolated:
         requests = BufferedReader(private(FileIO(reads, "r")))
         replies = BufferedWriter(private(FileIO(writes, "w")))
         while True:
-            failure = self._start(reads)
+            failure = self._start(reads, holdings)
             if not (size := int.from_bytes(requests.read(4), "little")):
                 break
             ticket, offer, starts, secrets = _tasks.decode(requests.read(size))
@@ -103,7 +103,7 @@ class Isolated:
             log.error("what a handler's process wrote to a file could not be saved: %s", error)
         flush_output()
 
-    def _start(self, reads: int) -> Result | None:
+    def _start(self, reads: int, holdings: Holdings) -> Result | None:
         """Run the hooks while the task is unread, so that the worker can take it back and keep this process.
 
         A hook that fails costs the task that waits for it, and is run again for the next.
@@ -122,6 +122,7 @@ class Isolated:
             except BaseException as error:
                 if requests.poll(0):
                     return of_exception(error)
+        holdings.end_hooks()
         self._generators.reseed()  # the hooks may have seeded these, or made others, alike in every process
         Generators().reseed()
         return None

@@ -17,7 +17,7 @@ from contextlib import contextmanager
 from functools import partial
 from math import inf
 from multiprocessing.reduction import ForkingPickler
-from operator import add, call
+from operator import add, methodcaller
 from queue import Full
 from time import monotonic, sleep
 from types import SimpleNamespace
@@ -93,6 +93,7 @@ class Holdings:
         """In the process: have its locks and queues keep this record from now on."""
         assert self._shared
         self._changing, self._thread = threading.Condition(), _Thread()
+        self._blocks, self._by_hooks = [0] * len(self._record), [0] * len(self._record)
         os.register_at_fork(after_in_child=self._leave_to_parent)
         for at, lock in enumerate(self._locks, _FIRST_LOCK):
             lock._semlock = _Recorded(lock._semlock, self, at)
@@ -116,10 +117,23 @@ class Holdings:
             kind.put = self._in_steps(kind.put)  # type: ignore[method-assign]
 
     def end_task(self) -> None:
-        """A semaphore that a whole task took and did not give back was a signal, and is spent."""
-        for at, lock in enumerate(self._locks, _FIRST_LOCK):
-            if isinstance(lock, multiprocessing.synchronize.Semaphore):
-                self._record[at] = 0
+        """A semaphore that a whole task took and did not give back was a signal, and is spent.
+
+        One that a hook took, or that a thread is still within a `with` block of, is held.
+        """
+        with self._changing:
+            for at, lock in enumerate(self._locks, _FIRST_LOCK):
+                if isinstance(lock, multiprocessing.synchronize.Semaphore):
+                    self._by_hooks[at] = max(0, min(self._by_hooks[at], self._record[at] - self._blocks[at]))
+                    self._record[at] = self._by_hooks[at] + self._blocks[at]
+
+    def end_hooks(self) -> None:
+        with self._changing:
+            self._by_hooks = [held - blocks for held, blocks in zip(self._record, self._blocks, strict=True)]
+
+    def count_blocks(self, at: int, change: int) -> None:
+        with self._changing:
+            self._blocks[at] += change
 
     def wait_for_queues(self) -> None:
         with self._changing:
@@ -147,8 +161,9 @@ class Holdings:
         """Likewise. The record goes first, since a release that wakes a process may lose the CPU to it."""
         with self.step(), self._changing:
             before = self._record[at]
+            record = partial(self._record.__setitem__, at, before + change)
             try:
-                list(map(call, [partial(self._record.__setitem__, at, before + change), release]))
+                list(map(methodcaller("__call__"), [record, release]))
             except (AssertionError, ValueError):  # it was not held
                 self._record[at] = before
                 raise
@@ -242,7 +257,14 @@ class _Recorded:
             if not is_alone:
                 sleep(min(_POLL_S, _try_s(give_up_at), (monotonic() - began) / 8))
 
-    def release(self, *_: object) -> None:
+    def release(self) -> None:
         self._holdings.release(self._raw.release, self._at, -1)
 
-    __enter__, __exit__ = acquire, release
+    def __enter__(self) -> bool:
+        self.acquire()
+        self._holdings.count_blocks(self._at, 1)
+        return True
+
+    def __exit__(self, *_: object) -> None:
+        self._holdings.count_blocks(self._at, -1)
+        self.release()
