@@ -292,6 +292,34 @@ def test_an_exit_in_a_handlers_callback_does_not_end_the_worker(gateway, profile
         assert process.wait(10) == 0
 
 
+EXITING_PROTOCOL = """
+import socket, uvloop
+
+@worker.handler("h")
+async def grade(task):
+    called, (ours, theirs) = asyncio.Event(), socket.socketpair()
+    exits = type("Exits", (asyncio.Protocol,), {task.input: lambda *_: called.set() or sys.exit(7)})
+    theirs.send(b"x")
+    theirs.close()
+    connecting = asyncio.create_task(asyncio.get_running_loop().create_connection(exits, sock=ours))
+    await called.wait()
+    return await asyncio.sleep(0.01, 1)
+"""
+
+
+@pytest.mark.parametrize(
+    "last", ["worker.run()", "asyncio.run(worker.serve())", "uvloop.run(worker.serve())"]
+)
+def test_an_exit_in_a_handlers_protocol_does_not_end_the_worker(gateway, profile, last):
+    methods = ["data_received", "eof_received"]
+    methods += [] if "uvloop" in last else ["connection_made", "connection_lost"]  # see tests/known
+    with script(profile, EXITING_PROTOCOL, last=last) as process:
+        gateway.accept()
+        assert {gateway.ask(origin, method)[1] for origin, method in enumerate(methods, 1)} == {1}
+        process.terminate()
+        assert process.wait(10) == 0
+
+
 def test_a_rebound_environment_is_still_read(gateway, monkeypatch):
     monkeypatch.setattr(
         os, "environ", {**os.environ, "JUDGE_KEY": "in the copy", "KEY_FOR_JUDGE": "WdeqFakoPzzt"}

@@ -36,6 +36,7 @@ _WAITS = "_tallyhouse_waits"  # on a future: the callbacks that `gather`, `wait`
 # The loop's methods that take a callback, and its place among their arguments.
 _SCHEDULERS = {"call_soon": 0, "call_soon_threadsafe": 0, "call_later": 1, "call_at": 1}
 _SCHEDULERS |= {"add_reader": 1, "add_writer": 1}
+_SCHEDULERS |= {"_add_reader": 1, "_add_writer": 1}  # by which asyncio's own transports call a protocol
 
 
 def watch(loop: asyncio.AbstractEventLoop) -> None:
@@ -44,7 +45,8 @@ def watch(loop: asyncio.AbstractEventLoop) -> None:
         vars(loop)["run_in_executor"] = partial(_run_in_executor, loop.run_in_executor)
         vars(loop)["create_task"] = partial(_create_task, loop.create_task)
         for name, place in _SCHEDULERS.items():
-            vars(loop)[name] = partial(_schedule, getattr(loop, name), place)
+            if hasattr(loop, name):
+                vars(loop)[name] = partial(_schedule, getattr(loop, name), place)
 
 
 def left_running(calls: ThreadCalls) -> list[Future[None]]:
@@ -139,6 +141,8 @@ def _call_without_exit(callback: Callable[..., object], *args: object) -> None:
     except (SystemExit, KeyboardInterrupt) as error:
         if is_the_programs(error):
             raise
+        if isinstance(transport := getattr(callback, "__self__", None), asyncio.BaseTransport):
+            getattr(transport, "abort", transport.close)()  # as for an error, or it might call again at once
         raise RuntimeError(f"a callback of a handler's raised {error!r}") from error
 
 
