@@ -11,8 +11,7 @@ def hold_up_one_worker(nodes, is_acknowledged):
     unlucky, *_ = bench.hire(nodes, work_s=0.8)
     bench.submit()
     bench.run(0.3)
-    release = hold_frames(unlucky)
-    unlucky.is_cut_off = not is_acknowledged
+    release = hold_frames(unlucky, is_acknowledged)
     bench.run(1.6)
     release()
     bench.run(0.5)

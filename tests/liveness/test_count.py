@@ -192,12 +192,14 @@ def test_an_election_leaves_no_gap(replica):
     assert set(replica.run(0.6, BOTH, in_touch=False) + replica.run(1, BOTH)) == {4}
 
 
-def test_a_census_that_waited_out_a_stall_is_not_passed_off_as_new(replica):
+@pytest.mark.parametrize(("ids", "within_s"), [([5, 6, 7, 8, 9], 1), ([1], 1.6)])
+def test_a_census_that_waited_out_a_stall_is_not_passed_off_as_new(replica, ids, within_s):
+    """If fewer are heard than before, the rest get time to dial again."""
     replica.now += 10
     replica.contact = replica.now
     replica.hear(A, BOTH[A], stamp=490 + replica.now)
     assert replica.read().live.count is None
-    assert set(replica.run(2, {A: census([1]), B: census([])})) == {None, 1}
+    assert set(replica.run(within_s, {A: census(ids), B: census([])})) == {None, len(ids)}
 
 
 def test_a_replica_that_has_never_heard_a_majority_does_not_know():

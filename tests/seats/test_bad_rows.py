@@ -30,22 +30,22 @@ def ask(bench, rows):
 
 def test_scattered_bad_rows_are_asked_again_at_full_speed():
     bench = bench_that_fails(lambda row: row % 4 == 1)
-    ask(bench, range(90))
+    ask(bench, range(80))
     bench.run(3)
-    for asked in 110, 130:
+    for asked in 100, 120:
         ask(bench, range(1, 80, 4))
         bench.run(1)
         assert (len(bench.seals), why(bench)) == (asked, "")
 
 
 def test_they_do_not_each_wait_for_a_turn_as_a_probe():
-    bench = bench_that_fails(lambda row: row % 4 == 1 or row >= 90)
-    ask(bench, range(98))
+    bench = bench_that_fails(lambda row: row % 4 == 1 or row >= 80)
+    ask(bench, range(88))
     bench.run(6)
-    assert len(bench.seals) == 98
+    assert len(bench.seals) == 88
     ask(bench, range(1, 80, 4))
     bench.run(5)
-    assert len(bench.seals) == 118
+    assert len(bench.seals) == 108
 
 
 def test_a_few_keys_that_are_asked_over_and_over_in_an_outage_still_slow_their_job():

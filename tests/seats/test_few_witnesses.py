@@ -12,26 +12,11 @@ def test_a_node_that_cannot_hear_its_only_worker_does_not_call_it_silent():
     cut_off, *_ = bench.hire("abc", work_s=0.8)
     bench.submit()
     bench.run(0.3)
-    release = hold_frames(cut_off)
+    release = hold_frames(cut_off, is_acknowledged=False)
     bench.run(1.6)
     release()
     bench.run(0.5)
     assert outcome(bench) == [("complete", {"fresh": 3})]
-
-
-def test_a_small_node_that_loses_packets_does_not_call_a_worker_silent():
-    bench = Bench(fanout=4, deadline=20)
-    unlucky, *others = bench.hire("aaaa", work_s=1)
-    bench.submit()
-    bench.run(0.3)
-    release, releases = hold_frames(unlucky), [hold_frames(worker) for worker in others[:2]]
-    bench.run(0.45)
-    for each in releases:
-        each()
-    bench.run(1.2)
-    release()
-    bench.run(0.2)
-    assert outcome(bench) == [("complete", {"fresh": 4})]
 
 
 def test_a_worker_keeps_its_seat_while_each_gateway_that_it_dials_is_lost():
@@ -154,6 +139,15 @@ def test_a_cut_that_is_long_over_gives_no_seat_a_free_attempt():
     assert len(doomed.tasks) == sum(len(worker.tasks) for worker in spares) == 1
 
 
+def keep_losing_packets(bench, workers, seconds):
+    for _ in range(seconds):
+        releases = [hold_frames(worker) for worker in workers]
+        bench.run(0.5)
+        for release in releases:
+            release()
+        bench.run(0.5)
+
+
 @pytest.mark.parametrize("late", [4, 12])
 def test_a_silent_worker_keeps_its_seat_for_as_long_as_its_node_loses_packets(late):
     bench = Bench(fanout=30, deadline=20)
@@ -161,12 +155,7 @@ def test_a_silent_worker_keeps_its_seat_for_as_long_as_its_node_loses_packets(la
     bench.submit()
     bench.run(0.3)
     release = hold_frames(unlucky)
-    for _ in range(7):
-        releases = [hold_frames(worker) for worker in others[:late]]
-        bench.run(0.5)
-        for each in releases:
-            each()
-        bench.run(0.5)
+    keep_losing_packets(bench, others[:late], 7)
     release()
     bench.run(0.2)
     assert outcome(bench) == [("complete", {"fresh": 30})]
@@ -183,12 +172,7 @@ def test_a_seat_that_goes_silent_between_two_sessions_is_kept_while_its_node_los
     bench.run(1.2)
     bench.elect() if upset == "election" else bench.shards[1].attach((0, "a"), bench.now)
     bench.nodes["a"].recover()
-    for _ in range(6):
-        releases = [hold_frames(worker) for worker in others[:4]]
-        bench.run(0.5)
-        for each in releases:
-            each()
-        bench.run(0.5)
+    keep_losing_packets(bench, others[:4], 6)
     release()
     bench.run(0.2)
     assert outcome(bench) == [("complete", {"fresh": 10})]

@@ -6,10 +6,13 @@ from tests.seats.bench import Bench, counts
 from tests.seats.test_roll_call import outcome
 
 
-def hold_frames(worker):
-    """Returns a function that lets them through, as TCP does in the end."""
+def hold_frames(worker, is_acknowledged=True):
+    """Returns a function that lets them through, as TCP does in the end.
+
+    A gateway's probe of the worker's machine shows the trouble only if that acknowledges nothing.
+    """
     held = []
-    worker.send, worker.is_cut_off = held.append, True
+    worker.send, worker.is_cut_off = held.append, not is_acknowledged
 
     def release():
         del worker.send
@@ -46,19 +49,20 @@ def test_workers_that_a_deaf_gateway_misses_keep_the_seats_of_a_new_round():
     assert outcome(bench) == [("complete", {"fresh": 4})]
 
 
-def test_a_gateway_that_hears_many_beats_late_cannot_call_a_later_worker_silent():
-    bench = Bench(fanout=8, deadline=20)
-    unlucky, *others = bench.hire("a" * 8, work_s=1)
+@pytest.mark.parametrize(("on_a", "late"), [(4, 2), (8, 3)])
+def test_a_gateway_that_hears_many_beats_late_cannot_call_a_later_worker_silent(on_a, late):
+    bench = Bench(fanout=on_a, deadline=20)
+    unlucky, *others = bench.hire("a" * on_a, work_s=1)
     bench.submit()
     bench.run(0.3)
-    release, releases = hold_frames(unlucky), [hold_frames(worker) for worker in others[:3]]
+    release, releases = hold_frames(unlucky), [hold_frames(worker) for worker in others[:late]]
     bench.run(0.45)
     for each in releases:
         each()
     bench.run(1.2)
     release()
     bench.run(0.2)
-    assert outcome(bench) == [("complete", {"fresh": 8})]
+    assert outcome(bench) == [("complete", {"fresh": on_a})]
 
 
 @pytest.mark.parametrize(("on_a", "frozen", "within_s"), [(1, 1, 1.6), (3, 1, 1.6), (3, 2, 1.6), (2, 2, 4.2)])
