@@ -8,6 +8,7 @@ import math
 import struct
 import sys
 from collections import Counter
+from contextlib import nullcontext
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
@@ -24,7 +25,7 @@ from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.replica import anchor
 from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds import leading
-from tallyhouse.rounds.leading import verdicts
+from tallyhouse.rounds.leading import returners, verdicts
 from tallyhouse.rounds.leading.ballots import Ballots
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY, Session
 from tallyhouse.rounds.leading.leader import Leader
@@ -51,13 +52,18 @@ class Bug(NamedTuple):
     wrong: Any  # takes the right function, then its arguments
     faults: tuple[str, ...]
     workload: str
+    setting: Any  # makes a context that brings the bug out, and in which the right code is still right
+
+    def run(self, seed):
+        with self.setting():
+            simulate(seed, only=self.faults, workload=self.workload)
 
     def findings(self, seed):
         """The number of a promise and a text, for each breach that this seed shows."""
         right = getattr(self.owner, self.name)
         with patch.object(self.owner, self.name, lambda *arguments: self.wrong(right, *arguments)):
             try:
-                simulate(seed, only=self.faults, workload=self.workload)
+                self.run(seed)
             except Broken as broken:
                 return broken.findings
             except Exception as error:  # one of the product's own guards came first
@@ -65,8 +71,8 @@ class Bug(NamedTuple):
         return []
 
 
-def bug(owner, name, *faults, workload="brisk"):
-    return lambda wrong: BUGS.setdefault(wrong.__name__, Bug(owner, name, wrong, faults, workload))
+def bug(owner, name, *faults, workload="brisk", setting=nullcontext):
+    return lambda wrong: BUGS.setdefault(wrong.__name__, Bug(owner, name, wrong, faults, workload, setting))
 
 
 @bug(Leader, "propose", "isolate")
@@ -110,7 +116,12 @@ def old_resend_is_not_looked_up(recall, number, detail, ledger, rows):
     return recall(number + 1, detail, ledger, rows)
 
 
-@bug(leading.leader, "decide", "worker_moves")
+def second_seats():
+    """As when thousands have moved since: a worker's new gateway is not told that it has answered."""
+    return patch.object(returners, "KEPT_REPORTS", 0)
+
+
+@bug(leading.leader, "decide", "worker_moves", "sent_away", workload="long", setting=second_seats)
 def worker_counts_twice(decide, state, reports, *more):
     """It forgets who gave the results of the seats that these reports do not answer."""
     rows = np.frombuffer(b"".join(report.results for report in reports), RESULT)

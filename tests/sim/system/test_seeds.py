@@ -15,7 +15,6 @@ PROMISES = {
     "forgotten_refusal": {1},
     "snapshot_without_outcomes": {1},
     "old_resend_is_not_looked_up": {1},
-    "worker_counts_twice": {1},
     "old_disk_is_trusted": {1, 2},
     "slow_takeover": {3},
     "deaths_lower_the_floor": {4},
@@ -25,6 +24,7 @@ PROMISES = {
 }
 # Or the very words.
 FINDINGS = {
+    "worker_counts_twice": "counts twice",
     "lagging_gateways_seats_are_silent": "the seats of the living",
     "waiting_seats_leave_the_base": "the seats that wait for a worker",
     "takeover_does_not_wait": "the seats of the living",
@@ -90,7 +90,7 @@ def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
     bug = BUGS[name]
     seed = next((n for n in range(300) if any(is_its_own(*finding) for finding in bug.findings(n))), None)
     assert seed is not None
-    simulate(seed, only=bug.faults, workload=bug.workload)  # or it was some other fault that was caught
+    bug.run(seed)  # or it was some other fault that was caught
 
 
 def test_a_seed_replays_exactly_in_another_process():
