@@ -5,7 +5,9 @@ from bisect import bisect
 from itertools import product
 
 from tests.sim.system import intervals, story
-from tests.sim.system.check_status import (
+from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
+from tests.sim.system.fleet import Fleet
+from tests.sim.system.sealed_round import (
     ELECTION_S,
     LIVE_S,
     PROMPT_S,
@@ -15,8 +17,6 @@ from tests.sim.system.check_status import (
     unsettled_by,
     waits_for_winner,
 )
-from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
-from tests.sim.system.fleet import Fleet
 from tests.sim.system.seen import FRONT
 
 SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it

@@ -8,8 +8,9 @@ import statistics
 from collections import Counter
 from fractions import Fraction
 
-from tests.sim.system.check_status import honest_status, share
+from tests.sim.system.check_status import honest_status
 from tests.sim.system.check_times import SLACK_S, deadline_of, live_count, nothing_expires_early, on_time
+from tests.sim.system.sealed_round import share
 
 
 class Broken(AssertionError):

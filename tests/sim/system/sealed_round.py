@@ -1,0 +1,459 @@
+"""Promise 4: each seal's counts, held to what was true of its workers when the leader sealed it.
+
+A seal gives counts and not seats. So each count is held between the seats that surely had that label and
+those that may have had it.
+"""
+
+import math
+from bisect import bisect
+from collections import Counter, defaultdict
+from functools import cached_property
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
+
+from tallyhouse.model.seal import SEAT_STATES
+from tests.sim.system import intervals, story
+from tests.sim.system.evidence import MOST_GRACE_S, SETTLE_S, grace_s
+from tests.sim.system.fleet import ANY_VERSION
+
+LIVE_S = 2.0  # promise 6: no worker is live for longer after its last frame
+GIVE_UP_S = 1.0  # a leader may deal seats to a gateway for this long after it fell silent
+ELECTION_S = 1.0
+PROMPT_S = 1.0  # a round that can open or close does so in this time, and a free worker gets a seat
+FLUSH_S = 0.05  # in which a worker writes what it has to say
+
+
+def share(fraction, count):
+    return -(-round(fraction * 100) * count // 100)
+
+
+def seats_by_tag(spec):
+    ends = list(accumulate((spec.panel or {}).values(), initial=0))
+    return {tag: set(range(*run)) for tag, run in zip(spec.panel or (), pairwise(ends), strict=True)}
+
+
+def lacking_by_tag(spec, fresh_seats):
+    """The results that a panel's tags need for their floors."""
+    tags = seats_by_tag(spec).values()
+    return sum(max(0, share(spec.floor, len(seats)) - len(seats & fresh_seats)) for seats in tags)
+
+
+def unsettled_by(trouble, deadline_s):
+    """When a minority's fault may leave workers unjudged: a loss does so only as it begins and ends."""
+    if trouble.harm == "lag" or trouble.overload or trouble.cut:
+        return [(trouble.start, trouble.end)]
+    judged_at = min(trouble.end, trouble.start + LIVE_S + grace_s(deadline_s) * (trouble.harm == "loss"))
+    return [(trouble.start, judged_at), (min(trouble.undone_at, trouble.end), trouble.end)]
+
+
+def coordinators_faults(seen, task, end):
+    """Those that may have cost the cluster its knowledge of this task, from its dealing until `end`."""
+    start, visits = task.issued_at - GIVE_UP_S, seen.visits[task.work.worker]
+    visits = [visit for visit in visits if visit.start <= end and visit.end >= task.issued_at]
+    places = {task.node, *(visit.node for visit in visits), *(visit.relay for visit in visits)}
+    troubles = seen.troubles(start, end) + seen.relay_troubles(start, end)
+    touching = [t for t in troubles if places & {*seen.nodes_of(t), *(n for pair in t.cut for n in pair)}]
+    died_at = min((s.start for s in seen.absences[task.work.worker] if s.end == math.inf), default=math.inf)
+    partings = [v.end for v in visits if v.ended_by != "reset" and v.end <= end and v.end < died_at]
+    return {*(t.start for t in touching), *(at for at in seen.elections if start <= at <= end), *partings}
+
+
+def lead_of(votes):
+    """By how many votes the winner is ahead."""
+    first, second, *_ = sorted([*Counter(votes).values(), 0, 0], reverse=True)
+    return first - second
+
+
+def waits_for_winner(plan):
+    return plan.spec.close == "auto" and plan.kind == "vote" and plan.spec.every is None
+
+
+LATE_S = 2.0  # between one worker's late frame and another's silence, that make a network look lossy
+
+
+class SealedRound:
+    """A round as it stood when its leader sealed it."""
+
+    def __init__(self, seen, evidence, fleet, seal, people):
+        self.seen, self.evidence, self.fleet, self.seal, self.people = seen, evidence, fleet, seal, people
+        self.plan, self.at = seen.jobs[seal.job_id], seen.sealed_at(seal)
+        self.fresh = [work for work in people if work.origin == seal.round]
+        self.open_seats = set(range(seal.fanout)) - {work.seat for work in self.fresh}
+        every = seen.assignments.get((seal.job_id, seal.round), [])
+        self.assignments = [one for one in every if one.issued_at <= self.at + 1e-3]
+        answered = {one.work for one in self.assignments if one.work in seen.sent}
+        self.answers = {work: seen.sent[work] for work in answered if seen.sent[work].at <= self.at}
+        self.failing = {work.seat for work, sent in self.answers.items() if sent.fault}
+
+    def facts(self):
+        seal, zones = self.seal, Counter(self.seen.workers[work.worker].zone for work in self.fresh)
+        issued = {one.work.seat for one in self.assignments}
+        facts = {
+            "its counts": (seal.fresh, seal.late) == (len(self.fresh), len(self.people) - len(self.fresh)),
+            "its failed seats": seal.failed <= len(self.failing & self.open_seats),
+            "its silent seats": seal.fresh + seal.failed + seal.silent <= len(issued),
+            "its zones": zones == +Counter({zone: row[0] for zone, row in seal.zones.items()}),
+            "being exhausted": seal.closed_by != "exhausted" or self._no_seat_can_add(),
+            "its winner being safe": not self._closed_on_an_open_vote(),
+        }
+        if self.seen.steady_clocks:
+            facts |= self._keeps_the_base() | {
+                "its running seats": seal.owed - seal.waiting - seal.unknown <= len(self._maybe_running()),
+                "its waiting seats": seal.waiting <= len(self._maybe_spare()),
+                "its unknown seats": seal.unknown <= len(self._maybe_forfeited())
+                or self._has_cause_for_doubt(),
+                "its unoffered seats": seal.unoffered <= len(self.open_seats - self._surely_offered()),
+                "its seats having failed for good": not self._gave_up_too_soon(),
+                "its seats waiting beside idle workers": not self._idle_beside_waiting_seats(),
+                "there being anything to wait for": not self._waited_for_nothing(),
+            }
+        return facts
+
+    def explain(self):
+        """Lines that say what the checker knows of each seat that is not fresh, and of each worker."""
+        seen, spec, vacant = self.seen, self.plan.spec, self._vacant()
+        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
+        lines = [
+            f"deadline {spec.deadline}, grace {grace_s(spec.deadline):.2f}, attempts {spec.attempts}, "
+            f"close {spec.close}, every {spec.every}; cause for unknown seats: {self._has_cause_for_doubt()}",
+            f"surely held: {sorted(held)}; in need of a worker: {sorted(vacant)}; workers surely spare: "
+            f"{self._surely_spare}, maybe spare: {self._maybe_spare()}",
+        ]
+        lines += [story.of_task(seen, one) for one in self.assignments if one.work.seat in self.open_seats]
+        for worker in self._matching():
+            if not any(work.worker == worker for work in self.fresh):
+                lines.append(story.of_worker(seen, self.evidence, worker, self.plan, self.at))
+        return lines + story.of_faults(seen, seen.started_at(self.seal) - GIVE_UP_S, self.at)
+
+    def _keeps_the_base(self):
+        seal, tally = self.seal, self.seen.tally
+        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
+        least_owed = max(len(held - self.failing), len(held) - seal.failed)
+        # A failed seat that the seal does not call failed may be waiting again, for one of the same workers.
+        maybe_retried = least_owed - len(held - self.failing) if self.plan.spec.attempts > 1 else 0
+        waiting = min(len(self._vacant()), max(0, len(self._surely_spare) - maybe_retried))
+        tally["held_seats"] += len(held)
+        tally["held_seats_in_a_grace"] += len(held) * self._in_an_outage_grace()
+        tally["waiting_seats"] += waiting
+        tally["seals_with_unknown_seats"] += seal.unknown > 0
+        least_quorum = share(self.plan.spec.quorum, seal.fresh + least_owed + waiting)
+        return {
+            "being complete": seal.status != "complete" or seal.fresh >= least_quorum,
+            "the seats of the living": seal.owed >= least_owed,
+            "the seats that wait for a worker": seal.owed >= least_owed + waiting or seal.owed < least_owed,
+        }
+
+    def _is_surely_owed(self, assignment):
+        """A leader may not yet know of a task that has just gone out, unless its seat was already waiting."""
+        worker = assignment.work.worker
+        is_known = assignment.issued_at < self.at - SETTLE_S or self._could_be_waited_for(worker)
+        return is_known and not self._may_be_gone(worker)
+
+    def _could_be_waited_for(self, worker):
+        return self.evidence.heard_between(worker, 0.0, self.at) and not self._may_be_benched(worker)
+
+    def _in_an_outage_grace(self):
+        outages = self.evidence.outages(self.plan.shard)
+        return any(start <= self.at <= end + MOST_GRACE_S for start, end in outages)
+
+    @cached_property
+    def _holding(self):
+        """Tasks of open seats that a worker had, and could still answer for.
+
+        One that expired is among them, as it ran at the deadline. Sealing late must not change a status.
+        """
+        return [
+            one
+            for one in self.assignments
+            if one.started
+            and not one.second
+            and one.dropped_at > self.at
+            and one.work.seat in self.open_seats
+            and all(work == one.work for work in self.answers if work.worker == one.work.worker)
+        ]
+
+    def _was_cut_off(self, assignment):
+        """Whether the task may have been lost by a fault of its worker, or of that worker's connection."""
+        worker, start, end = assignment.work.worker, assignment.issued_at - LIVE_S, assignment.dropped_at
+        return any(span.start <= end and span.end >= start for span in self.seen.absences[worker]) or any(
+            visit.ended_by == "reset" and start <= visit.end <= end for visit in self.seen.visits[worker]
+        )
+
+    def _vacant(self):
+        """Seats whose tasks, if they have had any, were lost on the way or went to workers with another."""
+        vacant = self.open_seats - self.failing - set(self._tries())
+        if self.plan.spec.attempts == 1:
+            vacant -= {one.work.seat for one in self.assignments}
+        return vacant
+
+    def _tries(self):
+        """By seat: the tasks that a worker had or may have lost. Those that the coordinator lost are none."""
+        return Counter(
+            one.work.seat
+            for one in self.assignments
+            if (one.started and not one.second)
+            or one.declined
+            or self._may_be_gone(one.work.worker)
+            or self._was_cut_off(one)
+        )
+
+    @cached_property
+    def _surely_spare(self):
+        """Matching, unbenched workers that the cluster knew and might not call gone, with no seat here.
+
+        One whose seat another worker answered first has counted for nothing, and so has had none.
+        """
+        seated = {one.work.worker for one in self.assignments if one.declined or self._has_seated(one)}
+        return [
+            worker
+            for worker in self._matching()
+            if worker not in seated and self._could_be_waited_for(worker) and not self._may_be_gone(worker)
+        ]
+
+    def _has_seated(self, task):
+        if task.work in self.fresh or (task.work in self.answers and self.answers[task.work].fault):
+            return True
+        is_outrun = any(work.seat == task.work.seat for work in self.fresh)
+        return task.started and not is_outrun
+
+    def _maybe_spare(self):
+        seated = {work.worker for work in self.fresh} | {
+            one.work.worker
+            for one in self._holding
+            if one.issued_at < self.at - SETTLE_S
+            and one.expired_at > self.at
+            and self.evidence.surely_heard(one.work.worker, self.at)
+        }
+        has_version = self.plan.spec.version or self.seal.version or self.assignments
+        matching = self._matching() if has_version else self.fleet.matching(self.plan, ANY_VERSION)
+        return [worker for worker in matching if worker not in seated and self._may_be_live(worker)]
+
+    def _maybe_running(self):
+        return self.open_seats & {
+            one.work.seat
+            for one in self.assignments
+            if self._told_of_drop_at(one) > self.at - LIVE_S and self._may_be_live(one.work.worker)
+        }
+
+    def _told_of_drop_at(self, task):
+        """A worker's notice that it has given a task up waits behind any value that it is uploading."""
+        uploads, at = self.seen.uploads[task.work.worker], task.dropped_at
+        return max([at, *(span.end for span in uploads if span.start <= at + FLUSH_S)])
+
+    def _surely_offered(self):
+        """Seats whose tasks left well gateways long before, and were not handed back."""
+        since = self.seen.started_at(self.seal) - GIVE_UP_S
+        hurt = {
+            n
+            for t in self.seen.troubles(since, self.at)
+            if t.harm != "replica"
+            for n in self.seen.nodes_of(t)
+        }
+        hurt |= self.seen.cut_off(since, self.at)
+        offered = {
+            one.work.seat
+            for one in self.assignments
+            if one.node not in hurt and one.issued_at < self.at - SETTLE_S
+        }
+        return offered - {
+            one.work.seat
+            for one in self.assignments
+            if self._is_second(one) or min(one.dropped_at, one.expired_at) <= self.at
+        }
+
+    def _is_second(self, task):
+        """Of a worker's two seats, the one that it had first is refused if it answers the other sooner."""
+        return task.second or any(told == "second_seat" for _, told in self.seen.outcomes.get(task.work, []))
+
+    def _has_cause_for_doubt(self):
+        """A fault, an election or a reconnection was so recent that its grace had not long run out."""
+        seen, since = self.seen, self.at - grace_s(self.seal.deadline) - LIVE_S
+        visits = [visit for visits in seen.visits.values() for visit in visits]
+        upsets = [span for t in seen.trouble + seen.relay_trouble for span in unsettled_by(t, 0.0)]
+        return (
+            any(start <= self.at and end >= since for start, end in upsets)
+            or any(since <= at <= self.at for at in seen.elections)
+            or self._may_have_been_deaf(since)
+            or not seen.calm(self.at - MOST_GRACE_S - ELECTION_S, self.at)
+            or any(
+                since <= visit.end <= self.at + SETTLE_S or since <= visit.start <= self.at
+                for visit in visits
+            )
+        )
+
+    def _may_have_been_deaf(self, since):
+        """So many of a node's direct workers were silent at once that it cannot rule out its own network."""
+        starts = [span.start for spans in self.seen.absences.values() for span in spans]
+        moments = [start for start in starts if since - LIVE_S <= start <= self.at]
+        return any(self._misses_many(node, at) for at in moments for node in self.seen.nodes)
+
+    def _misses_many(self, node, at):
+        """Two that are all of their gateways', its only one if cut off, or one beside 30% that are late."""
+        gateways = defaultdict(list)  # the absences of each direct worker
+        for worker, visits in self.seen.visits.items():
+            for visit in visits:
+                if visit.node == node and visit.gateway and visit.start <= at <= visit.end:
+                    gateways[visit.gateway].append(self.seen.absences[worker])
+        unheard = []
+        for workers in gateways.values():
+            away = [[span for span in spans if span.start <= at < span.end] for spans in workers]
+            unheard += away if all(away) else []
+            late = sum(any(abs(span.end - at) < LATE_S for span in spans) for spans in workers)
+            for spans, is_away in zip(workers, away, strict=True):
+                others = late - any(abs(span.end - at) < LATE_S for span in spans)
+                if is_away and others >= max(1, 0.3 * (len(workers) - 1)):
+                    return True
+        return len(unheard) > 1 or (len(gateways) == len(unheard) == 1 and any(s.is_cut for s in unheard[0]))
+
+    def _maybe_forfeited(self):
+        """Seats that may have lost their job's only attempt to a fault of the coordinator's.
+
+        No other worker may be given them, and no evidence about a worker takes them out of the base.
+        """
+        if self.plan.spec.attempts > 1:
+            return set()
+        seen, since = self.seen, self.seen.started_at(self.seal) - GIVE_UP_S
+        upsets = seen.troubles(since, self.at) + seen.relay_troubles(since, self.at)
+        upsets += [at for at in seen.elections if since <= at <= self.at]
+        upsets += [v for visits in seen.visits.values() for v in visits if since <= v.end <= self.at]
+        seconds = {one.work.seat for one in self.assignments if one.second}
+        unacknowledged = {one.work.seat for one in self.assignments if self._may_be_unacknowledged(one)}
+        unsure = self.open_seats - (self._surely_offered() - unacknowledged)
+        return {seat for seat in unsure if upsets or seat in seconds}
+
+    def _may_be_unacknowledged(self, task):
+        """A fault of the coordinator's struck as it went out, and its worker has not been heard since."""
+        was_struck = coordinators_faults(self.seen, task, task.issued_at + SETTLE_S)
+        return was_struck and not self.evidence.heard_between(task.work.worker, task.issued_at, self.at)
+
+    def _no_seat_can_add(self):
+        """Each seat has answered or failed, or has no attempt left and no worker that surely has it."""
+        seal, tries = self.seal, Counter(one.work.seat for one in self.assignments)
+        if seal.fresh + seal.failed == seal.fanout:
+            return True
+        spent = {seat for seat in self.open_seats if tries[seat] >= self.plan.spec.attempts}
+        hopeless = (spent | self._maybe_forfeited()) - self._surely_able_to_add()
+        return seal.owed == seal.unknown and self.open_seats <= hopeless | self.failing
+
+    def _surely_able_to_add(self):
+        """A worker whose clock is fast may give a task up as too old before its round's deadline."""
+        return {
+            one.work.seat for one in self._holding if self._is_surely_owed(one) and one.expired_at > self.at
+        }
+
+    def _waited_for_nothing(self):
+        """It stayed open, though its last seats were forfeited and none could add to it."""
+        seen, seal, since = self.seen, self.seal, self.at - PROMPT_S - SETTLE_S
+        if seal.round > 1 and seen.sealed_at(seen.seal(seal.job_id, seal.round - 1)) > since:
+            return False
+        answered_at = [seen.outcomes.get(work, [(math.inf,)])[0][0] for work in self.answers]
+        return (
+            self.plan.spec.attempts == 1
+            and self.plan.spec.close != "deadline"
+            and 0 < seal.unknown == seal.fanout - seal.fresh - seal.failed
+            and max(answered_at, default=seen.started_at(seal)) < since
+            and not self._has_cause_for_doubt()
+        )
+
+    def _closed_on_an_open_vote(self):
+        """It closed early, though its owed seats could have overturned the winner or made a tie."""
+        waits = waits_for_winner(self.plan) or self.plan.spec.close == "decided"
+        if not waits or self.seal.closed_by in ("deadline", "exhausted") or not self.seal.owed:
+            return False
+        if self._owes_only_forfeited_seats():
+            return False
+        self.seen.tally["votes_closed_with_seats_owed"] += 1
+        return lead_of(self.seen.sent[work].value for work in self.people) <= self.seal.owed
+
+    def _owes_only_forfeited_seats(self):
+        expired = {one.work.seat for one in self._holding if one.expired_at <= self.at}
+        hopeless = (self._maybe_forfeited() | expired) - self._surely_able_to_add()
+        return self.plan.spec.attempts == 1 and self.seal.owed == self.seal.unknown <= len(hopeless)
+
+    def _idle_beside_waiting_seats(self):
+        """Workers that could long have taken a seat which never had a task. Failures may slow a job down."""
+        seen, since = self.seen, self.at - PROMPT_S - SETTLE_S
+        untried = self.open_seats - {one.work.seat for one in self.assignments}
+        if not (self.seal.waiting and untried) or since < seen.started_at(self.seal):
+            return []
+        if self._has_cause_for_doubt() or self.fleet.has_failed(self.plan, self.at):
+            return []
+        return [
+            worker
+            for worker in self._surely_spare
+            if not intervals.gaps(self.fleet.idle(worker, self.plan), since, self.at)
+        ]
+
+    def _gave_up_too_soon(self):
+        """It closed short and early, though failed seats had attempts left and workers to go to."""
+        if self.seal.closed_by != "exhausted" or self.seal.status != "short":
+            return False
+        tries, attempts = self._tries(), self.plan.spec.attempts
+        final = {work.seat for work, sent in self.answers.items() if sent.fault != "handler_error"}
+        again = [seat for seat in self.open_seats - final if max(1, tries[seat]) < attempts]
+        in_time = self.seal.elapsed < self.seal.deadline / 2
+        return in_time and self.seal.fresh + min(len(again), len(self._surely_spare)) >= self.seal.floor
+
+    def _matching(self):
+        return self.fleet.matching(self.plan, self.plan.spec.version or self.seal.version)
+
+    def _may_be_gone(self, worker):
+        return bool(self.evidence.ground_against(worker, self.plan, self.at))
+
+    def _may_be_live(self, worker):
+        times = self.seen.heard[worker]
+        return bisect(times, self.at - LIVE_S) < bisect(times, self.at)
+
+    def _may_be_benched(self, worker):
+        return any(start <= self.at < end for start, end in self.fleet.maybe_benched(worker, self.plan))
+
+
+class SealedPanel(SealedRound):
+    """What depends on which workers could take a seat is checked for each tag."""
+
+    def __init__(self, *facts):
+        super().__init__(*facts)
+        self._tags = [SealedTag(tag, *facts) for tag in self.plan.spec.panel]
+
+    def _keeps_the_base(self):
+        return {
+            f"{fact}, for tag {tag.name}": holds for tag in self._tags for fact, holds in tag.facts().items()
+        }
+
+    def _idle_beside_waiting_seats(self):
+        return [worker for tag in self._tags for worker in tag._idle_beside_waiting_seats()]
+
+    def _gave_up_too_soon(self):
+        short = [tag for tag in self._tags if tag.seal.fresh < tag.seal.floor]
+        return bool(short) and all(tag._gave_up_too_soon() for tag in short)
+
+    def _maybe_spare(self):
+        return [worker for tag in self._tags for worker in tag._maybe_spare()]
+
+
+class SealedTag(SealedRound):
+    """One tag's seats. A worker that has had any of the round's is no spare for them."""
+
+    def __init__(self, name, *facts):
+        super().__init__(*facts)
+        self.name, self._seats = name, seats_by_tag(self.plan.spec)[name]
+        self.open_seats &= self._seats
+        counts = {field: getattr(self.seal.panel[name], field) for field in (*SEAT_STATES, "floor")}
+        self.seal = replace(self.seal, **counts)
+
+    def facts(self):
+        seal, takers = (
+            self.seal,
+            {one.work.worker for one in self.assignments if one.work.seat in self._seats},
+        )
+        base = self._keeps_the_base()
+        del base["being complete"]  # the quorum is of the whole round, and follows from the owed seats
+        return base | {
+            "its seats": sum(getattr(seal, state) for state in SEAT_STATES) == len(self._seats),
+            "its results": seal.fresh == len(self._seats - self.open_seats),
+            "its workers' tags": all(self.name in self.seen.workers[worker].tags for worker in takers),
+        }
+
+    def _matching(self):
+        return self.fleet.matching(self.plan, self.plan.spec.version or self.seal.version, self.name)
