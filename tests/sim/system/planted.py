@@ -40,6 +40,7 @@ from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
 from tallyhouse.wire.mesh import RESULT, job_of
+from tallyhouse.worker import dialer
 from tests.sim.system.promises import Broken
 from tests.sim.system.world import simulate
 
@@ -194,7 +195,12 @@ def takeover_does_not_wait(evidence, table, outlook, *workers):
     return evidence(table, outlook, *workers)
 
 
-@bug(Outages, "grace_ends", "no_majority", workload="scarce")
+def slow_moves():
+    """As in a large fleet: workers that closing gateways sent away are not all back with the majority."""
+    return patch.object(dialer, "MOVE_PAUSE_S", 1.5)
+
+
+@bug(Outages, "grace_ends", "no_majority", workload="straggling", setting=slow_moves)
 def no_grace_after_an_outage(grace_ends, outages, *arguments):
     return -math.inf
 
@@ -241,9 +247,10 @@ def inputs_wait_for_absent_workers(must_wait, leader, spec, clock):
 
 @bug(anchor.Anchor, "__init__", "wrong_clock")
 def wall_clock_is_believed(init, self, *arguments):
+    """By up to 10 s. Hours would lose outcomes too, and the check of those comes first."""
     init(self, *arguments)
     if self._own_calendar < math.inf:
-        self.clock.offset = self._own_calendar
+        self.clock.offset = min(self._own_calendar, self.clock.offset + 10)
 
 
 @bug(Session, "offers", "duplicates", workload="full")
@@ -251,7 +258,7 @@ def a_gateway_is_taken_to_have_no_workers(offers, session, need):
     return NO_SUPPLY if session.name[1] == "a" else offers(session, need)
 
 
-@bug(Assignment, "unseat", "gateways_thaw", workload="full")
+@bug(Assignment, "unseat", "gateways_thaw", workload="overlapping")
 def a_seats_second_worker_is_forgotten(unseat, round_, worker, seat):
     round_.end_hold(worker, seat)
 

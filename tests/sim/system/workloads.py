@@ -135,6 +135,19 @@ WORKLOADS = {
         faults=("sent_away", "kill_gateway"),
     ),
     "full": FULL,
+    "overlapping": FULL._replace(jobs=(1,), relays=(0,), slots=(8,), deadlines_s=(6.0,), periods_s=(0.3,)),
+    "straggling": Workload(
+        share=0,
+        jobs=(1,),
+        relays=(0,),
+        slots=(32,),
+        deadlines_s=(2.0,),
+        periods_s=(0.4,),
+        quorums=(1.0,),
+        flaws=(0,),
+        slow_minority=0.8,
+        fanout_shares=(1.0,),
+    ),
     "split": FULL._replace(groups=("cde", "abc", "cde"), fanout_shares=(0.8, 1.0, 1.0, 1.5), slots=(2, 8)),
 }
 
