@@ -47,7 +47,7 @@ def _starts_are_kept(record, name, job, seals):
         if abs(seal.started - before.started - job.every * (1 + seal.skipped)) > 1e-3:
             yield Finding(3, "off the schedule", detail, at)
         skipped = (began + job.every * n for n in range(1, seal.skipped + 1))
-        is_shed = all(_had_no_gateway(record, due) for due in skipped)
+        is_shed = all(_had_no_gateway(record, due, at) for due in skipped)
         if not (is_shed or record.outage_in(began - GRACE_S, at + GRACE_S)):
             yield Finding(3, "skipped start", detail, at, record.starved(began, at + GRACE_S, GRACE_S / 2))
     for fault in record.outages:
@@ -62,9 +62,9 @@ def _starts_are_kept(record, name, job, seals):
         yield Finding(3, "rounds stopped", f"{name} after {seals[-1].round}", record.ended)
 
 
-def _had_no_gateway(record, due):
+def _had_no_gateway(record, due, next_kept):
     """Every gateway was frozen when this start was due, or in the second that it had to open."""
-    faults = record.faults_in(due - SETTLE_S, due + GRACE_S)
+    faults = record.faults_in(due - SETTLE_S, min(due + GRACE_S, next_kept))
     return any(fault.kind == "SIGSTOP every gateway" for fault in faults)
 
 
