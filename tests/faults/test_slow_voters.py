@@ -71,7 +71,8 @@ def test_slow_votes_are_counted_after_the_coordinator_was_in_trouble(tmp_path, r
         fault(cluster)
         time.sleep(4)  # past every grace
         may_answer.set()
-        assert [each.result(30).value.counts for each in rounds] == [{"pass": 18, "fail": 12}] * 2
+        for seal in [each.result(30) for each in rounds]:
+            assert seal.value.counts == {"pass": 18, "fail": 12}, str(seal.explain())
 
 
 def kill_every_gateway(cluster):

@@ -31,8 +31,14 @@ def seal(lines, job="carry", round=3):
 
 
 def calm_count(lines):
+    """Of the whole fleet. On a starved machine some counts are unknown, or lack workers."""
     began = first(lines, "fault")[1]["began"]
-    return [line for line in lines if line[0] == "live" and line[3] < began][-8]
+    return [line for line in lines if line[0] == "live" and line[3] < began and line[4] == 20][-8]
+
+
+def listed(lines, later=0):
+    """In a round that has some, or one after it."""
+    return seal(lines, round=receipt(lines)[7] + later)["listed"]
 
 
 def seal_with(rule, job="carry", **changes):
@@ -78,8 +84,8 @@ plant("gap or repeat")(lambda lines: lines.append(roaming_read(lines)))
 plant("count not answered")(lambda lines: lines.append(["unanswered", *calm_count(lines)[1:4]]))
 plant("no outcome")(lambda lines: lines.remove(refusal(lines)))
 plant("two outcomes")(lambda lines: lines.append([*receipt(lines)[:7], 999, None]))
-plant("counted twice")(lambda lines: seal(lines, round=4)["listed"].append(seal(lines)["listed"][0]))
-plant("receipt not kept")(lambda lines: seal(lines)["listed"].pop())
+plant("counted twice")(lambda lines: listed(lines, later=1).append(listed(lines)[0]))
+plant("receipt not kept")(lambda lines: listed(lines).pop())
 plant("counts what was never sent, or is bad")(lambda lines: seal(lines)["listed"].append(["w0-99", 3, 99]))
 plant("key run twice")(lambda lines: seal(lines, "keyed-auto").update(key="k0"))
 plant("against the policy")(lambda lines: seal(lines, "refuse")["listed"].append(["w0-0", 2, 0]))

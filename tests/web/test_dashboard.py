@@ -179,7 +179,15 @@ def test_withdrawn_inputs_a_new_deadline_and_a_deleted_job_mislead_no_panel(shar
     job.resume()
     until(lambda: job.info().sealed == 10)
     other.submit(0, key="of the other job").result(10)
-    sign_in(tab, Api(shared, "reader"))
+    api = Api(shared, "reader")
+
+    def is_current():
+        """Everyone shares one overview for a second, and an open tab may have asked for it just now."""
+        sealed = {each["name"]: each["sealed"] for each in api("GET", "/v1/overview")["jobs"] or ()}
+        return (sealed.get(job.name), sealed.get(other.name)) == (10, 1)
+
+    until(is_current)
+    sign_in(tab, api)
     until(lambda: tab.text("#jobs"))
     tab.type("#filter", crew.handler)
     until(lambda: tab.text("#picked") == job.name)
