@@ -463,3 +463,29 @@ worker.run()
             assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 1)] * 2
         else:
             assert "Invalid: a worker needs real threads" in process.communicate(timeout=30)[1]
+
+
+@pytest.mark.parametrize("kind", ["command", "isolated"])
+def test_under_gevent_a_worker_outlives_its_processes(gateway, profile, kind):
+    source = """
+from gevent import monkey
+monkey.patch_all(thread=False, queue=False)
+import os, subprocess, sys, time, tallyhouse as th
+worker = th.Worker(sys.argv[1])
+worker.on_start(lambda: subprocess.run("true"))
+def grade(task):
+    time.sleep(0.001)
+    return subprocess.run("false").returncode if task.input else os._exit(3)
+if sys.argv[2] == "command":
+    worker.command("h", ["sh", "-c", '''read x; case $x in *true*) echo '{"value": 1}';; *) exit 3;; esac'''])
+else:
+    worker.handler("h", isolate=True)(grade)
+worker.run()
+"""
+    with running(sys.executable, "-c", source, profile, kind) as process:
+        gateway.accept()
+        for origin in range(1, 20, 2):
+            assert gateway.ask(origin, True) == (values.INT, 1)
+            assert b"exited with code 3" in gateway.ask(origin + 1, False)[1]
+        process.terminate()
+        assert process.wait(10) == 0

@@ -8,10 +8,12 @@ import asyncio
 import ctypes
 import gc
 import os
+import posix  # gevent replaces `os.waitpid`, and puts off an `os.close` until its loop runs
 import select
 import signal
 import socket
 import struct
+import sys
 import threading
 import traceback
 from collections import deque
@@ -25,7 +27,7 @@ from time import monotonic
 from typing import NoReturn, Protocol
 
 from tallyhouse.worker import inherited, shared_files
-from tallyhouse.worker.process import flush_output, libc, private
+from tallyhouse.worker.process import flush_output, libc, private, unpatched
 from tallyhouse.worker.shared_locks import Holdings
 
 SPARED_S = 30.0  # at most, for a child that is to be killed to send what it has put on a queue
@@ -162,7 +164,7 @@ class _Parent:
         self._dead: dict[Holdings, list[int]] = {}  # not yet given back, and the full pipes that are why
         self._signals, self._wakeup = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(self._wakeup, warn_on_full_buffer=False)
-        signal.signal(signal.SIGCHLD, lambda *_: None)
+        unpatched("signal", "signal")(signal.SIGCHLD, lambda *_: None)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
         libc.prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
 
@@ -178,19 +180,19 @@ class _Parent:
             for child in self._children.values():
                 _kill(child)
             for pid, number in self._numbers.items():
-                os.waitpid(pid, 0)
+                posix.waitpid(pid, 0)
                 self._dead[self._children[number].holdings] = []
             self._give_back()  # the worker's program may go on using its queues
             while self._dead and self._poll((), SPARED_S * 1000):
                 self._give_back()
 
     def _poll(self, inputs: Iterable[int], wait_ms: float | None) -> list[tuple[int, int]]:
-        events = select.poll()
+        events = unpatched("select", "poll")()
         for number in inputs:
             events.register(number, select.POLLIN)
         for number in chain(*self._dead.values()):
             events.register(number, select.POLLOUT)
-        return events.poll(wait_ms)
+        return list(events.poll(wait_ms))
 
     def _give_back(self) -> None:
         self._dead = {holdings: full for holdings in self._dead if (full := holdings.give_back())}
@@ -217,7 +219,7 @@ class _Parent:
             return
         finally:
             for descriptor in descriptors:
-                os.close(descriptor)
+                posix.close(descriptor)
         del self._dead[holdings]
         self._children[number], self._numbers[pid] = _Process(pid, holdings), number
         self._link.send(_MESSAGE.pack(_SPAWNED, number, pid))
@@ -228,8 +230,8 @@ class _Parent:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         self._link.close()
-        os.close(self._signals)
-        os.close(self._wakeup)
+        posix.close(self._signals)
+        posix.close(self._wakeup)
         reads, writes = descriptors
         os.set_inheritable(reads, False)
         os.set_inheritable(writes, False)
@@ -248,7 +250,7 @@ class _Parent:
     def _reap(self) -> None:
         os.read(self._signals, 4096)
         with suppress(ChildProcessError):
-            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            while (ended := posix.waitpid(-1, os.WNOHANG))[0]:
                 if (number := self._numbers.pop(ended[0], None)) is not None:
                     child = self._children[number]
                     child.has_exited = True
@@ -259,7 +261,7 @@ class _Parent:
 
 def _wait_for(pid: int) -> None:
     with suppress(ChildProcessError):
-        os.waitpid(pid, 0)
+        posix.waitpid(pid, 0)
 
 
 def _kill(child: _Process) -> None:
@@ -278,7 +280,8 @@ def _kill_group(pid: int) -> None:
 
 def _fork(main: Callable[[], None]) -> int:
     flush_output()
-    pid = os.fork()
+    fork = os.fork if os.fork is posix.fork else getattr(sys.modules.get("gevent.os"), "fork_gevent", os.fork)
+    pid: int = fork()  # gevent's usual one would also wait for the child
     if not pid:
         _live_and_exit(main)
     return pid

@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from io import FileIO
-from typing import TypeVar
+from typing import Any, TypeVar
 
 Descriptor = TypeVar("Descriptor", socket.socket, FileIO)
 
@@ -74,6 +74,12 @@ def is_imported_by_child() -> bool:
             'and all else that must happen once, under `if __name__ == "__main__":`'
         )
     return importing
+
+
+def unpatched(module: str, name: str) -> Any:
+    """As it was before gevent, whose own versions wait for child processes behind the caller's back."""
+    monkey = sys.modules.get("gevent.monkey")
+    return monkey.get_original(module, name) if monkey else getattr(sys.modules[module], name)
 
 
 def flush_output() -> None:

@@ -6,6 +6,7 @@ knows just what a dead process has left to send.
 """
 
 import os
+import posix
 import select
 import threading
 from collections.abc import Callable
@@ -13,6 +14,8 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from types import SimpleNamespace
 from typing import Any
+
+from tallyhouse.worker.process import unpatched
 
 
 class Spool:
@@ -57,7 +60,7 @@ class Spool:
         return True
 
     def close(self) -> None:
-        os.close(self._file)
+        posix.close(self._file)  # gevent would put off `os.close`
 
     def _fill(self, parts: list[bytes]) -> None:
         at = 0
@@ -68,6 +71,6 @@ class Spool:
                 at, part = at + count, part[count:]
 
     def _has_room(self, wait_ms: int | None) -> bool:
-        room = select.poll()
+        room = unpatched("select", "poll")()
         room.register(self.pipe, select.POLLOUT)
         return bool(room.poll(wait_ms))
