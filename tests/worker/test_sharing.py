@@ -509,3 +509,71 @@ def test_what_a_process_writes_after_its_last_task_is_kept(gateway, profile, tmp
         process.terminate()
         assert process.wait(20) == 0
     assert (tmp_path / "log").read_text() == "last"
+
+
+LATER = {
+    "thread": "threading.Thread(target=save).start()",
+    "pool": "pool.submit(save) and None",
+    "log": "log.error('handler')",
+}
+
+
+@pytest.mark.parametrize("kind", LATER)
+def test_a_drain_waits_for_what_a_process_has_yet_to_write(gateway, profile, tmp_path, kind):
+    setup = f"""
+import logging.handlers, threading
+from concurrent.futures import ThreadPoolExecutor
+file, pool, log = logging.FileHandler("{tmp_path}/log"), ThreadPoolExecutor(1), logging.getLogger("audit")
+log.addHandler(logging.handlers.MemoryHandler(100, 99, file))
+log.error("worker")
+save = lambda: time.sleep(1.2) or file.stream.write("handler\\n")
+"""
+    with isolated(profile, setup, LATER[kind]) as process:
+        gateway.accept()
+        assert gateway.ask(1)[0] != wire.ERROR
+        process.terminate()
+        assert process.wait(20) == 0
+    assert sorted((tmp_path / "log").read_text().split()) == ["handler", "worker"]
+
+
+def test_a_thread_that_never_ends_does_not_stop_a_processs_exit_functions(gateway, profile):
+    answer = "atexit.register(print, 'saved') and threading.Timer(60, int).start()"
+    with isolated(profile, "import atexit, threading", answer, options="grace=2") as process:
+        gateway.accept()
+        gateway.ask(1)
+        process.terminate()
+        output, errors = process.communicate(timeout=10)
+    assert "saved" in output and "its threads are still at work" in errors
+
+
+def test_a_queue_that_one_of_the_workers_tasks_waits_on_is_refused(gateway, profile):
+    setup = """
+items, readers = asyncio.Queue(), []
+@worker.on_start
+async def start():
+    readers.append(asyncio.create_task(items.get()))
+    await asyncio.sleep(0)
+"""
+    with isolated(profile, setup, "items.put(1)"):
+        gateway.accept()
+        assert ADVICE in gateway.ask(1)[1].decode()
+
+
+def test_a_thread_with_another_queue_in_a_slot_or_a_dict_is_no_reader(gateway, profile):
+    setup = """
+import queue, threading
+class Sink:
+    __slots__ = ["queues"]
+    def __init__(self):
+        self.queues = {"a": queue.Queue()}
+        threading.Thread(target=self.run, daemon=True).start()
+    def run(self):
+        self.queues["a"].get()
+audit = Sink()
+while not audit.queues["a"].not_empty._waiters:
+    time.sleep(0.01)
+worker.on_start(per_process=True)(lambda: Sink())
+"""
+    with isolated(profile, setup, "audit.queues['a'].put(1) or 7"):
+        gateway.accept()
+        assert ADVICE in gateway.ask(1)[1].decode()

@@ -46,6 +46,9 @@ class Program(Forked, Protocol):
     """What runs in the children."""
 
     def converse(self) -> Conversation: ...
+    def allow(self, wait_s: float) -> float:
+        """The worker is ending, and can wait that long. Returns how long a child may take to exit."""
+
     def close(self) -> None: ...
 
 
@@ -202,7 +205,7 @@ class Child:
 
     def _let_exit(self) -> None:
         self._pipes.end_input()
-        self._end_in(LAST_WORDS_S)
+        self._end_in(self._family.last_words_s)
 
     def _end_in(self, wait_s: float) -> None:
         self._retire()
@@ -235,6 +238,7 @@ class Children:
         self.forker = Forker(program)
         self.idle: list[Child] = []
         self.longest_start_s = FIRST_START_S
+        self.last_words_s = LAST_WORDS_S
         self._lives: dict[asyncio.Task[None], Child] = {}
         self._is_broken = False
         self._on_broken = on_broken
@@ -264,6 +268,7 @@ class Children:
 
     async def _end_all(self, wait_s: float) -> None:
         """An idle child's input ends, so that it can save what it has."""
+        self.last_words_s = self.program.allow(wait_s)
         for child in self._lives.values():
             child.leave()
         if self._lives and not self._is_broken:

@@ -20,7 +20,7 @@ from itertools import count
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ABSTAINED, ERROR
-from tallyhouse.worker.children import QUICK_BYTES
+from tallyhouse.worker.children import LAST_WORDS_S, QUICK_BYTES
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import Result, of_retry, of_text, of_value
@@ -68,6 +68,9 @@ class Command:
 
     def converse(self) -> "Lines":
         return Lines(self._task_ids, self._warn_once)
+
+    def allow(self, wait_s: float) -> float:
+        return LAST_WORDS_S
 
     def close(self) -> None:
         os.close(self._stderr)

@@ -4,6 +4,7 @@ A fork has copies of these objects, but none of the threads and processes that s
 them would be lost, or never answered.
 """
 
+import asyncio
 import atexit
 import logging.handlers
 import multiprocessing.forkserver
@@ -14,6 +15,7 @@ import multiprocessing.util
 import queue
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Any, NoReturn
 
@@ -22,6 +24,7 @@ from tallyhouse.worker import thread_queues
 from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.shared_files import ADVICE
 
+_LEAST_WAIT_S = 0.05  # in which an idle pool ends
 _multiprocessing: Any = multiprocessing  # whose private parts these are
 
 
@@ -44,12 +47,48 @@ def forget_the_workers_helpers(readers: thread_queues.Readers) -> None:
         else:
             vars(workers)["_check_running"] = partial(_refuse, "a pool of processes")
     thread_queues.require_readers(readers, partial(_refuse, "a queue for threads"))
+    for items in instances(asyncio.Queue):
+        if vars(items)["_getters"]:
+            vars(items)["put_nowait"] = partial(_refuse, "a queue for asyncio tasks")
+    for handler in instances(logging.handlers.BufferingHandler):
+        handler.buffer.clear()  # the worker has those to write
     _log_without_listeners()
 
 
 def start_process() -> None:
     """In each process, as `multiprocessing` does in its own."""
     _multiprocessing.util._run_after_forkers()
+
+
+def wait_for_threads(wait_s: float) -> bool:
+    """At a process's end, as the interpreter would: for pools' work, and threads that are no daemons."""
+
+    def wait() -> None:
+        for end_pools in reversed(vars(threading)["_threading_atexits"]):
+            end_pools()
+        while running := _lasting_threads():
+            running[0].join()
+
+    if _lasting_threads():
+        waiter = threading.Thread(target=wait, daemon=True)
+        with suppress(RuntimeError):  # the container allows no more threads
+            waiter.start()
+            waiter.join(max(wait_s, _LEAST_WAIT_S))
+    return not _lasting_threads()
+
+
+def flush_logs() -> None:
+    """Those that are kept in memory. Another handler's `flush` may wait for a thread of the worker's."""
+    for reference in reversed(vars(logging)["_handlerList"]):
+        handler = reference()
+        if isinstance(handler, logging.handlers.BufferingHandler) and getattr(handler, "flushOnClose", True):
+            with suppress(Exception):
+                handler.flush()
+
+
+def _lasting_threads() -> list[threading.Thread]:
+    others = set(threading.enumerate()) - {threading.main_thread()}
+    return [thread for thread in others if thread.is_alive() and not thread.daemon]
 
 
 def _start_on_first_use(pool: Any) -> None:

@@ -4,11 +4,13 @@ import asyncio
 import atexit
 import gc
 import json
+import mmap
 import re
 import select
 from collections.abc import Callable, Sequence
 from functools import partial
 from io import BufferedReader, BufferedWriter, FileIO
+from time import monotonic
 
 import msgspec
 
@@ -22,6 +24,7 @@ from tallyhouse.worker import (
     unshared_writers,
 )
 from tallyhouse.worker.calls import Handler, call_plain
+from tallyhouse.worker.children import LAST_WORDS_S
 from tallyhouse.worker.hooks import Hook, call_hook
 from tallyhouse.worker.process import flush_output, ignore_sigterm, log, private
 from tallyhouse.worker.randomness import Generators
@@ -45,6 +48,7 @@ class Isolated:
         self._hooks = list(hooks)
         self._known_at_fork = len(redaction.known_since(0))
         self._readers = thread_queues.readers()
+        self._threads_until = memoryview(mmap.mmap(-1, 8)).cast("d")  # shared with every process
 
     def prepare(self) -> Callable[[], Holdings]:
         """The heap is searched once for all processes, and frozen so that they go on sharing its pages."""
@@ -83,8 +87,12 @@ class Isolated:
             flush_output()
             replies.write(_message(_with_advice(result)))
             replies.flush()
-        self._save()  # what its threads wrote after the last task, in case an exit function hangs
+        self._save()  # what its threads wrote after the last task, in case one of them hangs
+        if not forked_libraries.wait_for_threads(self._threads_until[0] - monotonic()):
+            log.warning("a handler's process is ending while its threads are still at work")
+        self._save()
         atexit._run_exitfuncs()
+        forked_libraries.flush_logs()
         self._save()
         shared_files.close_own(replies, replies.raw)  # the worker kills this process once that pipe closes
         self._save()
@@ -92,6 +100,10 @@ class Isolated:
 
     def converse(self) -> "Messages":
         return Messages(self._known_at_fork)
+
+    def allow(self, wait_s: float) -> float:
+        self._threads_until[0] = monotonic() + wait_s - LAST_WORDS_S
+        return max(wait_s, LAST_WORDS_S)
 
     def close(self) -> None:
         """The worker's side holds nothing."""

@@ -4,6 +4,7 @@ A fork has the queue but not the thread, so the items would be lost.
 """
 
 import concurrent.futures.thread
+import gc
 import os
 import queue
 import sys
@@ -65,9 +66,15 @@ def _require_reader(waited_on: Any, functions: set[CodeType], refuse: Callable[[
 def _may_read(frame: FrameType, waited_on: object) -> bool:
     """Not if it was given other queues in place of that one, as a second instance of a class is."""
     given = list(frame.f_locals.values())
-    attributes = [value for each in given for value in getattr(each, "__dict__", {}).values()]
-    queues = [each for each in given + attributes if isinstance(each, queue.Queue)]
+    given += [value for each in given for value in _attributes(each)]
+    given += gc.get_referents(*(each for each in given if type(each) in (dict, list, tuple)))
+    queues = [each for each in given if isinstance(each, queue.Queue)]
     return not queues or any(each is waited_on for each in queues)
+
+
+def _attributes(owner: object) -> list[object]:
+    slots = gc.get_referents(owner) if hasattr(type(owner), "__slots__") else []
+    return [*getattr(owner, "__dict__", {}).values(), *slots]
 
 
 def _stacks() -> Iterator[list[FrameType]]:
