@@ -6,6 +6,7 @@ import lzma
 import sys
 import zipfile
 import zlib
+from itertools import islice
 
 import psutil
 import pytest
@@ -193,7 +194,7 @@ def read():
     while not go.exists():
         time.sleep(0.01)
     while True:
-        print(len(queue.get()), flush=True)
+        print(len(queue.get()), file=sys.stderr, flush=True)  # where no other process's line can cut in
 threading.Thread(target=read, daemon=True).start()
 def write(size):
     print(os.getpid(), flush=True)
@@ -213,7 +214,7 @@ def test_a_cancel_does_not_tear_a_message_on_a_queue(gateway, profile, kind):
         gateway.frame(), gateway.frame()
         profile.with_suffix(".toml.go").touch()
         assert gateway.ask(2, 1)[0] == values.BLOB
-        assert {"1000000\n", "1\n"} <= {process.stdout.readline() for _ in range(4)}
+        assert {"1000000\n", "1\n"} == set(islice(filter(lambda line: line.strip().isdigit(), process.stderr), 2))
 
 
 HALF_WRITTEN = """
@@ -226,7 +227,7 @@ def read():
     print("begun", flush=True)
     while not go.exists():
         time.sleep(0.01)
-    print([queue.get() for _ in range(2)] == [text, "next"], flush=True)
+    print([queue.get() for _ in range(2)] == [text, "next"], file=sys.stderr, flush=True)
 (reader := threading.Thread(target=read, daemon=True)).start()
 def write(is_long):
     is_long and print(os.getpid(), flush=True)
@@ -257,7 +258,7 @@ def test_a_message_whose_writer_dies_halfway_arrives_whole(gateway, profile, kin
         eventually(lambda: not psutil.pid_exists(writer.pid))
         profile.with_suffix(".toml.go").touch()
         assert gateway.ask(2, False) == (values.INT, 7)
-        assert next(line for line in process.stdout if line in ("True\n", "False\n")) == "True\n"
+        assert next(line for line in process.stderr if line in ("True\n", "False\n")) == "True\n"
 
 
 def test_a_queue_is_whole_after_a_drain_that_killed_its_writer(gateway, profile):
@@ -268,7 +269,7 @@ def test_a_queue_is_whole_after_a_drain_that_killed_its_writer(gateway, profile)
     with isolated(profile, setup, "write(task.input)", options="grace=0.5", last=last) as process:
         start_write(gateway, process)
         process.terminate()
-        assert process.communicate(timeout=10)[0].endswith("True\n")
+        assert process.communicate(timeout=10)[1].endswith("True\n")
 
 
 def test_hooks_may_use_multiprocessing_with_a_fork_server(gateway, profile, tmp_path):
