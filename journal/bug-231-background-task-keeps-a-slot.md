@@ -9,8 +9,10 @@
 **Fix.** `worker/offshoots.py` notes which of a handler's tasks and calls were ever given to `gather`, `wait` or `shield`. One that still runs and was
 never waited for is in the background. Its calls keep no slot, and nor do those of the tasks that it starts. A time limit was not built: until it ran out, the slot would still be lost.
 
+A wait by a task that is itself in the background does not count. A tester found later that it did.
+
 A lasting task that the handler does wait on for a while, with `asyncio.wait`, cannot be told from an abandoned one. Both may sit in one call on a thread for good, and the second must keep its slot.
-So the first does too, and the worker logs that. `tests/known/test_231_lasting_task.py` shows it.
+So the first does too, and the worker logs that. `tests/known/test_231_lasting_task.py` shows it. To free the slot when the call in hand returns would not help there, and would let an abandoned task's later calls run beyond `slots`.
 
 **Tests.** `tests/worker/test_threads.py`, for both sides of that line.
 

@@ -56,6 +56,10 @@ async def shield_and_go_on(block):
     return asyncio.shield(in_a_loop(block))
 
 
+async def wait_in_the_background(block):
+    return asyncio.create_task(asyncio.wait([await start_a_task(block)]))
+
+
 async def gather_twice_until_an_error(block):
     with suppress(TimeoutError):
         await asyncio.gather(asyncio.gather(in_a_loop(block)), asyncio.wait_for(asyncio.Event().wait(), 0.01))
@@ -101,6 +105,7 @@ def handler_that(begin, free):
         start_a_call,
         gather_and_go_on,
         shield_and_go_on,
+        wait_in_the_background,
     ],
 )
 def test_what_a_handler_leaves_in_the_background_takes_no_slot(gateway, begin):

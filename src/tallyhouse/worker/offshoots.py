@@ -32,7 +32,7 @@ ThreadCalls = dict[Future[None], Awaiters]  # each is here until its thread retu
 thread_calls: ContextVar[ThreadCalls | None] = ContextVar("thread_calls", default=None)  # in a handler
 # In a task that a handler has started: that task, and those through which it was started.
 _lineage: ContextVar[tuple[asyncio.Task[Any], ...]] = ContextVar("lineage", default=())
-_WAITS = "_tallyhouse_waits"  # on a future: the callbacks that `gather`, `wait` or `shield` have given it
+_WAITS = "_tallyhouse_waits"  # on a future: the callbacks that `gather`, `wait` or `shield` gave it, by task
 # The loop's methods that take a callback, and its place among their arguments.
 _SCHEDULERS = {"call_soon": 0, "call_soon_threadsafe": 0, "call_later": 1, "call_at": 1}
 _SCHEDULERS |= {"add_reader": 1, "add_writer": 1}
@@ -87,11 +87,11 @@ def _create_task(plain: Callable[..., Any], coro: Any, **options: Any) -> Any:
 
 def _note_waits(future: asyncio.Future[Any]) -> None:
     """Note if `gather`, `wait` or `shield` is given it. A plain `await` ends only with what it awaits."""
-    plain, waits = future.add_done_callback, list[Callable[..., object]]()
+    plain, waits = future.add_done_callback, list[tuple[Callable[..., object], asyncio.Task[Any] | None]]()
 
     def add_done_callback(callback: Callable[..., object], **options: Any) -> None:
         if getattr(callback, "__module__", None) == asyncio.gather.__module__:
-            waits.append(callback)
+            waits.append((callback, asyncio.current_task(future.get_loop())))
         plain(callback, **options)
 
     def forget(_: object) -> None:  # both refer to the future
@@ -105,7 +105,13 @@ def _note_waits(future: asyncio.Future[Any]) -> None:
 
 def _is_in_background(future: asyncio.Future[Any]) -> bool:
     is_ending = future.done() or (isinstance(future, asyncio.Task) and future.cancelling())
-    return not is_ending and not any(map(_was_awaited, getattr(future, _WAITS, ())))
+    waits = getattr(future, _WAITS, ())
+    return not is_ending and not any(_was_awaited(each) and not _is_left_alone(who) for each, who in waits)
+
+
+def _is_left_alone(task: asyncio.Task[Any] | None) -> bool:
+    """Whether a handler started it, and it runs on with no wait for it. Its waits are not the handler's."""
+    return bool(task and getattr(task, _WAITS, None) == [] and not task.done() and not task.cancelling())
 
 
 def _was_awaited(callback: Any) -> bool:
