@@ -214,7 +214,9 @@ def test_a_cancel_does_not_tear_a_message_on_a_queue(gateway, profile, kind):
         gateway.frame(), gateway.frame()
         profile.with_suffix(".toml.go").touch()
         assert gateway.ask(2, 1)[0] == values.BLOB
-        assert {"1000000\n", "1\n"} == set(islice(filter(lambda line: line.strip().isdigit(), process.stderr), 2))
+        assert {"1000000\n", "1\n"} == set(
+            islice(filter(lambda line: line.strip().isdigit(), process.stderr), 2)
+        )
 
 
 HALF_WRITTEN = """

@@ -59,6 +59,7 @@ def test_the_end_of_a_child_closes_no_other_threads_file(gateway, monkeypatch):
     ("reply", "result"),
     [
         ({"value": 7, "error": "", "abstain": "", "retry": 0}, (values.INT, 7)),
+        ({"value": None, "error": "", "abstain": "", "retry": 0}, (values.BLOB, values.encode(None))),
         ({"value": 0, "error": False}, (values.INT, 0)),
         ({"value": 0, "error": "no", "abstain": "", "retry": 0}, (wire.ERROR, b"no")),
         ({"value": None, "error": "", "abstain": "pass", "retry": 0}, (wire.ABSTAINED, b"pass")),

@@ -128,9 +128,13 @@ class Lines:
 
 
 def _result_of(reply: dict[str, object]) -> Result | None:
-    """Some languages write every field, so beside a value one that is empty, false or 0 is not set."""
+    """Some languages write every field, so beside a value one that is empty, false or 0 is not set.
+
+    Others write null for what is not set. So where only one field is not null, that one is meant.
+    """
     said = {name: reply[name] for name in ("retry", "error", "abstain") if reply.get(name)}
-    if "value" in reply and (said or reply["value"] is not None):
+    written = sum(reply.get(name) is not None for name in ("retry", "error", "abstain"))
+    if "value" in reply and (said or reply["value"] is not None or written > 1):
         reply = {"value": reply["value"], **said}
     match reply:
         case {"retry": int(after) | float(after), **rest} if after is not False and 0 <= after < math.inf:
