@@ -12,9 +12,12 @@
 
 | The worker had | Now |
 | --- | --- |
-| a writer of a kind that `worker/unshared_writers.py` lists | It is found through what holds it, and its class refuses it in a fork. If its `write` is held already, the fork's copy is closed. |
+| a writer of a kind that `worker/unshared_writers.py` lists | It is found through what holds it, and its class refuses it in a fork. If a compressed file's `write` is held already, the fork's copy fails that too. |
 | a file of the C library's | A fork drops the worker's buffer, and flushes its own after each task. |
 | any other file that native code opened in a hook, unless to append | The worker does not start until the hook says `per_process`. |
+
+**Two wrong turns,** which a new tester found. The fork first closed a file whose `write` was held, which left its trailer in the buffer beneath, and so spoiled the worker's file.
+And the search went through a shared dict once for each of its holders, which took 20 s.
 
 **What is left.** A buffer that only native code holds, opened at import or to append, as `tests/known/test_296_unknown_writer.py` shows. Its descriptor looks like that of
 a writer with no buffer, or of one that only the worker uses, and both are ordinary. To cut it would break the first, and would not fail a write that stays in memory.

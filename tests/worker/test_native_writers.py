@@ -1,9 +1,13 @@
 """An isolated handler's write to a writer that the worker opened is kept, or refused with advice."""
 
+import io
+
 import pytest
+import zstandard
 
 from tallyhouse import values
 from tallyhouse.wire import worker as wire
+from tallyhouse.worker.unshared_writers import _uncollected
 from tests.worker.test_sharing import ADVICE, isolated
 
 ARROW = "import pyarrow as pa, pyarrow.parquet as pq\ntable = pa.table({'a': [1]})"
@@ -49,6 +53,39 @@ def test_a_write_through_a_held_method_fails_and_spoils_nothing(gateway, profile
         assert gateway.ask(1)[0] == wire.ERROR
         process.terminate()
         assert process.communicate(timeout=20)[0].endswith("b'first'\n")
+
+
+@pytest.mark.parametrize("module", ["gzip", "zstandard"])
+def test_a_writer_that_only_the_worker_uses_is_left_whole(gateway, profile, module):
+    setup = f"""
+import pickle, tempfile, {module}
+raw = tempfile.NamedTemporaryFile(dir=os.path.dirname(sys.argv[1]))
+log = {module}.open(raw, "wb", **({{}} if "{module}" == "gzip" else {{"closefd": True}}))
+(records := pickle.Pickler(log)).dump("first")
+"""
+    last = f"""
+worker.run()
+with open(raw.name, "rb") as saved:
+    log.close(), raw.closed or raw.flush()
+    print({module}.open(saved).read() == pickle.dumps("first"))
+"""
+    with isolated(profile, setup, "7", last=last) as process:
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 7)
+        process.terminate()
+        assert process.communicate(timeout=20)[0].endswith("True\n")
+
+
+def test_the_search_for_writers_goes_through_a_shared_dict_once():
+    class Holder:
+        __slots__ = ["held"]
+
+    shared = {"writer": zstandard.ZstdCompressor().stream_writer(io.BytesIO())}
+    holders = [Holder(), Holder(), Holder()]
+    for holder in holders:
+        holder.held = shared
+    writer = shared["writer"]
+    assert 0 < sum(each is writer for each in _uncollected({type(writer)})) < len(holders)
 
 
 def test_writes_to_a_file_of_the_c_librarys_are_kept_once_each(gateway, profile):

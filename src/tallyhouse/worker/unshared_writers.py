@@ -13,14 +13,15 @@ from functools import partial
 from gzip import GzipFile
 from io import RawIOBase, TextIOWrapper
 from itertools import compress, filterfalse
-from types import BuiltinMethodType, MethodType
 from typing import Any, NoReturn
 
-from tallyhouse.worker.inherited import diverted, instances, outputs
+from tallyhouse.errors import Invalid
+from tallyhouse.worker.inherited import instances, outputs
 from tallyhouse.worker.shared_files import refuse
 
+_BaseStream: Any = GzipFile.__base__
 _KINDS = {
-    GzipFile.__mro__[1].__module__: ["BaseStream"],  # of every compressed file in Python, as of `lz4`
+    _BaseStream.__module__: ["BaseStream"],  # of every compressed file in Python, as of `lz4`
     "tarfile": ["_Stream"],
     "fsspec.spec": ["AbstractBufferedFile"],
     "zstandard": ["ZstdCompressionWriter"],
@@ -50,21 +51,28 @@ def refuse_writes() -> None:
         _refused.update((id(each), each) for each in instances(kind))
     if outputs() and (hidden := {kind for kind in kinds if not kind.__flags__ & _COLLECTED}):
         _refused.update((id(each), each) for each in _uncollected(hidden))
-    if _refused:
-        _close_those_with_a_held_method()
     for kind in set(map(type, _refused.values())):
         for name in filter(partial(hasattr, kind), _WRITES):
             _replace_method(kind, name, _guarded(getattr(kind, name)))
+        if kind.__name__ == "ZstdCompressionWriter":
+            _replace_method(kind, "flush", _guarded(vars(kind)["flush"]))
+    for writer in _refused.values():
+        with suppress(AttributeError, ValueError):  # it was never fully opened
+            _stop_held_methods(writer)
 
 
 def _uncollected(kinds: set[type[Any]]) -> Iterator[object]:
     """What the collector does not list can be found only through what holds it."""
     holders: list[Any] = gc.get_objects()
+    seen: set[int] = set()
     while some := holders[-_DATA_ITEMS:]:
         del holders[-_DATA_ITEMS:]
         small = [each for each in some if type(each) not in _CONTAINERS or len(each) <= _DATA_ITEMS]
         held = list(filterfalse(gc.is_tracked, gc.get_referents(*small)))
-        holders += compress(held, map(_CONTAINERS.__contains__, map(type, held)))
+        for container in compress(held, map(_CONTAINERS.__contains__, map(type, held))):
+            if id(container) not in seen:
+                seen.add(id(container))
+                holders.append(container)
         yield from compress(held, map(kinds.__contains__, map(type, held)))
 
 
@@ -90,14 +98,14 @@ def _refuse_text(kinds: tuple[type, ...]) -> None:
                 TextIOWrapper.__init__(text, unshared, text.encoding, text.errors, write_through=True)
 
 
-def _close_those_with_a_held_method() -> None:
-    """Such a method, as a `Pickler` holds, cannot be replaced."""
-    methods: list[Any] = [*instances(BuiltinMethodType), *instances(MethodType)]
-    for method in methods:
-        writer = _refused.get(id(method.__self__))
-        if writer is not None and getattr(method, "__name__", None) in _WRITES:
-            with suppress(Exception), diverted(writer.fileno()):
-                writer.close()
+def _stop_held_methods(writer: Any) -> None:
+    """A `Pickler`, say, holds `write` itself. A real `close` might write to the file, or delete it."""
+    if type(writer).__name__ == "ZstdCompressionWriter":
+        with suppress(Invalid):
+            writer.close()  # its flush is refused, after which it counts as closed
+    elif isinstance(writer, _BaseStream) and not writer.closed and writer.writable():
+        refusal = partial(refuse, "processes cannot share a compressed file")
+        vars(writer).update(_check_not_closed=refusal, _check_can_write=refusal)
 
 
 def _guarded(write: Callable[..., Any]) -> Callable[..., Any]:
