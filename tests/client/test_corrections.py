@@ -4,9 +4,10 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 import tallyhouse as th
-from tests.client.test_questions import release  # noqa: F401
+from tests.client.test_questions import raises, release  # noqa: F401
 from tests.worker.hosts import eventually
 
 pytestmark = pytest.mark.slow
@@ -17,20 +18,25 @@ BOTH = [("k", DRAFT), ("k", CORRECTED)]
 
 
 @pytest.mark.parametrize("by", ["the same map", "another driver"])
-def test_a_draft_that_loses_its_worker_does_not_undo_its_correction(crew, release, by):
-    old = release("r1", lambda task: asyncio.sleep(60 if task.input == DRAFT else 0, task.input), count=1)
-    job = crew.job(th.Sum(), fanout=1, attempts=1, deadline=20)
+def test_a_draft_that_an_outage_spoils_does_not_undo_its_correction(crew, release, by):
+    async def grade(task):
+        while task.round == 1 and not (workers.inputs[CORRECTED] and len(news) > 2):
+            await asyncio.sleep(0.02)
+        return raises(task) if task.round == 1 else task.input
+
+    async def in_an_outage(call):
+        news.append(call)
+        return replace(await submit_many(call), lacks_workers="it has no workers")
+
+    workers, job = release("r1", grade), crew.job(th.Sum(), fanout=1, attempts=1, deadline=30)
+    news, submit_many, job._job._submit_many = [], job._job._submit_many, in_an_outage
     with ThreadPoolExecutor(1) as pool:
         seals = pool.submit(list, job.map(BOTH if by == "the same map" else BOTH[:1], replace=True))
-        eventually(lambda: old.inputs[DRAFT], 30)
+        eventually(lambda: workers.inputs[DRAFT], 30)
         if by == "another driver":
             job.submit(CORRECTED, key="k", replace=True)
-        eventually(lambda: old.inputs[CORRECTED], 30)
-        old.leave()
-        job.seal(1, 30)
-        release("r1", lambda task: task.input, count=1)
-        draft = seals.result(30)[0]
-    assert job.seal(key="k").unchecked_value in (CORRECTED, None)  # its result may have left with the worker
+        draft = seals.result(40)[0]
+    assert job.seal(key="k").value == CORRECTED
     assert (draft.round, draft.status) == (1, "short")
 
 
