@@ -55,6 +55,14 @@ class Background:
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return wait(self.start(coroutine))
 
+    def run_if_able(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """For a cleanup, which may come after `stop`, or from the collector on the loop's own thread."""
+        if running_loop() is self._loop:
+            coroutine.close()
+        else:
+            with contextlib.suppress(Invalid):
+                self.run(coroutine)
+
     def stop(self) -> None:
         if os.getpid() == self._pid:
             with self._lock:

@@ -118,7 +118,11 @@ class Feed:
         return False
 
     def close(self) -> None:
-        """A caller that is cancelled takes the read along, as if it had made that itself."""
+        """A caller that is cancelled takes the read along, as if it had made that itself.
+
+        Neither this nor `map` may keep the inputs, or they would not show as dropped.
+        """
+        del self._inputs
         source, caller = self._source, asyncio.current_task()
         source.mappers.discard(self._mapper)
         is_kept = self._is_generator and source.wanted.is_set() and not (caller and caller.cancelling())

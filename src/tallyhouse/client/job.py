@@ -55,8 +55,16 @@ IDLE_S = 0.75  # a reader that waited this long, and has as long until the next 
 CLOCK_READS = 3
 DETAILS_AT_ONCE = 64
 BATCH_KEYS = 1000  # in one cancel
+CLOSING_TURNS = (
+    3  # of the event loop, after which Python has begun to close an async generator that was dropped
+)
 
 _mappers: dict[Mapper, tuple[Connection, int]] = {}  # that are running, each with its client and job
+
+
+async def leave_maps(connection: Connection) -> None:
+    """Before it is closed."""
+    await asyncio.gather(*(each.leave() for each, (of, _) in list(_mappers.items()) if of is connection))
 
 
 class Job:
@@ -98,6 +106,7 @@ class Job:
         call.retry, call.replace = check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
+        await _after_those_left(self._own_mappers())
         return Round(self, await self._caller.submit(call, self._in_time()), key, hashes, named)
 
     async def map(
@@ -143,6 +152,10 @@ class Job:
             taken.end()
             async for seal in due():
                 yield seal
+        except (GeneratorExit, Conflict):
+            del inputs  # see Feed.close
+            await mapper.leave()
+            raise
         finally:
             running.cancel()
 
@@ -280,10 +293,7 @@ class Job:
 
     async def _cancel(self, keys: list[str] | None) -> None:
         """Also the inputs that this client's maps have taken and have yet to submit."""
-        ask, mappers = (
-            self._in_time(),
-            [each for each, job in list(_mappers.items()) if job == (self._connection, self.id)],
-        )
+        ask, mappers = self._in_time(), self._own_mappers()
         for mapper in mappers:
             mapper.withdraw(None if keys is None else set(keys))
         await asyncio.gather(*(mapper.flush() for mapper in mappers))
@@ -291,6 +301,7 @@ class Job:
 
     async def close(self) -> None:
         """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
+        await _after_those_left(self._own_mappers())
         await self._change(state="closed")
 
     async def delete(self) -> None:
@@ -311,11 +322,16 @@ class Job:
         return Mapper(self.id, self.name, window, ramp, options, self._forward, self._submit_many, read)
 
     async def _run(self, mapper: Mapper) -> None:
+        earlier = self._own_mappers()
         _mappers[mapper] = self._connection, self.id
         try:
+            await _after_those_left(earlier)
             await mapper.run()
         finally:
             del _mappers[mapper]
+
+    def _own_mappers(self) -> list[Mapper]:
+        return [each for each, job in list(_mappers.items()) if job == (self._connection, self.id)]
 
     async def _submit_many(self, call: SubmitMany) -> Taken:
         return await self._caller.submit_many(call, self._in_time())
@@ -393,6 +409,15 @@ class Job:
             )
 
         return await self._connection.call(forward, reply, deadline)
+
+
+async def _after_those_left(mappers: list[Mapper]) -> None:
+    """Their inputs came first. After a `break`, an async map is closed only in the background."""
+    if mappers:
+        for _ in range(CLOSING_TURNS):
+            await asyncio.sleep(0)
+        for mapper in mappers:
+            await mapper.wait_if_left()
 
 
 def _checked(seal: "Seal", namings: list[Named]) -> "Seal":

@@ -20,10 +20,20 @@ from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Item, Retries
 from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window, log, sample_of
-from tallyhouse.errors import Cancelled, Conflict, Expired, Invalid, JobClosed, Overloaded, Unavailable
+from tallyhouse.errors import (
+    Cancelled,
+    Conflict,
+    Expired,
+    Invalid,
+    JobClosed,
+    Overloaded,
+    TallyhouseError,
+    Unavailable,
+)
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, is_seal_of
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.text import counted
 from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
@@ -44,6 +54,7 @@ PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which
 FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
 LOOK_AHEAD_S = 2.0  # for more keys of an iterator whose first are new
+LEAVE_S = 5.0  # to submit the inputs in hand, once the reader has gone
 QUIET_S = 1.0  # a shorter wait is not worth a message
 REMIND_S = 60.0
 
@@ -53,7 +64,7 @@ class Options(NamedTuple):
     retry: AskAgain
     replace: bool
     owner: bytes
-    known_keys: list[str]
+    known_keys: list[str]  # none for an iterator, which cannot give its inputs again
 
 
 def check_retry(retry: AskAgain) -> AskAgain:
@@ -92,6 +103,7 @@ class Mapper:
         self._has_work = asyncio.Event()
         self._progressed = asyncio.Event()
         self._error: Exception | None = None
+        self._handing_in: asyncio.Task[None] | None = None
 
     def add(self, item: Item) -> None:
         if self._trial.add(item):
@@ -130,15 +142,43 @@ class Mapper:
         async with self._sending:
             pass
 
+    async def leave(self) -> None:
+        """The reader has gone. The inputs that were taken from an iterator still run."""
+        if not self._error and not self._options.known_keys:
+            self._stop(Invalid("this client is closed"))  # or else nobody reads on
+            if self._window.unanswered:
+                self._handing_in = asyncio.create_task(self._hand_in())
+        await self.wait_if_left()
+
+    async def wait_if_left(self) -> None:
+        if self._handing_in:
+            await asyncio.wait([self._handing_in])
+
+    async def _hand_in(self) -> None:
+        """It does not wait for workers or room, since its caller has moved on."""
+        with contextlib.suppress(TallyhouseError, TimeoutError):
+            async with asyncio.timeout(LEAVE_S), self._sending:
+                unsent = Retries(False)
+                for item in self._window.unanswered:
+                    unsent.add(item)
+                while self._judges.version != UNDECIDED and (batch := unsent.take(BATCH_INPUTS, BATCH_BYTES)):
+                    await self._send(batch)
+
     async def run(self) -> None:
         """Until it is cancelled. Rounds already submitted then go on, and their keys find them again."""
         try:
-            await self._feed()
-        except Exception as error:
-            self._stop(error)
+            try:
+                await self._feed()
+            except Exception as error:
+                self._stop(error)
+            await asyncio.Future()
         finally:
-            if self._reader:
-                self._reader.cancel()
+            self._error = self._error or Invalid("this client is closed")
+            for task in filter(None, (self._reader, self._handing_in)):
+                task.cancel()
+            if not self._options.known_keys and (lost := self._window.unanswered):
+                taken, first = counted(len(lost), "input"), lost[0].key
+                log.warning("map of job %r took %s that may not run, from key %r", self._name, taken, first)
 
     def _stop(self, error: Exception) -> None:
         self._error = error
@@ -154,10 +194,10 @@ class Mapper:
             keys = None
             while not self._trial.is_over and keys != self._trial.keys:  # more may come meanwhile
                 await self._choose_judges(keys := self._trial.keys)
-            if self._error:
-                return
             most = 0 if self._judges.version == UNDECIDED else 1 if refusal else min(room, BATCH_INPUTS)
             async with self._sending:
+                if self._error:
+                    return
                 refusal, changed = await self._exchange(self._retries.take(most, self._batch_bytes))
             pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
             if refusal:
@@ -256,6 +296,8 @@ class Mapper:
         taken = await self._submit(replace(call, submits=submits))
         answered = zip(batch, submits, taken.answers, strict=True)
         replacing = [item for item, submit, answer in answered if submit.replace and isinstance(answer, int)]
+        for item, answer in zip(batch, taken.answers, strict=True):
+            item.is_answered |= isinstance(answer, int)
         for item in self._corrections.undone_by(replacing, self._judges.version):
             again = replace(self._call(item, new_request()), replace=True, retry=False, instead_of=0)
             [answer] = (await self._submit(replace(call, submits=[again]))).answers

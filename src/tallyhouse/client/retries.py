@@ -46,6 +46,7 @@ class Item:
     grade: SealRecord | None = None  # of its latest that was not short
     fallback: SealRecord | Exception | None = None  # while it is recalled: its outcome, should that fail
     is_withdrawn: bool = False  # its driver has cancelled it, so it gets no new round
+    is_answered: bool = False  # with a round, by a submit
     asks: int = 0  # rounds of its that have sealed, under any version
     lost_workers: bool = False  # in an earlier round of this run
     is_excused: bool = False  # the last such loss came with an outage, or was not certain

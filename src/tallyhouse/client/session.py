@@ -6,7 +6,7 @@ from typing import Any, Self, Unpack
 
 from tallyhouse.client.connection import Connection
 from tallyhouse.client.definition import Definition, make_spec, seconds_until
-from tallyhouse.client.job import Job
+from tallyhouse.client.job import Job, leave_maps
 from tallyhouse.client.judges import Named
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
@@ -66,7 +66,13 @@ class Client:
 
     async def close(self) -> None:
         """Drop the connections. Jobs go on."""
-        await self._connected.close()
+        try:
+            await self._leave_maps()
+        finally:
+            await self._connected.close()
+
+    async def _leave_maps(self) -> None:
+        await leave_maps(self._connected)
 
     async def job(
         self,

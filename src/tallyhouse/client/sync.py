@@ -17,6 +17,7 @@ from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window
 from tallyhouse.config.profile import ProfileSource
+from tallyhouse.errors import Conflict
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.progress import Progress
@@ -56,7 +57,10 @@ class Client:
 
     def close(self) -> None:
         """Drop the connections. Jobs go on."""
-        self._loop.stop()
+        try:
+            self._loop.run_if_able(self._client._leave_maps())
+        finally:
+            self._loop.stop()
 
     def job(
         self,
@@ -158,6 +162,9 @@ class Job:
                 yield from due()
             taken.end()
             yield from due()
+        except (GeneratorExit, Conflict):
+            self._loop.run_if_able(mapper.leave())
+            raise
         finally:
             running.cancel()
 

@@ -67,6 +67,11 @@ class Window:
         return list(self._items)
 
     @property
+    def unanswered(self) -> list[Item]:
+        """Those that have yet to get a round, and should."""
+        return [item for item in self.items if not (item.is_answered or item.outcome or item.is_withdrawn)]
+
+    @property
     def has_due(self) -> bool:
         return bool(self._items) and _is_due(self._items[0])
 

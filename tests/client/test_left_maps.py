@@ -1,0 +1,75 @@
+"""The inputs that `map` has taken from an iterator run, though its reader has gone."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+import tallyhouse as th
+from tallyhouse.client import mapping, ramp
+from tests.worker.hosts import eventually
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def job(crew, monkeypatch):
+    """Its maps submit one input, and hold back the rest."""
+    monkeypatch.setattr(ramp.Ramp, "room", lambda self, now: 1 - self._rounds)
+    monkeypatch.setattr(mapping, "LEAVE_S", 30)
+    crew.hire(lambda task, number: task.input, 1)
+    return crew.job(th.Sum(), fanout=1, deadline=20)
+
+
+def rows(taken):
+    for n in range(1000):
+        taken.append(str(n))
+        yield str(n), n
+
+
+def keys_of(job):
+    return [job.seal(number + 1, 30).key for number in range(job.info().submitted)]
+
+
+@pytest.mark.parametrize("how", ["break", "close the client"])
+def test_a_sync_map(shared, job, how):
+    taken = []
+    with th.connect(shared.profile()) as client:
+        seals = client.job(job.name).map(rows(taken))
+        next(seals)
+        if how == "break":
+            del seals
+            assert job.info().submitted == len(taken)
+    assert keys_of(job) == taken and len(taken) > 1
+
+
+@pytest.mark.parametrize("then", ["close the client", "close the job", "submit"])
+def test_an_async_map_that_is_left_by_a_break(shared, job, then):
+    taken = []
+
+    async def drive():
+        async with asyncio.timeout(40), th.aio.connect(shared.profile()) as client:
+            own = await client.job(job.name)
+            async for _ in own.map(rows(taken)):
+                break
+            if then == "close the job":
+                await own.close()
+            elif then == "submit":
+                taken.append((await own.submit(0, key="later")).key)
+
+    asyncio.run(drive())
+    assert keys_of(job) == taken and len(taken) > 2
+
+
+def test_a_cancel_spares_the_job_those_inputs(job):
+    with contextlib.closing(job.map(rows([]))) as seals:
+        next(seals)
+        job.cancel()
+    assert keys_of(job) == ["0"]
+
+
+def test_with_no_workers_left_it_says_which_did_not_run(crew, job, caplog):
+    with contextlib.closing(job.map(rows([]))) as seals:
+        next(seals)
+        crew.leave()
+    eventually(lambda: "inputs that may not run, from key '1'" in caplog.text)
