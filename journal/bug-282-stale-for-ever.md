@@ -10,7 +10,8 @@
 
 **Weighed and dropped.** Letting such a call ignore stamps would let its late copy undo later calls again.
 
-At first a turn held back no submit, so a slow `replace` still lost each race with a driver that kept replacing its key. A turn now names its keys, and other replaces of those wait too.
+At first a turn held back no submit, so a slow `replace` still lost each race with a driver that kept replacing its key. A turn now names its keys, and other replaces of those are stale, so their callers queue for a turn too.
+Holding them at the leader was tried first. That blocked their front's line, with the turn's own submit in it, and eight contending drivers took up to 20 s.
 It begins once the job's earlier submits are answered, since a driver with no pause always has one on its way.
 
 **Tests.** `test_a_call_that_is_slower_than_another_drivers_changes_gets_its_turn`, and the next in its file.

@@ -25,6 +25,7 @@ from tallyhouse.errors import (
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.replica import keys, questions
 from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Reuse
 from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of, shared_with
@@ -55,10 +56,12 @@ Step = CheckedSubmit | Reuse | Outcome  # the command that a submit needs, or it
 
 
 class Intake:
-    def __init__(self, shard: Shard, archive: Archive, leader: Callable[[], Leader], commit: Commit) -> None:
+    def __init__(
+        self, shard: Shard, archive: Archive, leader: Callable[[], Leader], commit: Commit, turns: Turns
+    ) -> None:
         """`leader` raises NotLeader on a follower. In `commit`, None only proves that it still leads."""
         self._shard, self._archive, self._leader, self._commit = shard, archive, leader, commit
-        self._lines = Lines(self._answer)
+        self._lines, self._turns = Lines(self._answer), turns
         self._waiting_since: dict[int, float] = {}  # by job, so that a batch's submits share one wait
 
     async def submit(self, call: Submit) -> int:
@@ -223,6 +226,8 @@ class Intake:
         own = last if last and call.request == last.request else found.get(request_label(call.request))
         if own:
             return _repeated(call, own)
+        if call.replace and self._turns.bars(call):
+            return Stale("another call has a turn with the key")
         try:
             if last is None or call.key is None:
                 questions.check_judges(job, call)

@@ -119,11 +119,11 @@ class ShardApp(App):
         shard.anchor, shard.recent = self._anchor, RecentSeals()
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
-        self._intake = Intake(shard, self.archive, self._leader, self._commit)
+        self._turns = Turns()
+        self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
         self._demand: Demand | None = None
-        self._turns = Turns()
         self._crowding = Crowding()
         self._starvation = Starvation()
 
@@ -188,10 +188,8 @@ class ShardApp(App):
             case ReadSeals():
                 return await self._reads.seals(call)
             case Submit():
-                await self._turns.admit(call.job, [call])
                 return await self._intake.submit(call)
             case SubmitMany():
-                await self._turns.admit(call.job, call.submits)
                 return await self._intake.submit_many(call)
             case FindKey():
                 return await self._intake.find(call)

@@ -17,7 +17,6 @@ class _Turn(NamedTuple):
     lock: asyncio.Lock
     timer: asyncio.TimerHandle
     keys: dict[bytes, str]  # by request
-    ended: asyncio.Event
 
 
 class Turns:
@@ -30,15 +29,10 @@ class Turns:
         async with contextlib.nullcontext() if self._has_turn(call) else self._lock(call.job):
             yield
 
-    async def admit(self, job: int, submits: list[Submit]) -> None:
-        """Waits out a turn whose keys these would replace."""
-        while turn := self._turns.get(job):
-            keys = set(turn.keys.values())
-            if not any(
-                each.replace and each.key in keys and each.request not in turn.keys for each in submits
-            ):
-                return
-            await turn.ended.wait()
+    def bars(self, call: Submit) -> bool:
+        """Whether it would replace a key in another call's turn. Held, it would block its front's line."""
+        turn = self._turns.get(call.job)
+        return turn is not None and call.key in turn.keys.values() and call.request not in turn.keys
 
     async def take(self, call: TakeTurn) -> None:
         """After the changes that came before it."""
@@ -47,7 +41,7 @@ class Turns:
         if call.seconds:
             await (lock := self._lock(call.job)).acquire()
             timer = asyncio.get_running_loop().call_later(call.seconds, self._end, call.job)
-            self._turns[call.job] = _Turn(call.client, lock, timer, call.keys, asyncio.Event())
+            self._turns[call.job] = _Turn(call.client, lock, timer, call.keys)
 
     def _has_turn(self, call: ChangeJob | TakeTurn) -> bool:
         return call.job in self._turns and self._turns[call.job].client == call.client
@@ -58,5 +52,4 @@ class Turns:
     def _end(self, job: int) -> None:
         turn = self._turns.pop(job)
         turn.timer.cancel()
-        turn.ended.set()
         turn.lock.release()

@@ -199,7 +199,7 @@ class TakeTurn(JobCall, kw_only=True):
 
     client: Annotated[bytes, Meta(min_length=1, max_length=16)]
     seconds: Annotated[float, Meta(ge=0, le=limits.WAIT_S)]
-    keys: Annotated[dict[bytes, str], Meta(max_length=BATCH_INPUTS)] = {}  # by request; other replaces wait
+    keys: Annotated[dict[bytes, str], Meta(max_length=BATCH_INPUTS)] = {}  # by request; no other may replace
 
 
 class DescribeJob(JobCall, kw_only=True):
