@@ -13,6 +13,8 @@
 
 The second cause also made `test_inputs_that_no_version_can_grade_do_not_move_a_file_to_another_version` flaky.
 
+At first all 256 were then submitted. An independent tester found that under a broken version the other's probes waited 12 minutes behind them, so only 16 now go out until the trial is over.
+
 **Weighed and dropped.** Refusing the call as `Unavailable` would give HTTP callers 503s in an ordinary roll-out. Holding back the first submit without a limit would hang a generator that blocks. Reading further than 256 would run that many more inputs of a driver that stops early.
 
 **What remains.** Two versions may each have graded a file of one job. Two generators with the same new keys on top, more than `map` may read ahead, one of each file, are then alike until the window has moved, and by then `map` has given a grade and must keep to its version. So one of them must move, and it is now the smaller file: `tests/known/test_142_new_keys_first.py`. Once no worker has been live for 3 s, stored grades are given, as promised.
@@ -20,4 +22,4 @@ The second cause also made `test_inputs_that_no_version_can_grade_do_not_move_a_
 **Tests.** Most of `tests/client/test_paid_once.py`.
 
 **Cost.** A file whose first keys are graded stays with their version even if that has since broken, until it is rolled back or another is named. A call for keys that a departed version graded waits up to 3 s after its workers left, or after an election. The job's other submits wait behind it. Each choice looks up as many as 64 keys, and a generator's first reads 32 seals. Not measured.
-While several versions are served, a slow generator of new keys starts up to 2 s later, and a quick one has 256 inputs taken at once.
+While several versions are served, a slow generator of new keys starts up to 2 s later, and a quick one has 256 inputs taken at once, of which 16 run first.

@@ -60,6 +60,23 @@ def test_later_keys_find_the_version_that_graded_the_smaller_file(crew, release,
     assert grades(seals) == {("r1", 1): 80} and set(other.inputs) == {1000}
 
 
+def test_keys_that_were_read_ahead_do_not_go_to_a_version_on_trial(crew, release):
+    release("r1", lambda task: asyncio.sleep(0 if task.input < 0 else 0.5, 1), slots=32)
+    job = panel(crew, deadline=20)
+    list(job.map({"first": -1}))
+    release("r2", gives(2))
+    submit_many, on_trial = job._job._submit_many, []
+
+    async def noting(call):
+        taken = await submit_many(call)
+        on_trial.extend(call.submits if taken.sealed <= 16 else ())
+        return taken
+
+    job._job._submit_many = noting
+    assert grades(job.map((str(n), n) for n in range(60))) == {("r1", 1): 60}
+    assert len(on_trial) <= 16
+
+
 def broken_if_asked_first(release):
     is_broken = {}
 

@@ -247,7 +247,7 @@ class Mapper:
         while not self._window.must_wait and monotonic() < ends:
             await asyncio.sleep(PAUSE_S[0])
         if len(keys := [item.key for item in self._window.items]) > FIRST_KEYS:
-            self._trial.known_keys = sample_of(keys)
+            self._trial.looked_ahead(sample_of(keys))
 
     async def _rest(self, seconds: float | None) -> None:
         """Until there is something to send, or it is time for news."""

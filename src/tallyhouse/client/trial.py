@@ -27,16 +27,17 @@ class Trial:
         self.held: deque[Item] = deque()  # in the caller's order
         self.is_over = False
         self.is_stalled = False  # no more inputs come until a seal is handed over
-        self.known_keys, self._retry = known_keys, retry
+        self._known_keys, self._retry = known_keys, retry
         self._version: str | None = UNDECIDED
         self._served: list[str | None] = []
         self._chosen_by: list[str] = []  # keys
         self._shorts: dict[str | None, _Shorts] = {}  # of the versions that this sample has been given to
         self._probes: list[Item] = []
+        self._parked: deque[Item] = deque()  # after the held ones, and taken early only for their keys
 
     @property
     def keys(self) -> list[str]:
-        return self.known_keys or [item.key for item in islice(self.held, SAMPLE)]
+        return self._known_keys or [item.key for item in islice(self.held, SAMPLE)]
 
     @property
     def wants_another(self) -> bool:
@@ -52,8 +53,14 @@ class Trial:
         """Returns whether to send it now. Otherwise `start_over` or `advance` will give it."""
         if not self.is_over:
             item.is_held, self.is_stalled = True, False
-            self.held.append(item)
-        return not self._probes
+            (self._parked or self.held).append(item)
+        return not self._probes and not self._parked
+
+    def looked_ahead(self, keys: list[str]) -> None:
+        """Only a sample goes to a version on trial, since another's probes would wait behind the rest."""
+        self._known_keys = keys
+        while len(self.held) > SAMPLE:
+            self._parked.appendleft(self.held.pop())
 
     def choose(self, keys: list[str], served: list[str | None], stored: str | None) -> str | None:
         """The version to use from now on, or UNDECIDED. After a change, call `start_over`.
@@ -87,7 +94,17 @@ class Trial:
             self._shorts.clear()
             while self.held and (self.is_over or self.held[0].outcome is not None):
                 self.held.popleft().is_held = False
+            return self._unpark()
         return []
+
+    def _unpark(self) -> list[Item]:
+        items = []
+        while self._parked and (self.is_over or len(self.held) < SAMPLE):
+            items.append(item := self._parked.popleft())
+            item.is_held = not self.is_over
+            if item.is_held:
+                self.held.append(item)
+        return items
 
     def _judge_probes(self) -> list[Item]:
         if any(item.outcome is None for item in self._probes):
