@@ -27,6 +27,7 @@
 
 **Not fixed.** The first three tests of `tests/known/test_167_failures.py` show these.
 - A long run of bad inputs still takes 3 s for each (c20). Its rounds look exactly like an outage's. Only a call for an input known to be good could tell them apart, and that pays for a grade twice.
+  Its test and `test_a_job_that_fails_throughout_probes_and_then_recovers` show the leader the same failures for 10 s, and want opposite speeds.
 - b35 stays. A handler that fails on a 429 gives no sign of the cause, and a thinned panel is a valid grade that `retry="thin"` asks again.
 - Holding a thinned round open would give its seat another worker. But promise 4 takes a failed or silent seat out of the base, and closes a round once it has its quorum of the rest.
   Where a worker is to spare and the seat has an attempt left, it is tried again already.

@@ -21,6 +21,9 @@ A seal for an idle source must be given in the middle of a read, and only a canc
 **Tried for that limit.** With a wait of 2 s, a source of 0.3 s an input could be closed and read again. But an idle source's seals came 2 s late, which is past a short deadline
 and its second, and a slower source would still raise. So it was dropped. Nor can `map` mend it as it closes: after a plain `break`, Python closes `map` only later.
 
+**No fix keeps both.** As `map` closes, a program that will close its generator looks like one that will read on. Cancelling the read suits the first, and silently ends the second's inputs, which is this bug.
+Waiting for the read hangs on an idle source, and gives a direct reader one input too few. The error is the only outcome that loses nothing.
+
 **Tests.** `tests/client/test_left_sources.py`.
 
 **Cost.** One seal of a run may come 0.25 s later.

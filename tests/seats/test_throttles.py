@@ -111,10 +111,21 @@ def test_a_lull_in_the_inputs_does_not_lift_a_limit():
     assert not throttle.is_free
 
 
-def test_a_maps_ramp_doubles_only_once_through_a_stall():
+def test_a_maps_ramp_grows_by_one_look_through_a_stall():
     ramp = Ramp(fanout=4)
     ramp.spend(first := ramp.room(100.0))
-    assert (first, ramp.room(100.0), ramp.room(160.0)) == (8, 0, 8)
+    assert (first, ramp.room(100.0), ramp.room(160.0)) == (8, 0, 1)
+
+
+def test_a_maps_ramp_saves_no_room_up_for_a_burst():
+    ramp = Ramp(fanout=4)
+    ramp.spend(ramp.room(0.0))
+    assert max(ramp.room(look / 50) for look in range(100)) == 8
+
+
+def test_refusals_that_are_heard_late_cost_few_more():
+    runs = [provider_model.run(seed, 100, after=0.5, refusal_s=0.1, seconds=10) for seed in range(4)]
+    assert max(run.refused for run in runs) < 0.18
 
 
 @pytest.mark.parametrize(("rate", "sealed"), [(1000, 4), (0.01, 1)])
