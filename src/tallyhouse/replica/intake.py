@@ -294,7 +294,7 @@ class Intake:
     ) -> Reuse | int:
         """Nothing is logged unless the key goes back to an earlier input, or a queued one changes."""
         input_hash = input_hash_of(call)
-        goes_back = call.replace and not questions.is_current(input_hash, self._judges(job, call), rounds)
+        goes_back = call.replace and not questions.is_foremost(input_hash, self._judges(job, call), rounds)
         queue = (
             job.queue[best.round - job.opened - 1 : best.round - job.opened]
             if best.round > job.opened

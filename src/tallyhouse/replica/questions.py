@@ -88,6 +88,11 @@ def is_current(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
     return next((asked.input_hash for asked in rounds if judges.were_asked(asked)), None) == input_hash
 
 
+def is_foremost(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
+    """Whether it is current for these judges, and for a caller who would take any version."""
+    return all(is_current(input_hash, each, rounds) for each in (judges, Judges(None, judges.needs)))
+
+
 def answer_of(judges: Judges, rounds: list[Asked]) -> Asked:
     """The round whose seal is the key's. If these judges were given no input, it is the key's first round."""
     theirs = [asked for asked in rounds if judges.were_asked(asked)] or rounds[:1]
