@@ -28,7 +28,7 @@ class Front(Handler):
     calls = ApiCall
 
     def __init__(self, name, nodes):
-        self.name, self.nodes = name, nodes
+        self.name, self.nodes, self.leaders = name, nodes, {}
         self.mode, self.delay, self.asked, self.links = "well", 0.0, 0, []
 
     def admit(self, link):
@@ -39,7 +39,7 @@ class Front(Handler):
     async def answer(self, link, call):
         if isinstance(call, DescribeCluster):
             nodes = {name: NodeInfo(address) for name, address in self.nodes.items()}
-            return ClusterInfo(id="id", node=self.name, nodes=nodes)
+            return ClusterInfo(id="id", node=self.name, nodes=nodes, leaders=self.leaders)
         self.asked += 1
         if self.mode == "cut off":
             raise th.Unavailable("no leader")
@@ -191,6 +191,25 @@ async def test_a_client_learns_nodes_that_its_profile_lacks():
         async with th.aio.connect(profile) as client:
             made["a"].mode = "cut off"
             assert await answerer(client) == "b"
+
+
+@in_loop
+async def test_a_list_from_a_node_that_knows_no_leader_makes_a_client_forget_no_node():
+    async with fronts("abcdefgh") as (profile, made):
+        old = Profile(cluster="id", token="right", nodes={"a": profile.nodes["a"]})
+        with mock.patch.object(connection, "LEARN_S", 0.02):
+            async with asyncio.timeout(30), th.aio.connect(old) as client:
+                known = client._connected._addresses
+                while len(known) < len(made):
+                    await asyncio.sleep(0.02)
+                for front in made.values():
+                    front.nodes = old.nodes
+                await asyncio.sleep(0.3)
+                assert known == profile.nodes
+                for front in made.values():
+                    front.leaders = {0: "a"}
+                while len(known) == len(made):
+                    await asyncio.sleep(0.02)
 
 
 def test_a_token_never_goes_in_the_clear_to_another_machine_that_a_node_names(monkeypatch):

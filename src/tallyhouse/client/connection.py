@@ -302,13 +302,19 @@ class Connection:
             with contextlib.suppress(TallyhouseError, TimeoutError):
                 info: ClusterInfo = await self.call(DescribeCluster(), ClusterInfo)
                 self._leaders = info.leaders
-                self._given = set(still_listed(self._profile.nodes, info.former))
                 for node in info.nodes.keys() - self._addresses.keys():
                     self._order.insert(random.randint(0, len(self._order)), node)
-                for node in info.nodes.keys() - self._given:
                     self._addresses[node] = info.nodes[node].address
-                for node in self._addresses.keys() - info.nodes.keys() - self._dialers.keys() - self._given:
-                    self._order.remove(node)
-                    del self._addresses[node]
-                    self._failures.pop(node, None)
+                if info.leaders:  # or else it may be a removed node, with a list from long ago
+                    self._forget_others(info)
             await asyncio.sleep(LEARN_S)
+
+    def _forget_others(self, info: ClusterInfo) -> None:
+        """The nodes and addresses that it does not list."""
+        self._given = set(still_listed(self._profile.nodes, info.former))
+        for node in info.nodes.keys() - self._given:
+            self._addresses[node] = info.nodes[node].address
+        for node in self._addresses.keys() - info.nodes.keys() - self._dialers.keys() - self._given:
+            self._order.remove(node)
+            del self._addresses[node]
+            self._failures.pop(node, None)
