@@ -33,4 +33,13 @@ A job needs 10 of 12 workers of two slots, its tasks take 2.5 to 3.3 s, and its 
 - It can start sooner, and wait at gateways. Its rounds that do so today take 4.7 s or more, and four of nine in one run reached their deadline.
 - Free slots can be saved for it for longer than 0.75 s. But an input whose own slots are free must start promptly.
 
+Both were then tried on the bench, for 40 s each. Neither came near the nine tenths that other shapes get.
+
+| Change | Its share | What it costs |
+| --- | --- | --- |
+| None | 47% | |
+| It starts whenever saving ends and it has a round open | 70% | Its slowest round took 5.9 s of 6, and nothing would hold back a job with longer tasks. |
+| Slots are saved for 0.95 s | 64% | That leaves 0.05 s of the second in which an input with free slots must start. |
+| Slots are saved for 3 s | 83% | That second is broken, and 16% fewer tasks run. |
+
 So nothing was changed. `tests/known/test_168_waits.py` shows it.
