@@ -13,9 +13,13 @@ already applied, and these were still on their way.
 
 **Wrong guess.** That `returners.py` missed workers that had their outcomes.
 
-**Left.** A worker that has its receipt, and moves to a gateway where seats of that round already wait, can be offered one before the leader has named it. It then runs the task once more, for nothing.
-After the fix that happened in 1 of 38 rounds of the trial, to 12 workers, and no seat had more than two workers. Offers to every returner would have to wait for the leader's word, which was not tried.
+**Later.** A worker that had its receipt, and moved to a gateway where seats of that round already waited, was offered one before the leader had named it. It ran the task once more, for nothing:
+in 1 of 38 rounds of the trial, 12 workers did. Now a gateway gives such a worker nothing for 0.25 s, if seats were waiting there when it came.
+Pausing for seats that were dealt after it came slowed ordinary failovers, and seven tests said so.
 
-**Tests.** `tests/relay/test_second_seats.py`. What is left: `tests/known/test_311_moved_to_waiting_seats.py`.
+**Left.** There is no pause while a waiting round is within 2 s of its deadline, since a failover would then make rounds `partial` to save a short task. A leader may also take longer than the pause, or have dealt the seat just as the worker came.
+A worker could instead remember the rounds that it has answered. That adds work to every result, and a forced recovery uses rounds' numbers again, so it was not built.
 
-**Cost.** One more hold for each result that a relay brings to a new gateway. Not measured.
+**Tests.** `tests/relay/test_second_seats.py` and `tests/seats/test_returning_answerers.py`. What is left: `tests/known/test_311_moved_to_waiting_seats.py`.
+
+**Cost.** One more hold for each result that a relay brings to a new gateway. Not measured. In a backlog of long rounds, each reconnection idles a worker's free slots for 0.25 s.

@@ -50,6 +50,8 @@ class Roster:
         self.leaving = np.zeros(size, bool)  # draining, or told to move
         self.moving = np.zeros(size, bool)  # told to move, or returning to its relay
         self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
+        self.returned_at = np.full(size, -math.inf)  # when such a worker joined,
+        self.last_return = -math.inf  # and the latest did
         self.extras = np.zeros(size, np.uint8)  # how many of an offer's optional items it asked for
         self.zone = np.zeros(size, "u2")
         self.capacity = np.zeros(size, "u2")
@@ -91,6 +93,8 @@ class Roster:
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
+        self.returned_at[connections] = np.where(has_returned, now, -math.inf)
+        self.last_return = now if has_returned.any() else self.last_return
         self.heard_within[connections] = RELAY_LOOK_S  # until it is heard directly
         self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
         self.straggling_until[connections] = self.held_for[connections] = 0
