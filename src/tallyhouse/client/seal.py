@@ -27,6 +27,7 @@ class BaseSeal:
         self.waiting: int = record.waiting
         self.unknown: int = record.unknown
         self.sealed_at: float | None = record.sealed_at
+        self.skipped: int = record.skipped
         self.panel: dict[str, TagSeats] | None = record.panel
         self.short_tags: list[str] = record.short_tags
         self.cancelled: bool = record.cancelled
