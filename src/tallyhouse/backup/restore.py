@@ -54,7 +54,7 @@ def restore(
         _write_history(path, contents.machines, groups)
         _seed(CATALOG, groups[CATALOG], _catalog(contents))
         for shard, machine in contents.machines.items():
-            _seed(shard, groups[shard], snapshot.capture(machine)())
+            _seed(shard, groups[shard], bytes(snapshot.capture(machine)()))
     return contents
 
 

@@ -46,8 +46,9 @@ class Save:
     """Store what `produce` returns as the snapshot."""
 
     position: Position
-    produce: Callable[[], bytes]
+    produce: Callable[[], bytes | memoryview]
     purge: bool = False  # then remove each file of the log that it covers
+    gives_back: bool = False  # the snapshot, as the result. Otherwise the disk's thread frees it.
 
 
 @dataclass(frozen=True)

@@ -360,7 +360,7 @@ class Member:
         incoming = self._follower.incoming if self._follower else None
         save: Save | None
         if incoming and incoming.complete and machine.may_save(now):
-            save = self._installing = Save(incoming.position, incoming.assemble)
+            save = self._installing = Save(incoming.position, incoming.assemble, gives_back=True)
         elif not (save := machine.next_save(self._purge.is_ready(machine.applied), now)):
             return
         machine.saving = True

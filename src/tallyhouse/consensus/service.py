@@ -14,7 +14,7 @@ class Service(Protocol):
     def apply(self, entry: bytes, now: float) -> None:
         """Take the next committed entry."""
 
-    def snapshot(self) -> Callable[[], bytes]:
+    def snapshot(self) -> Callable[[], bytes | memoryview]:
         """Capture the state quickly.
 
         The result is called on a background thread, where it may block or raise OSError.

@@ -34,11 +34,11 @@ class StoredShard(Shard):
     _origin: Origin | None = None  # for the coming term's cut
     _disowned: tuple[int, int] | None = None  # the history's epoch, and that of the snapshot that follows
 
-    def snapshot(self) -> Callable[[], bytes]:
+    def snapshot(self) -> Callable[[], memoryview]:
         self.store()
         finish = super().snapshot()
 
-        def flushed() -> bytes:
+        def flushed() -> memoryview:
             self.archive.flush()
             return finish()
 

@@ -69,7 +69,7 @@ class Shard:
                 self.counters["overdue_seals"] += seal.elapsed > seal.deadline + 1
                 self.counters["skipped_starts"] += seal.skipped
 
-    def snapshot(self) -> Callable[[], bytes]:
+    def snapshot(self) -> Callable[[], memoryview]:
         return snapshot.capture(self.machine)
 
     def restore(self, data: bytes, now: float) -> None:

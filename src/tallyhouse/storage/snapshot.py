@@ -4,7 +4,7 @@ import msgspec
 
 from tallyhouse.consensus.disk import Snapshot
 from tallyhouse.consensus.messages import Position
-from tallyhouse.storage.folder import Folder
+from tallyhouse.storage.folder import Buffer, Folder
 from tallyhouse.storage.record import HEADER_BYTES, DamageError, Format
 
 NAME = "snapshot"
@@ -13,8 +13,8 @@ PIECE_BYTES = 2 << 20  # synced one by one, so that a sync of the log never wait
 MAX_POSITION_BYTES = 1 << 16
 
 
-def save(folder: Folder, format: Format, snapshot: Snapshot) -> None:
-    position, data = msgspec.msgpack.encode(snapshot.position), memoryview(snapshot.data)
+def save(folder: Folder, format: Format, at: Position, state: Buffer) -> None:
+    position, data = msgspec.msgpack.encode(at), memoryview(state)
     head = format.header(0, position)[0] + position + format.header(1, data)[0]
     folder.remove(DRAFT)
     try:

@@ -94,12 +94,12 @@ class Store:
                 "the disk is older than this replica's last write, and is being copied from a peer"
             )
 
-    def _save(self, job: Save) -> Snapshot:
+    def _save(self, job: Save) -> Snapshot | None:
         for name in self._folder.names():
             if name.startswith(SET_ASIDE):
                 self._folder.remove(name)
-        snapshot = Snapshot(job.position, job.produce())
-        snapshot_file.save(self._folder, self._format, snapshot)
+        data = job.produce()
+        snapshot_file.save(self._folder, self._format, job.position, data)
         if job.purge:
             self._log.remove_through(job.position.index)
-        return snapshot
+        return Snapshot(job.position, bytes(data)) if job.gives_back else None

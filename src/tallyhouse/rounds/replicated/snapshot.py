@@ -8,6 +8,7 @@ Definitions never change either, and thousands of rounds can share a large one. 
 """
 
 import io
+import mmap
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from itertools import islice
@@ -32,6 +33,7 @@ from tallyhouse.wire.cuts import NO_CUTS, Cuts
 PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
 PIECE_BYTES = 2 * limits.MIB
 PIECE_INPUTS = 4096
+_ARRAY = b"\xdd"  # in MessagePack, before a length of four bytes
 _NO_INPUT = Queued(b"", None, b"")
 
 
@@ -82,7 +84,7 @@ class _Body(Struct, array_like=True):
     definitions: _Definitions | None = None
 
 
-def capture(machine: Machine) -> Callable[[], bytes]:
+def capture(machine: Machine) -> Callable[[], memoryview]:
     """Copies the state now. The slow part is in the function returned, which any thread may call."""
     inputs: list[Queued] = []
     for job in machine.jobs.values():
@@ -94,23 +96,42 @@ def capture(machine: Machine) -> Callable[[], bytes]:
     sheets = [machine.sheets[key] for key in machine.rounds]
     images, cells = list(map(image_of, sheets)), [sheet.cells for sheet in sheets]
 
-    def finish() -> bytes:
+    def finish() -> memoryview:
         body = (
             _compress(live),
             [Image(image.others) for image in images],
-            [partial(b"".join, cells[at : at + PIECE_ROUNDS]) for at in range(0, len(cells), PIECE_ROUNDS)],
-            [[piece.tobytes for piece in _pieces(image.accepted_runs)] for image in images],
+            tuple(partial(b"".join, cells[n : n + PIECE_ROUNDS]) for n in range(0, len(cells), PIECE_ROUNDS)),
+            tuple(tuple(piece.tobytes for piece in _pieces(image.accepted_runs)) for image in images),
             queue_lengths,
-            [partial(encode, some) for some in _batches(inputs)],
+            tuple(partial(encode, some) for some in _batches(inputs)),
             _pack(specs),
         )
-        # Each piece is a function, called only when the encoder reaches it, so few are in memory at once.
-        return encode((FORMAT, body), enc_hook=lambda piece: _compress(piece()))
+        return _mapped(_encoded((FORMAT, body)))
 
     return finish
 
 
-def restore(data: bytes) -> Machine:
+def _encoded(item: Any) -> Iterator[bytes]:
+    """A function stands for a piece to compress, and is called only when reached, so few are in memory."""
+    if isinstance(item, tuple):
+        yield _ARRAY + len(item).to_bytes(4)
+        for each in item:
+            yield from _encoded(each)
+    else:
+        yield encode(_compress(item()) if callable(item) else item)
+
+
+def _mapped(parts: Iterable[bytes]) -> memoryview:
+    """Not as `bytes`, since freeing those holds the interpreter, for 80 ms at 320 MiB."""
+    out = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)
+    for part in parts:
+        if (needed := out.tell() + len(part)) > len(out):
+            out.resize(2 * needed)
+        out.write(part)
+    return memoryview(out)[: out.tell()]
+
+
+def restore(data: bytes | memoryview) -> Machine:
     version, raw = decode(data, type=tuple[int, Raw])
     check_format(version)
     body = decode(raw, type=_Body)
