@@ -25,6 +25,11 @@ given out the same name. One HTTP request reaches one node, so it is such a call
 **Not done.** If no shard at all is led on the catalog's side, a create waits. The client could carry the listing across, if the front signed it. `init` puts shard 1 on the catalog's nodes,
 so this takes a cluster whose replicas have moved.
 
+That design was worked through and not built. A signed listing can arrive at any later time. If the split heals, the job is deleted, and the listing then reaches a node
+that lacks the catalog, the shard makes a deleted job again, under a name that another may have. A front that creates a job guards against that by asking the catalog afterwards,
+which this one cannot. To be safe, the client would cross the split three times, to bind the listing to the shard's clock, and every delete would leave a mark in the shard.
+A mistake there is a wrong answer, where today there is only a wait. `tests/known/test_178_no_shard_beside_the_catalog.py` shows it.
+
 **Test.** `tests/front/test_splits.py` and `tests/rounds/test_deleted_alone.py`. It was also tried on four nodes with a real split.
 
 **Cost.** A list takes one more call. While a shard has no leader, a create takes 0.3 s longer. Shard format 4 and catalog format 4 gain fields.
