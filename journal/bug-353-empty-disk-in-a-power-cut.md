@@ -8,6 +8,9 @@
 
 **Fix.** A front that reaches no leader of the catalog takes its view to the catalog's nodes.
 
+The first fix left out a view that is on trial (bug 213), and the same tester found the deadlock again in an upgrade. Such a view is now marked. Only a node with no view
+takes it, and that node restarts its processes with the view on trial too.
+
 **Test.** `test_a_name_is_used_again_and_an_empty_disk_finds_a_catalog_of_strangers`.
 
 **Cost.** While it reaches no such leader, each front dials each of those nodes once a second.

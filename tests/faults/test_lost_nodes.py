@@ -242,12 +242,16 @@ def test_a_name_is_used_again_and_an_empty_disk_finds_a_catalog_of_strangers(tmp
     wipe(cluster, "c")
     cluster.restart("c")
     wait_for_status(cluster, serving("acd"))
-    for name in "acd":  # a power cut, after which the catalog has no leader without c
-        cluster.kill(name)
-        shutil.rmtree(cluster.config(name).marks)
-    wipe(cluster, "c")
-    cluster.start(wait=False)
-    wait_for_status(cluster, serving("acd"))
+    for is_upgrade in False, True:  # a power cut, after which the catalog has no leader without c
+        for config in map(cluster.config, "acd"):
+            cluster.kill(config.name)
+            shutil.rmtree(config.marks)
+            if is_upgrade:  # which puts its view on trial
+                (config.data / f"cluster-{config.cluster}").unlink()
+        wipe(cluster, "c")
+        cluster.start(wait=False)
+        wait_for_status(cluster, serving("acd"))
+    until(lambda: all(cluster.config(name).requires_checksum for name in "acd"))
 
 
 def test_a_new_shard_whose_founder_never_comes_is_founded_by_the_others(tmp_path, stack):

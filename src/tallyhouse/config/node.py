@@ -126,6 +126,10 @@ class NodeConfig:
         """From now on, a view with none was put here from somewhere else."""
         write_file(self._claim, "")
 
+    def save_on_trial(self, view: View) -> None:
+        self._claim.unlink(missing_ok=True)
+        self.save_view(view)
+
     @property
     def requires_checksum(self) -> bool:
         """Until it does, the saved view is on trial: see node/old_view.py."""

@@ -23,11 +23,11 @@ class Introducer:
                 self._calls[node] = asyncio.create_task(self._tell(view, node))
 
     async def _tell(self, view: View, node: str) -> None:
-        config = self._config
+        config, is_on_trial = self._config, not self._config.requires_checksum
         greeting = Greeting(token=config.node_token, role="front", node=config.name, to=node, group=WATCHER)
         for address in config.addresses_of(node, view):
             with contextlib.suppress(TallyhouseError):
                 where = endpoint(address, REPLICA_PORT)
                 link = await dial(where, config.client_tls(), greeting, Handler(), WATCHER)
-                link.send(NewView(view))
+                link.send(NewView(view, is_on_trial))
                 link.close()

@@ -43,11 +43,9 @@ async def tend(router: Router) -> None:
     while True:
         await next_beat(LOOK_S if steward is None or layout.resting(mesh.view) else STEP_S)
         leader = mesh.leader(CATALOG)
-        if not mesh.config.requires_checksum:
-            continue
         if leader is None:  # it may need the vote of a node that has lost its view
             introducer.tell(mesh.view, set(mesh.view.holders(CATALOG)) - {mesh.config.name})
-        elif leader.greeting.to == mesh.config.name:
+        elif leader.greeting.to == mesh.config.name and mesh.config.requires_checksum:
             steward = steward or _Steward(router, introducer)
             with contextlib.suppress(Unavailable):
                 await steward.look(mesh.view)

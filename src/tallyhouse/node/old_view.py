@@ -1,7 +1,7 @@
 """Decides whether a view that an earlier release saved, which names no cluster, is this node's own.
 
 One that fits the folder is on trial until the catalog is heard. The node goes by it, so that it keeps its
-revocations, but removes no file for it and imposes it on no other node.
+revocations, but removes no file for it. It gives it only to a node that has none, also on trial.
 """
 
 from tallyhouse.config.node import NodeConfig

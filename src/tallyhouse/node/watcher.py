@@ -25,7 +25,7 @@ from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import NewView
 
 VIEW_SAVED = signal.SIGUSR1
-VIEW_REPLACED = signal.SIGUSR2  # by one that is no newer, which running processes would pass over
+VIEW_REPLACED = signal.SIGUSR2  # every process must start afresh from the saved view
 RETRY_S = 0.5
 TRIAL_RETRY_S = 0.1
 ANSWER_S = 1.0
@@ -49,7 +49,14 @@ class _Door(Handler):
             raise Unauthorized(f"this is node {config.name}, not {link.greeting.to}; check the addresses")
 
     def notice(self, link: Link, message: NewView) -> None:
-        self._mesh.learn(message.view)
+        config = self._mesh.config
+        if not message.is_on_trial:
+            self._mesh.learn(message.view)
+        elif message.view.version and not (self._mesh.view.version or config.view().version):
+            with suppress(Unavailable, OSError):  # it will be told again
+                spare_foreign_view(config)
+                config.save_on_trial(message.view)
+                os.kill(os.getppid(), VIEW_REPLACED)
 
 
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:
