@@ -9,6 +9,7 @@
 **Fix.** Such a batch sends its first three rounds ahead and waits for them, for 5 s at most. If all are short it gives them to the next version, and keeps that one unless they are short there too.
 
 A batch without keys was at first left out, since further rounds shift its numbers. But the reply gives each number, and any other submitter shifts them too, so it is now probed as well.
+A tester found that this ran an input twice under `attempts=1`, so such a job is left out again.
 
 **No fix for `after`.** It fixes each round's number, and a round has one version. So the rounds that show a version to be broken are the batch's own, and the rest must share their version:
 `tests/known/test_167_batch_with_after.py`.

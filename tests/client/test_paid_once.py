@@ -97,6 +97,13 @@ def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(share
     assert {seal.version for seal in seals} == {batch["version"]} and not is_broken[batch["version"]]
 
 
+def test_an_http_batch_without_keys_runs_nothing_twice_in_a_job_of_one_attempt(shared, crew, release):
+    both, job = [release(name, raises) for name in ("r1", "r2")], crew.job(th.Sum(), fanout=1, attempts=1)
+    batch = Api(shared)("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=job.name)
+    job.seal(1, timeout=30)
+    assert batch["rounds"] == [1] and sum(each.inputs[0] for each in both) == job.info().submitted == 1
+
+
 @pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 11)])
 def test_bad_rows_on_top_of_an_http_batch_cost_no_second_grade(shared, crew, release, bad, rounds):
     both = [release(name, lambda task: raises(task) if task.input < bad else 1) for name in ("r1", "r2")]

@@ -46,13 +46,18 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     probed: Taken | None = None
     if unnamed and version == UNDECIDED:
         version, *spares = await _versions(x, job, unnamed)
-        if spares and len(unnamed) == len(submits) and all(submit.after is None for submit in submits):
+        if spares and len(unnamed) == len(submits) and all(_may_repeat(job, s) for s in submits):
             version, probed = await _probe(x, job, submits[:PROBES], [version, *spares])
     for submit in unnamed:
         submit.version, submit.is_chosen = version, x.body.version in (None, NO_VERSION)
     taken = await (_submit_rest(x, job, submits, probed) if probed else _submit(x, job, submits))
     rounds = [each if isinstance(each, int) else Problem(each.error, each.message) for each in taken.answers]
     return encode(Batch(rounds, taken.sealed, None if version == UNDECIDED else version or NO_VERSION))
+
+
+def _may_repeat(job: JobInfo, submit: Submit) -> bool:
+    """A key names a question that each version may be asked. Without one, `attempts=1` must run it once."""
+    return submit.after is None and (submit.key is not None or job.spec.attempts > 1)
 
 
 async def _submit(x: Exchange, job: JobInfo, submits: list[Submit]) -> Taken:
