@@ -6,12 +6,12 @@
 
 **Cause.** Leaving cancelled the task that submits, with inputs still waiting for its ramp.
 
-**Fix.** When its reader leaves, it raises `Conflict`, or its client closes, `map` submits what it has taken from an iterator. After a `break`, Python closes an async `map` only in the background,
+**Fix.** When its reader leaves, it raises `Conflict`, or its client closes (a blocking one does at exit), `map` submits what it has taken from an iterator. After a `break`, Python closes an async `map` only in the background,
 so that client's next `submit`, `map` or `close` of the job waits for this, and the order holds. A list can be read again, so its map ends at once, as Ctrl-C of `tallyhouse submit` needs.
 
 **Wrong turn.** While it submitted, `map` still referred to its generator, which therefore did not show as dropped (bug 281) and took another reader's input.
 
-**Limit.** It does not wait for workers or room, since a `break` must not hang, nor after a cancel or Ctrl-C inside `map`. A warning then says how many inputs were left, and names the first.
+**Limit.** It does not wait for workers or room, since a `break` must not hang, nor after a cancel or Ctrl-C inside `map`, nor if an async client is never closed, or another thread is still reading. A daemon thread that is may print `Invalid` at exit. A warning then says how many inputs were left, and names the first.
 
 **Tests.** `tests/client/test_left_maps.py`.
 

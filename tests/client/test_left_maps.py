@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import subprocess
+import sys
 
 import pytest
 
@@ -73,3 +75,15 @@ def test_with_no_workers_left_it_says_which_did_not_run(crew, job, caplog):
         next(seals)
         crew.leave()
     eventually(lambda: "inputs that may not run, from key '1'" in caplog.text)
+
+
+def test_a_program_that_exits_without_closing_its_client(shared, job):
+    program = """
+import sys, tallyhouse.client.sync, tallyhouse as th
+th.client.ramp.Ramp.room = lambda self, now: 1 - self._rounds
+th.client.mapping.LEAVE_S = 30
+seals = th.connect(sys.argv[1]).job(sys.argv[2]).map((str(n), n) for n in range(5))
+next(seals)
+"""
+    subprocess.run([sys.executable, "-c", program, shared.profile(), job.name], check=True, timeout=60)
+    assert keys_of(job) == list("01234")

@@ -7,7 +7,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 import uvloop
@@ -23,11 +23,12 @@ T = TypeVar("T")
 class Background:
     """The loop ends at `stop`, at exit, or once nothing refers to this object."""
 
-    def __init__(self) -> None:
+    def __init__(self, last: Callable[[], Awaitable[None]] | None = None) -> None:
+        """`last` runs on the loop before it ends."""
         self._pid = os.getpid()
         self._lock = threading.RLock()  # nothing may be handed to the loop after its stop
         stopped, ended = asyncio.Event(), concurrent.futures.Future[None]()
-        self._loop = _start_loop(stopped, ended)
+        self._loop = _start_loop(stopped, ended, last)
         self._finalize = weakref.finalize(self, _stop, self._pid, self._loop, stopped, ended)
 
     def start(self, coroutine: Coroutine[Any, Any, T]) -> concurrent.futures.Future[T]:
@@ -88,18 +89,25 @@ def _result(future: concurrent.futures.Future[T]) -> T:
     return future.result()
 
 
-def _start_loop(stopped: asyncio.Event, ended: concurrent.futures.Future[None]) -> asyncio.AbstractEventLoop:
+def _start_loop(
+    stopped: asyncio.Event, ended: concurrent.futures.Future[None], last: Callable[[], Awaitable[None]] | None
+) -> asyncio.AbstractEventLoop:
     """Where gevent has made threads into greenlets, it takes a real one, and a loop that yields to them."""
     made = concurrent.futures.Future[asyncio.AbstractEventLoop]()
     monkey: Any = sys.modules.get("gevent.monkey")
     is_patched = monkey is not None and monkey.is_module_patched("threading")
+
+    async def until_stopped() -> None:
+        await stopped.wait()
+        if last:
+            await last()
 
     def serve() -> None:
         try:
             factory = asyncio.SelectorEventLoop if is_patched else uvloop.new_event_loop
             with asyncio.Runner(loop_factory=factory) as runner:
                 made.set_result(runner.get_loop())
-                runner.run(stopped.wait())
+                runner.run(until_stopped())
         except Exception as error:
             if made.done():
                 raise

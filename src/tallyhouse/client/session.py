@@ -72,7 +72,8 @@ class Client:
             await self._connected.close()
 
     async def _leave_maps(self) -> None:
-        await leave_maps(self._connected)
+        if self._connection:
+            await leave_maps(self._connection)
 
     async def job(
         self,

@@ -41,7 +41,7 @@ def connect(
 
 class Client:
     def __init__(self, client: session.Client) -> None:
-        self._client, self._loop = client, Background()
+        self._client, self._loop = client, Background(client._leave_maps)
         try:
             self._loop.run(client.__aenter__())
         except BaseException:
@@ -57,10 +57,7 @@ class Client:
 
     def close(self) -> None:
         """Drop the connections. Jobs go on."""
-        try:
-            self._loop.run_if_able(self._client._leave_maps())
-        finally:
-            self._loop.stop()
+        self._loop.stop()
 
     def job(
         self,
