@@ -21,7 +21,7 @@ A count kept by the process would not do, since it may die between a write and i
 **Sudden deaths.** Writers that a timer killed at random moments showed that the record of locks lagged the locks. A lock stayed held, or was given back twice, or a queue lost a place.
 A lock and its record now change in one native call, and a queue's places are recorded like locks. A process with several threads polls for a lock, at most 5 ms apart.
 A kill from outside can still fall between the two. With every process killed in its first 50 ms of writing, while its pages are still being copied, 3 runs of 9 ended with a lock held, in 240 kills each.
-After six writes to warm each process, none of 9 did. To close that gap needs a lock that the kernel gives back, and the worker's own threads use the plain one. No test can aim at it.
+After six writes to warm each process, none of 9 did. To close that gap needs a lock that the kernel gives back, and the worker's own threads use the plain one. No kill can be aimed at it, so `tests/known/test_175_shared_queues.py` has the native lock kill its taker.
 
 **A start that hangs** must not be kept for ever. A cancel kills a process that has read nothing for 30 s, and that time doubles at each such kill.
 
