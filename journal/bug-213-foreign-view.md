@@ -13,7 +13,7 @@ a view with no checksum counts as lost. At the first start on an earlier release
 that it gives the node. It must also share a node's name and address with `node.toml`, unless its catalog is on other nodes: then a cluster that was moved could not start without it.
 
 A view that passed those checks used to be believed for good, and if its version was higher the catalog adopted it for every node. It is now on trial: the node goes by it,
-but sweeps nothing, and neither its catalog replica nor its steward passes it on. The watcher asks the catalog's leader. If that has another view which is no newer, the watcher
+but sweeps nothing, and passes it on only to a node that has none, where it is on trial too (bug 353). The watcher asks the catalog's leader. If that has another view which is no newer, the watcher
 saves it, and the supervisor restarts the node's processes. A follower's older view proves nothing, since the follower may be behind.
 
 **Limit.** Until the leader answers, no fix is possible. The folder is byte for byte that of a node whose own catalog made that view just before it stopped, and such a node

@@ -16,4 +16,6 @@ Every other plant is caught twice within 40 seeds. The rarest are `moving_worker
 
 **Wrong guesses.** Other faults and workloads alone caught a worker that counts twice in at most 1 seed of 30.
 
+**Test.** `test_a_planted_bug_is_caught_by_the_checker_of_its_promise`.
+
 **Cost.** None to the product.
