@@ -12,13 +12,10 @@ import tallyhouse as th
 from tallyhouse.cli import main
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
-from tests.promises.starvation import Starvation, held_s
 
 pytestmark = pytest.mark.slow
 
 JOB = {"handler": "one", "aggregate": th.Sum(), "fanout": 8, "deadline": 1, "every": 0.2, "input": 0}
-STARVED_S = 0.5  # a shard sheds nothing for less lag than this,
-SHED_S = 5.0  # and for no longer than this after it
 
 
 def run(*arguments, status=0):
@@ -127,22 +124,6 @@ def test_a_forced_recovery_goes_on_from_the_last_node(cluster):
         job.seal(job.info().sealed + 2, timeout=10)
 
 
-def check_rounds(job, made, stalls):
-    """No start is skipped and no round is short, unless the machine kept the nodes waiting just then."""
-    seals = list(job.seals())
-    assert [seal.round for seal in seals] == list(range(1, len(seals) + 1))
-    assert all((seal.unchecked_value or 0) == seal.fresh + seal.late for seal in seals)
-
-    def was_starved(seal, skipped):
-        at = made + seal.record.started - seals[0].record.started
-        return held_s(stalls, at - skipped * JOB["every"] - SHED_S, at + JOB["deadline"]) >= STARVED_S
-
-    for seal in seals:
-        if seal.record.skipped or seal.status == "short":
-            assert was_starved(seal, seal.record.skipped), str(seal.explain())
-    assert job.info().skipped == sum(seal.record.skipped for seal in seals) or was_starved(seals[-1], 0)
-
-
 @pytest.mark.timeout(240)
 def test_three_nodes_grow_to_six_and_shrink_to_the_new_three(tmp_path):
     with (
@@ -151,18 +132,8 @@ def test_three_nodes_grow_to_six_and_shrink_to_the_new_three(tmp_path):
         fleet(cluster, 24),
         th.connect(cluster.profile()) as client,
     ):
-        stalls, made = [], {}
-        starvation = Starvation(tmp_path, lambda _, __, *span: stalls.append(span))
-        stack.callback(starvation.close)
-
-        def start_jobs(names):
-            starvation.pids = [pid for node in cluster.names for pid in cluster.pids(node).values()]
-            for name in names:
-                job, made[name] = client.job(name, **JOB), time.monotonic()
-                yield job
-
         client.wait_for_workers(24, timeout=20)
-        jobs = list(start_jobs(["old0", "old1", "old2"]))
+        jobs = [client.job(f"old{k}", **JOB) for k in range(3)]
         for name in "def":
             add(cluster, stack, name)
 
@@ -171,7 +142,7 @@ def test_three_nodes_grow_to_six_and_shrink_to_the_new_three(tmp_path):
             return serving("abcdef")(status) and held == [3] * 6 and len(set(status["leaders"][1:])) == 6
 
         wait_for_status(cluster, even)
-        jobs += start_jobs(["new0", "new1", "new2"])
+        jobs += [client.job(f"new{k}", **JOB) for k in range(3)]
         assert sorted(job.info().shard for job in jobs) == [1, 2, 3, 4, 5, 6]
         digests = [job.seal(1, timeout=10).digest for job in jobs]
         for name in "abc":
@@ -182,5 +153,8 @@ def test_three_nodes_grow_to_six_and_shrink_to_the_new_three(tmp_path):
         wait_for_status(cluster, lambda status: status["live"]["count"] == 24)
         for job, digest in zip(jobs, digests, strict=True):
             job.close()
-            check_rounds(job, made[job.name], stalls)
-            assert job.seal(1).digest == digest and job.seal(1).contributors()
+            seals = list(job.seals())
+            assert [seal.round for seal in seals] == list(range(1, len(seals) + 1))
+            assert seals[0].digest == digest and seals[0].contributors()
+            assert all(seal.value == seal.fresh + seal.late for seal in seals)
+            assert job.info().skipped == 0

@@ -112,8 +112,11 @@ def test_a_panels_seats_wait_for_their_own_tags(client, crew):
     crew.hire(held_until(gate), count=1, slots=1, tags=["b"])
     until(lambda: waiting() == [2 * (4 - job.info().opened), 3])
     until(lambda: (job.progress().seats["fresh"], job.progress().seats["running"]) == (2, 1))
-    pools = until(lambda: [pool for pool in client.status().pools if pool.waiting is not None])
-    assert {pool.tags for pool in pools if pool.handler == crew.handler} == {(), ("a",), ("b",)}
+    assert {pool.tags for pool in client.status().pools if pool.handler == crew.handler} == {
+        (),
+        ("a",),
+        ("b",),
+    }
     gate.set()
     driver.join(20)
     assert [seal.value for seal in seals] == [3] * 4

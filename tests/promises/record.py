@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 from tests.promises.child import read_lines
 from tests.promises.fleet import BAD
-from tests.promises.starvation import held_s
 
 HOLD_S = 0.25  # a worker may keep a result for its next frame, which is this far off at most
 RESTART_S = 2.0  # from the end of an outage, for an election and for clients to dial again
@@ -82,7 +81,8 @@ class Record:
     def starved(self, began, ended, by_s, of=None):
         """Whether the machine held some process up for this long, in that time, or one of workers."""
         stalls = [span for what, *span in self.rows["stall"] if (what == "workers") == (of == "workers")]
-        return held_s(stalls, began, ended) >= by_s
+        spans = (min(last, ended) - max(first, began) for first, last in stalls)
+        return sum(span for span in spans if span > 0) >= by_s
 
     @cached_property
     def lives(self):

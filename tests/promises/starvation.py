@@ -10,12 +10,6 @@ STALL_S = 0.1
 SAMPLE_S = 0.2
 
 
-def held_s(stalls, began, ended):
-    """How much of that time these stalls took."""
-    spans = (min(last, ended) - max(first, began) for first, last in stalls)
-    return sum(span for span in spans if span > 0)
-
-
 class Starvation:
     """Writes a stall whenever a sync of its own is slow, or one of `pids` could run but got no core.
 

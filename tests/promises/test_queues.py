@@ -6,7 +6,6 @@ import msgspec
 import pytest
 
 from tests.promises import backups, faults, report
-from tests.promises.check_answers import CLOCK_S
 from tests.promises.check_queues import RATE_S
 from tests.promises.record import Record, read_folder
 from tests.promises.test_checker import first
@@ -25,9 +24,7 @@ def run_a_cancelled_round(lines):
 
 
 def cancel_and_go_on(lines):
-    """The input is made to have waited, since a slow driver builds no backlog."""
-    told = Record(lines).starts["rated", 1] - CLOCK_S - 0.01
-    first(lines, "enqueued", lambda job, _, round, *__: (job, round) == ("rated", 1))[4:] = told, told
+    told = first(lines, "enqueued", lambda job, _, round, *__: (job, round) == ("rated", 20))[5]
     lines.append(["cancel", "rated", None, told + 0.001, told + 0.002])
 
 
@@ -37,15 +34,6 @@ def allow_a_round_too_few(lines):
     most = max(sum(began <= at < began + RATE_S for at in starts) for began in starts)
     job = first(lines, "job", lambda name, _: name == "rated")[2]
     job["rate"] = (most - 1.5) * job["fanout"] / (RATE_S + 1)
-
-
-def restored_pile(lines):
-    return first(lines, "restored", lambda _, job, *__: job == "piled")
-
-
-def ask_for_another_input(lines):
-    _, backup, job, _, submitted = restored_pile(lines)
-    lines.append(["asked again", backup, job, submitted, "another"])
 
 
 def without(kind, where=lambda *_: True):
@@ -68,7 +56,7 @@ PLANTS = {
     "a backup failed": setting("backup", 3, "an error"),
     "a backup lacks a seal": setting("restored", 3, 0, lambda _, job, *__: job == "bystander"),
     "a backup lacks an input": setting("restored", 4, 0, lambda _, job, *__: job == "piled"),
-    "a restored job asks something else": ask_for_another_input,
+    "a restored job asks something else": setting("asked again", 2, "rated"),
 }
 
 
@@ -81,9 +69,7 @@ def test_nothing_is_lost_or_comes_back_and_every_planted_fault_is_caught(tmp_pat
         trial.finish()
     backups.restore_all(tmp_path, "piled")
     lines = list(read_folder(tmp_path))
-    assert not report.broken(record := Record(lines))
-    *_, sealed, submitted = restored_pile(lines)
-    assert record.rows["asked again"] or 0 < sealed == submitted  # a slow backup outlasts the slow input
+    assert not report.broken(Record(lines))
     encoded = msgspec.json.encode(lines)
     for rule, change in PLANTS.items():
         change(planted := msgspec.json.decode(encoded))

@@ -148,9 +148,8 @@ class Trial:
             self._ways = itertools.cycle([relay.where for relay in self.relays] or [""])
             self.hire(*fleets)
             self.client.wait_for_workers(sum(fleets), timeout=HEAL_S)
-            self._starvation, self._clients = enter(closing(Starvation(self.folder, self.write))), None
-            self._watch()  # before the first round
             self._start_clients(jobs, probes)
+            self._starvation = enter(closing(Starvation(self.folder, self.write)))
             self.wait_until_healed("the start")
             self._cleanup = self._cleanup.pop_all()
 
@@ -219,15 +218,16 @@ class Trial:
         while True:
             status = self.client.status()
             if all(status.leaders) and all(node.state == "serving" for node in status.nodes):
-                return self._watch()
+                self._starvation.pids = self._pids()
+                self._starvation.workers = [fleet.process.pid for fleet in self.fleets]
+                return
             assert monotonic() < limit, f"promise 7: not healed {HEAL_S} s after {after}: {status.nodes}"
             time.sleep(0.05)
 
-    def _watch(self):
+    def _pids(self):
         ours = [self._clients, *(each.process for each in self.fleets + self.relays)]
         nodes = [pid for node in self.cluster.names for pid in self.cluster.pids(node).values()]
-        self._starvation.pids = nodes + [process.pid for process in ours if process]
-        self._starvation.workers = [fleet.process.pid for fleet in self.fleets]
+        return nodes + [process.pid for process in ours]
 
     def leader(self, shard):
         while not (name := self.client.status().leaders[shard]):

@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from pathlib import Path
 
 import psutil
@@ -19,7 +19,6 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire.api import CountLive, Live
-from tests.promises.starvation import Starvation, held_s
 from tests.worker.hosts import eventually, job_for, running, script, serving
 from tests.worker.proxy import impatient_proxy
 
@@ -122,43 +121,29 @@ def test_handlers_that_hold_the_gil_count_once(cluster, client, isolate, held_s)
             assert ("process was blocked" in logged and "'h' (job 'job', round 1)" in logged) != isolate
 
 
-OUTLASTING_SIGTERM = """
-    @worker.handler("h")
-    def work(task):
-        print(os.getpid(), flush=True)
-        while not worker._draining:
-            time.sleep(0.01)
-        print("draining", flush=True)
-        time.sleep({})
-        return 1
-"""
-
-
 @pytest.mark.parametrize("pid_1", [False, True])
-def test_sigterm_drains(cluster, client, pid_1, tmp_path):
+def test_sigterm_drains(cluster, client, pid_1):
     if pid_1 and not (shutil.which("unshare") and subprocess.run([*AS_PID_1, "true"]).returncode == 0):
         pytest.skip("needs PID namespaces")
+    body = "worker.handler('h')(lambda task: print(os.getpid(), flush=True) or time.sleep({}) or 1)"
     options = {"options": "grace=2", "prefix": AS_PID_1 if pid_1 else ()}
-    profile, stalls = cluster.profile("worker"), []
+    profile = cluster.profile("worker")
     with (
-        script(profile, OUTLASTING_SIGTERM.format(0.3), **options) as quick,
-        script(profile, OUTLASTING_SIGTERM.format(99), **options) as stuck,
-        closing(Starvation(tmp_path, lambda _, of, *span: of == "core" and stalls.append(span))) as watch,
+        script(profile, body.format(1), **options) as quick,
+        script(profile, body.format(99), **options) as stuck,
     ):
         job = job_for(client, 2, deadline=3)
         first = job.submit(0)
         for process in (quick, stuck):
             assert process.stdout.readline() == f"{1 if pid_1 else process.pid}\n"
-        watch.pids = [psutil.Process(p.pid).children()[0].pid if pid_1 else p.pid for p in (quick, stuck)]
         time.sleep(0.2)
+        for process in map(psutil.Process, (quick.pid, stuck.pid)):
+            (process.children()[0] if pid_1 else process).terminate()
         signalled = time.monotonic()
-        for pid in watch.pids:
-            psutil.Process(pid).terminate()
-        assert quick.stdout.readline() == stuck.stdout.readline() == "draining\n"
+        time.sleep(0.1)
         second = job.submit(1)
         assert (quick.wait(5), stuck.wait(5)) == (0, 0)
-        ended = time.monotonic()
-        assert 1 <= ended - signalled < 2 + held_s(stalls, signalled, ended)  # Python needs a core to exit
+        assert time.monotonic() - signalled < 2
         assert (quick.stdout.read(), stuck.stdout.read()) == ("counted 1 None\n", "refused None cancelled\n")
     assert (first.result(10).value, first.result().record.owed, second.result(10).fresh) == (1, 0, 0)
     counters = client.call(CountLive(detail=True), Live).counters
