@@ -380,3 +380,48 @@ def test_damage_that_nobody_reads_is_mended_before_a_restart_needs_the_file(name
     assert replica.status().voting and not replica.status().alarm
     group.period_s = 0.02
     group.settle()
+
+
+def c_survives_alone():
+    group = Group().start().settle()
+    for replica in group.a, group.b:
+        replica.kill()
+        replica.disk.roll_back({})
+    group.run(2)
+    force(group, "c", gone="ab")
+    group.forced = True
+    group.until(lambda: group.leader)
+    group.run(0.3)
+    group.c.kill()
+    return group
+
+
+def test_an_old_disk_of_a_lone_survivor_does_not_lead_by_itself():
+    group = c_survives_alone()
+    image = group.c.disk.image()
+    group.start("c").until(lambda: group.leader)
+    group.start().settle(10)
+    group.forced = False
+    group.c.lose_power()
+    group.c.disk.roll_back(image)
+    group.network.partition("c", "ab")
+    group.start("c")
+    assert not group.clock.run(3, lambda: group.c.service.term is not None)
+    group.network.heal()
+    group.settle(10)
+
+
+def test_a_lone_survivor_that_reboots_says_how_to_go_on():
+    group = c_survives_alone()
+    group.start("c").c.lose_power()
+    group.start("c").run(3)
+    assert not group.leader and FORCE_COMMAND in group.c.status().waiting
+    force(group, "c", gone="ab")
+    group.until(lambda: group.leader)
+    group.start().settle(10)
+
+
+def test_a_group_of_one_leads_again_after_a_reboot():
+    group = Group("a").start().settle()
+    group.a.lose_power()
+    group.start().settle()

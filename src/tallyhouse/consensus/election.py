@@ -45,8 +45,14 @@ class Election:
 
     @property
     def membership(self) -> Membership:
-        """An empty disk knows none. It asks the wanted nodes, so that it can say why the group is stopped."""
-        return self._log.membership or Membership(dict.fromkeys(self._placement.nodes, VACANT))
+        """An empty disk knows none. It asks the wanted nodes, so that it can say why the group is stopped.
+
+        So does one that has the only seat and may be old, as they may have been seated since its copy.
+        """
+        known, me = self._log.membership, self._placement.me
+        if known and (known.seats.keys() != {me} or known.holds(me, self._writer.state.identity)):
+            return known
+        return Membership(dict.fromkeys(self._placement.nodes, VACANT) | (known.seats if known else {}))
 
     @property
     def wake_at(self) -> float:
