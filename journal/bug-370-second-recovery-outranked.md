@@ -10,7 +10,7 @@
 
 **Wrong guess.** The clock alone would give both sides one epoch when a script runs `recover` on every machine at once. Cuts and tickets need them to differ.
 
-**What it rests on.** The clocks of the machines that run `recover` agree to within the time between two recoveries. A forced election that has to be repeated takes the next turn, 6 s further on.
+**What it rests on.** Two sides that are forced within 6 s of each other list the same nodes for the group, or else they share an epoch one time in six. The clocks of the machines that run `recover` agree to within the time between two recoveries. A forced election that has to be repeated takes the next turn, 6 s further on.
 
 **Tests.** `test_recoveries_in_quick_succession_each_outrank_the_last` and `test_three_sides_that_are_forced_in_one_second_share_no_epoch`.
 

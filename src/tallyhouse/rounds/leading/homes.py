@@ -41,10 +41,10 @@ def _pick_node(sessions: list[Session], need: Need, seats: int, own_node: str) -
         nodes[session.name[1]].append(session)
     usual = sum(session.load.tasks for session in sessions) / workers
     own = nodes.get(own_node, [])
-    if _can_take(own, need, seats) and _tasks_each(own) <= UNEVEN * usual:
+    if _can_take(own, need, seats) and tasks_each(own) <= UNEVEN * usual:
         return own
-    less_busy = [gateways for gateways in nodes.values() if _tasks_each(gateways) <= usual]
-    return next((each for each in sorted(less_busy, key=_tasks_each) if _can_take(each, need, seats)), [])
+    less_busy = [gateways for gateways in nodes.values() if tasks_each(gateways) <= usual]
+    return next((each for each in sorted(less_busy, key=tasks_each) if _can_take(each, need, seats)), [])
 
 
 def _can_take(gateways: list[Session], need: Need, seats: int) -> bool:
@@ -55,5 +55,5 @@ def _can_take(gateways: list[Session], need: Need, seats: int) -> bool:
     return sum(each.idle_workers(need) for each in gateways) >= max(LEAST_WORKERS, SPARE_TIMES * seats)
 
 
-def _tasks_each(gateways: list[Session]) -> float:
+def tasks_each(gateways: list[Session]) -> float:
     return sum(each.load.tasks for each in gateways) / max(1, sum(each.load.workers for each in gateways))
