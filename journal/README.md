@@ -219,6 +219,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [182](bug-182-slow-create.md) | A slow create shifted a job's whole schedule |
 | [183](bug-183-http-conversions.md) | Over HTTP, one job's costly seal held up another job's |
 | [183](bug-183-long-job-list.md) | A long list of jobs failed other drivers' calls |
+| [183](bug-183-stalled-leaders.md) | One job's load cost its shard the leader |
 | [183](bug-183-waiting-late-values.md) | One job's waiting late values made gateways throw out every job's workers |
 | [183](bug-183-wide-panels.md) | One job with a wide panel made another job's seals late and skipped its starts |
 | [184](bug-184-overload.md) | Past its capacity the cluster opened rounds that it could not seal on time |
@@ -313,3 +314,26 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [310](bug-310-low-count-after-an-outage.md) | Just after an outage, the live count was a fraction of the fleet |
 | [311](bug-311-second-seats-behind-relays.md) | After a relay changed gateway, one seat was run by worker after worker |
 | [312](bug-312-a-fault-every-three-seconds.md) | With a node fault every 3 s, a seat stays unknown beside an idle worker |
+| [320](bug-320-elections-in-a-row.md) | Elections under 3 s apart kept a lost task from an idle worker |
+| [321](bug-321-floors-at-gateways.md) | A gateway's matching of a panel ignored floors, zones and turns |
+| [322](bug-322-one-input-a-deadline.md) | Inputs started one for each deadline, behind a sealed round's task |
+| [323](bug-323-unheard-but-staying.md) | Behind a flapping link, workers stayed with a node that could not hear them |
+| [330](bug-330-semaphore-kept-across-tasks.md) | A semaphore that an isolated process kept across tasks was not given back at its death |
+| [331](bug-331-gevent-reaps-children.md) | Under gevent, a worker died when its commands or isolated processes ended |
+| [332](bug-332-isolated-side-writes-lost.md) | What an isolated handler left to a thread, a log's buffer or a queue was lost in silence |
+| [333](bug-333-null-value-retried.md) | A command's null value was taken for a retry |
+| [340](bug-340-failing-source.md) | When `map`'s source raised, the inputs already taken were dropped |
+| [341](bug-341-partial-asked-again.md) | A rerun asked again for keys that had a partial grade |
+| [342](bug-342-draft-undoes-correction.md) | `map` with `replace` made a key's earlier input current again |
+| [343](bug-343-left-map-drops-inputs.md) | Leaving `map` early dropped inputs that it had taken |
+| [344](bug-344-stale-list-of-nodes.md) | A removed node made running clients forget the real ones |
+| [350](bug-350-restored-backlog-short.md) | After a restore, one input for another version made the backlog seal short |
+| [351](bug-351-head-starts-outlive-their-leader.md) | A replica kept its work on large rounds' values after it stopped leading |
+| [352](bug-352-delete-before-relisting.md) | Just after a forced recovery, `delete()` returned and the job went on |
+| [353](bug-353-empty-disk-in-a-power-cut.md) | After a power cut, a node with no view kept every group from electing |
+| [354](bug-354-seal-skipped.md) | `seal.skipped` raised `AttributeError` |
+| [355](bug-355-old-disk-of-a-lone-survivor.md) | One old disk led by itself, and sealed a round again |
+| [360](bug-360-tests-on-a-busy-host.md) | Six tests failed now and then on a busy host |
+| [361](bug-361-plants-that-few-seeds-catch.md) | Four of the simulator's planted bugs were caught by very few seeds |
+| [370](bug-370-second-recovery-outranked.md) | A second recovery could be outranked by the first |
+| [371](bug-371-full-node-ready-and-unremovable.md) | A node with a full disk passed for ready, or could not be removed |
