@@ -13,6 +13,6 @@ so that client's next `submit`, `map` or `close` of the job waits for this, and 
 
 **Limit.** It does not wait for workers or room, since a `break` must not hang, nor after a cancel or Ctrl-C inside `map`, nor if an async client is never closed, or another thread is still reading. A daemon thread that is may print `Invalid` at exit. A warning then says how many inputs were left, and names the first.
 
-**Tests.** `tests/client/test_left_maps.py`.
+**Tests.** `tests/client/test_left_maps.py`. What is left: `tests/known/test_343_cancelled_map.py`.
 
 **Cost.** Leaving takes one more call or a few, and 5 s at most.
