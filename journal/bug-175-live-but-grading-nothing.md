@@ -33,4 +33,4 @@ The forker would have to hold every such item, and take the queue's lock in turn
 
 **Tests.** Those of locks and torn messages in `tests/worker/test_sharing.py`, and one for each other row in `tests/worker/test_staying_useful.py`.
 
-**Cost.** A cancel can wait up to 30 s for a queue's reader. A message over 4 KB is copied once more, and counts against a process's limit on file size. Eight processes that all fill a queue of ten places took 45% longer than before the messages were mended, in one run on a busy host.
+**Cost.** A cancel can wait up to 30 s for a queue's reader. A message over 4 KB is copied once more. For one over a process's limit on file size, see bug 334. Eight processes that all fill a queue of ten places took 45% longer than before the messages were mended, in one run on a busy host.

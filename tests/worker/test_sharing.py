@@ -6,7 +6,7 @@ import lzma
 import sys
 import zipfile
 import zlib
-from itertools import islice
+from itertools import count, islice
 
 import psutil
 import pytest
@@ -580,3 +580,42 @@ worker.on_start(per_process=True)(lambda: Sink())
     with isolated(profile, setup, "audit.queues['a'].put(1) or 7"):
         gateway.accept()
         assert ADVICE in gateway.ask(1)[1].decode()
+
+
+SMALL_FILES = "import resource\nlimit = lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))"
+
+
+@pytest.mark.parametrize("kind", ["Queue(1)", "SimpleQueue()"])
+def test_an_item_over_the_limit_on_file_size_arrives(gateway, profile, kind):
+    setup = f"{SMALL_FILES}\nimport multiprocessing, threading\nqueue = multiprocessing.{kind}\n" + (
+        "got = multiprocessing.RawValue('i')\n"
+        "def read():\n"
+        "    while True:\n"
+        "        size = len(queue.get())\n"
+        "        got.value += size\n"
+        "threading.Thread(target=read, daemon=True).start()"
+    )
+    with isolated(profile, setup, "limit() or queue.put('.' * task.input) if task.input else got.value"):
+        gateway.accept()
+        origins = count(1)
+        for size in 500_000, 50_000:
+            assert gateway.ask(next(origins), size)[0] != wire.ERROR
+        eventually(lambda: gateway.ask(next(origins))[1] == 550_000)
+
+
+def test_a_death_halfway_through_an_item_over_that_limit_ends_the_worker(gateway, profile):
+    setup = SMALL_FILES + HALF_WRITTEN.format(kind="Queue()")
+    with isolated(profile, setup, "limit() or write(task.input)") as process:
+        start_write(gateway, process).kill()
+        assert "halfway through" in process.communicate(timeout=10)[1]
+        assert process.returncode == 1
+
+
+def test_an_item_that_cannot_be_sent_is_logged_and_gives_back_its_place(gateway, profile):
+    setup = "import multiprocessing\nqueue = multiprocessing.Queue(1)"
+    answer = "os.close(queue._writer.fileno()) or queue.put(1) or queue.put(2, timeout=5) or 7"
+    with isolated(profile, setup, answer) as process:
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 7)
+        process.terminate()
+        assert process.communicate(timeout=10)[1].count("could not be sent") == 2

@@ -36,7 +36,7 @@ _EXIT_S = 0.2
 
 # A message is what happened or should, the child's number, and a pid, an exit code or an errno.
 _MESSAGE = struct.Struct("<iqi")
-_SPAWN, _KILL, _SPAWNED, _NOT_SPAWNED, _EXITED = range(5)
+_SPAWN, _KILL, _SPAWNED, _NOT_SPAWNED, _EXITED, _TORE_A_QUEUE = range(6)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 
@@ -133,9 +133,14 @@ class Forker:
             self._pids[number] = value
         elif what == _NOT_SPAWNED:
             self._exits.pop(number).set_exception(OSError(value, os.strerror(value)))
-        else:
+        elif what == _EXITED:
             del self._pids[number]
             self._exits.pop(number).set_result(value)
+        else:
+            self._on_broken(
+                "a handler's process died halfway through a message to a multiprocessing queue that was "
+                "over its limit on file size, which spoils all that follows on that queue"
+            )
 
 
 @dataclass
@@ -254,6 +259,8 @@ class _Parent:
                 if (number := self._numbers.pop(ended[0], None)) is not None:
                     child = self._children[number]
                     child.has_exited = True
+                    if child.holdings.tore_a_message():
+                        self._link.send(_MESSAGE.pack(_TORE_A_QUEUE, number, 0))
                     self._dead[child.holdings] = []
                     self._give_back()
                     self._link.send(_MESSAGE.pack(_EXITED, number, os.waitstatus_to_exitcode(ended[1])))

@@ -25,12 +25,12 @@ from typing import Any
 
 from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.inherited import instances, queue_ends
-from tallyhouse.worker.process import libc, make_room_for_files
+from tallyhouse.worker.process import libc, log, make_room_for_files
 from tallyhouse.worker.spools import Spool
 
 _TRY_S = 0.05  # a wait for a lock is made in steps, between which the process may be killed
 _POLL_S = 0.005
-_DOOMED, _STEPS, _FIRST_LOCK = range(3)
+_DOOMED, _STEPS, _PLAIN_WRITES, _FIRST_LOCK = range(4)
 
 
 class Shared:
@@ -74,6 +74,10 @@ class Holdings:
         self._record[_DOOMED] = 1
         return not self._record[_STEPS]
 
+    def tore_a_message(self) -> bool:
+        """In the forker, once the process is dead."""
+        return bool(self._record[_PLAIN_WRITES])
+
     def give_back(self) -> list[int]:
         """In the forker, once the process is dead. If it returns pipes, call it again when one has room."""
         if full := [spool.pipe for spool in self._spools.values() if not spool.finish()]:
@@ -106,8 +110,8 @@ class Holdings:
             value.acquire, value.release = value.get_lock().acquire, value.get_lock().release
         for spool in self._shared.spools.difference(self._spools.values()):
             spool.close()
-        for end, spool in self._spools.items():
-            end._send_bytes = spool.send
+        for end in self._spools:
+            end._send_bytes = partial(self._send, end)
         for at, queue in enumerate(self._shared.queues, len(self._record) - len(self._shared.queues)):
             queue._sem._semlock = _Recorded(queue._sem._semlock, self, at)
             queue._sem._make_methods()
@@ -207,14 +211,34 @@ class Holdings:
 
     def _feed(self, queue: Any, at: int, message: memoryview) -> None:
         self._thread.steps = 1  # the one that `_put` began
+        held = 1
+
+        def hand_over_place() -> None:
+            nonlocal held
+            held = 0
+            self.count(at, -1)
+
         try:
             with queue._wlock:
-                if spool := self._spools.get(queue._writer):
-                    spool.send(message, partial(self.count, at, -1))
-                else:
-                    queue._writer.send_bytes(message)
+                queue._writer._check_closed()
+                self._send(queue._writer, message, hand_over_place)
+        except Exception:
+            log.exception("an item that a handler put on a multiprocessing queue could not be sent")
+            self.release(queue._sem._semlock._raw.release, at, -held)
         finally:
             self.count(_STEPS, -1)
+
+    def _send(self, end: Any, message: bytes | memoryview, on_start: Callable[[], object] = tuple) -> None:
+        """What no spool can hold is written plainly. The forker could not finish that, so it is a step."""
+        if (spool := self._spools.get(end)) and spool.send(message, on_start):
+            return
+        with self.step():
+            self.count(_PLAIN_WRITES, 1)
+            try:
+                on_start()
+                type(end)._send_bytes(end, message)
+            finally:
+                self.count(_PLAIN_WRITES, -1)
 
     def _leave_to_parent(self) -> None:
         """What a handler forks is not the forker's to clear up after."""

@@ -26,8 +26,11 @@ class Spool:
         self._file = os.memfd_create("tallyhouse-message")
         self._in_use = threading.Lock()
 
-    def send(self, message: bytes | memoryview, on_start: Callable[[], object] = tuple) -> None:
-        """In the process. From just after `on_start`, the message is sure to be sent."""
+    def send(self, message: bytes | memoryview, on_start: Callable[[], object]) -> bool:
+        """In the process. From just after `on_start`, the message is sure to be sent.
+
+        It returns False, with nothing sent, if the file cannot hold the message.
+        """
         parts: list[bytes] = []
         framing: Any = Connection
         framing._send_bytes(SimpleNamespace(_send=parts.append), message)
@@ -37,13 +40,17 @@ class Spool:
                 self._has_room(None)
                 on_start()
                 os.write(self.pipe, b"".join(parts))
-                return
+                return True
             try:
-                self._fill(parts)
+                try:
+                    self._fill(parts)
+                except OSError:  # a limit on the size of files counts for this one too
+                    return False
                 self._has_room(None)
                 on_start()
                 while size:
                     size -= os.sendfile(self.pipe, self._file, None, size)
+                return True
             finally:
                 os.ftruncate(self._file, 0)  # the pipe keeps the pages that it was given
                 os.lseek(self._file, 0, os.SEEK_SET)
