@@ -322,6 +322,8 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [331](bug-331-gevent-reaps-children.md) | Under gevent, a worker died when its commands or isolated processes ended |
 | [332](bug-332-isolated-side-writes-lost.md) | What an isolated handler left to a thread, a log's buffer or a queue was lost in silence |
 | [333](bug-333-null-value-retried.md) | A command's null value was taken for a retry |
+| [334](bug-334-item-over-the-file-size-limit.md) | An item over an isolated process's limit on file size vanished from a shared queue |
+| [335](bug-335-counts-of-a-dead-writers-queue.md) | A crash can leave a shared queue's counts wrong (open) |
 | [340](bug-340-failing-source.md) | When `map`'s source raised, the inputs already taken were dropped |
 | [341](bug-341-partial-asked-again.md) | A rerun asked again for keys that had a partial grade |
 | [342](bug-342-draft-undoes-correction.md) | `map` with `replace` made a key's earlier input current again |
