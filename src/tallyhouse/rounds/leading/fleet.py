@@ -121,6 +121,7 @@ class Fleet:
     def lacks_floor(self, job: Job) -> bool:
         """Whether it is a restored job whose workers have yet to come, of any version that it awaits."""
         if not job.awaits_workers:
+            self._passable_since.pop(job.id, None)
             return False
         live = self.live_by_version(job.spec)
         live[UNDECIDED], floor, now = self.eligible(job.spec), job.spec.floor_count, self._sessions.judged_at
