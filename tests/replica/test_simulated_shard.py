@@ -22,6 +22,7 @@ from tallyhouse.wire.calls import (
     ForceRecover,
     ReadDetail,
     ReadSeals,
+    Recall,
     Seals,
     Submit,
 )
@@ -169,6 +170,25 @@ def test_replicas_drop_the_seals_that_a_recovery_gave_up(loses_log):
         assert_one_history(story, "new-0", "lost-")
         with pytest.raises(Conflict, match="during the backup"):
             story.call(ExportHistory(shard=1, after=0, epoch=0))
+
+
+def test_a_replica_that_missed_a_recovery_gives_no_outcomes_from_its_history():
+    with story_of(0) as story:
+        absent, survivor, _ = story.nodes
+        story.seal("common")
+        for node in story.nodes:
+            node.kill(REPLICA if node is not survivor else [])
+        story.world.clock.run(1)
+        story.recover()
+        story.seal("new")
+        recall = Recall(rows=b"", epoch=epoch(survivor.hosts[1].status().term))
+        heal = story.isolate(absent)
+        absent.start()
+        with pytest.raises(NotLeader, match="recovery"):
+            story.ask(absent, recall)
+        heal()
+        story.settle()
+        assert [story.ask(node, recall) for node in story.nodes] == [b""] * 3
 
 
 def test_a_forced_winners_last_entry_replaces_what_the_others_sealed_in_its_place():

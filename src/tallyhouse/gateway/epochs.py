@@ -20,11 +20,11 @@ def tag_of(epoch: int) -> int:
 
 class Epochs:
     def __init__(self) -> None:
-        self.tag = 0  # of the latest leader's
+        self.latest = self.tag = 0  # the latest leader's, and its tag
         self._survivors: Survivors = {}  # by tag
 
     def follow(self, term: int, survivors: Survivors) -> None:
-        self.tag = tag_of(epoch(term))
+        self.latest, self.tag = epoch(term), tag_of(epoch(term))
         self._survivors = {tag_of(ended): rounds for ended, rounds in survivors.items()}
 
     def has_ended(self, tag: int) -> bool:

@@ -152,8 +152,9 @@ class Server:
     async def _recall(self, shard: int, results: ResultQueue) -> None:
         if (batch := results.take_retired()) and len(batch[0]):
             outcomes = np.full(len(batch[0]), Code.RETIRED, "<u4")
+            recall = Recall(rows=batch[0].tobytes(), epoch=self.core.sessions[shard].epochs.latest)
             try:
-                outcomes = np.frombuffer(await self._ask(shard, Recall(rows=batch[0].tobytes())), "<u4")
+                outcomes = np.frombuffer(await self._ask(shard, recall), "<u4")
             except (TallyhouseError, TimeoutError):
                 await asyncio.sleep(0.1)
             results.answer(batch, outcomes)

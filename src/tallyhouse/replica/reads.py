@@ -124,6 +124,8 @@ class Reads:
         return body
 
     async def recall(self, call: Recall) -> bytes:
+        if not self._shard.leader and self._shard.machine.epoch < call.epoch:
+            raise NotLeader("this replica has yet to hear of a recovery")
         rows = np.frombuffer(call.rows, RESULT)
         outcomes = np.zeros(len(rows), "<u4")
         for key in np.unique(rows["key"]).tolist():

@@ -297,6 +297,7 @@ class Recall(Call, kw_only=True):
     """bytes: a 32-bit outcome for each wire.mesh.RESULT row, whose origin must have been retired."""
 
     rows: bytes
+    epoch: int = 0  # of the last leader that the gateway heard
 
 
 class ReplicaState(Call, kw_only=True):
