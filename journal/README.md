@@ -339,3 +339,5 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [361](bug-361-plants-that-few-seeds-catch.md) | Four of the simulator's planted bugs were caught by very few seeds |
 | [370](bug-370-second-recovery-outranked.md) | A second recovery could be outranked by the first |
 | [371](bug-371-full-node-ready-and-unremovable.md) | A node with a full disk passed for ready, or could not be removed |
+| [372](bug-372-exhausted-behind-a-lagging-relay.md) | A round sealed `short` early while a lagging relay had its task |
+| [373](bug-373-outcomes-from-abandoned-history.md) | A replica that had missed a recovery could give a very late result its outcome |

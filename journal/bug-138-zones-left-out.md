@@ -11,4 +11,4 @@ under three quarters of its share, the round is dealt over all gateways.
 
 **Test.** `tests/seats/test_zones.py`.
 
-**Cost.** A fleet whose zones lie unevenly over gateways has its rounds on more of them, which takes more CPU. Not measured.
+**Cost.** A fleet whose zones lie unevenly over gateways has its rounds on more of them, which takes more CPU: see [bug 239](bug-239-storm-costs-more.md).
