@@ -8,6 +8,6 @@
 
 **Fix.** Each process gives them the recording methods, as it does for conditions.
 
-**Test.** `test_a_process_that_dies_while_it_sets_a_shared_value_gives_back_its_lock` in `tests/worker/test_sharing.py`.
+**Test.** `test_a_process_that_dies_while_it_sets_a_shared_value_gives_back_its_lock` in `tests/worker/test_shared_locks.py`.
 
 **Cost.** Each use of `.value` is now recorded. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** All of a `put` is one step, which a cancel waits for. The places of unsent items are on the record, and are given back.
 
-**Test.** `test_a_cancel_during_a_put_costs_a_queue_none_of_its_places` and the test after it, in `tests/worker/test_sharing.py`.
+**Test.** `test_a_cancel_during_a_put_costs_a_queue_none_of_its_places` and the test after it, in `tests/worker/test_shared_locks.py`.
 
 **Cost.** A cancel also waits for an item to be pickled.

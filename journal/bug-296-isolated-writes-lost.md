@@ -23,7 +23,7 @@ And the search went through a shared dict once for each of its holders, which to
 a writer with no buffer, or of one that only the worker uses, and both are ordinary. To cut it would break the first, and would not fail a write that stays in memory.
 To refuse it at the start would break both, and at import there is no hook to say otherwise.
 
-**Tests.** The last two in `tests/worker/test_sharing.py`, and `tests/worker/test_native_writers.py`.
+**Tests.** Those of a CSV writer and of late writes in `tests/worker/test_sharing.py`, and `tests/worker/test_native_writers.py`.
 
 **Cost.** With `zstandard` or `pyarrow` imported and a file open for writing, the forker searches the heap a few times more: about 3 s for a million containers, on a busy host.
 A hook that leaves a native output file open must say `per_process`.

@@ -10,6 +10,6 @@
 
 A bare `acquire` in a task that ends without a `release` still counts as a signal. A consumer does just that, and to give it back would announce an item that does not exist.
 
-**Test.** `test_a_semaphore_kept_across_tasks_is_given_back_and_a_signal_is_not` in `tests/worker/test_sharing.py`.
+**Test.** `test_a_semaphore_kept_across_tasks_is_given_back_and_a_signal_is_not` in `tests/worker/test_shared_locks.py`.
 
 **Cost.** None known.

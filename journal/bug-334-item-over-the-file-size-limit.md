@@ -8,6 +8,6 @@
 
 **Fix.** A message that the file cannot hold is written straight to the pipe, and a cancel waits for it. Any error in sending an item is logged, and the item's place is given back.
 
-**Tests.** The three that follow `SMALL_FILES` in `tests/worker/test_sharing.py`.
+**Tests.** The three that follow `SMALL_FILES` in `tests/worker/test_shared_locks.py`.
 
 **Cost.** The forker cannot finish such a message. If its writer dies halfway, the worker exits with that reason, as it once did for any message. `tests/known` shows it.

@@ -8,7 +8,8 @@ from tallyhouse.wire import worker as wire
 from tests.known.symptom import known, shows
 from tests.worker.hosts import eventually
 from tests.worker.scripted import outcomes
-from tests.worker.test_sharing import HALF_WRITTEN, SMALL_FILES, isolated, start_write
+from tests.worker.test_shared_locks import HALF_WRITTEN, SMALL_FILES, start_write
+from tests.worker.test_sharing import isolated
 from tests.worker.test_worker import gone
 
 
