@@ -28,3 +28,6 @@ So the throttle's growth was left alone. It showed in no timeline that broke the
 **Tests.** `test_a_maps_ramp_saves_no_room_up_for_a_burst` and the next, in `tests/seats/test_throttles.py`.
 
 **Cost.** On a busy host, `map` filled 600 slots in 1.9 s instead of 0.9 s.
+
+**A further cost,** found by an independent model tester of the clients. Keys that have grades do not move the ramp on, so with a fan-out of 32 or more a rerun finds one key a call: 2,000 took 15 s, as before this fix.
+With one new key on top they took 3.3 s, against 1.0 s. That is only speed, and was left.

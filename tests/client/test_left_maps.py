@@ -63,6 +63,22 @@ def test_an_async_map_that_is_left_by_a_break(shared, job, then):
     assert keys_of(job) == taken and len(taken) > 2
 
 
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_map_that_ends_with_its_callers_error(shared, job, is_async):
+    def stop(key, error):
+        raise KeyError(key)
+
+    async def drive():
+        async with asyncio.timeout(40), th.aio.connect(shared.profile()) as client:
+            return [seal async for seal in (await client.job(job.name)).map(rows(taken), on_conflict=stop)]
+
+    taken = []
+    job.submit("another input", key="0")
+    with pytest.raises(KeyError):
+        asyncio.run(drive()) if is_async else list(job.map(rows(taken), on_conflict=stop))
+    assert keys_of(job) == taken and len(taken) > 2
+
+
 def test_a_cancel_spares_the_job_those_inputs(job):
     with contextlib.closing(job.map(rows([]))) as seals:
         next(seals)

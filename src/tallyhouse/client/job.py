@@ -22,7 +22,7 @@ from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.waiters import Waiters
 from tallyhouse.client.window import Keyed, Window, known_keys
-from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
+from tallyhouse.errors import Cancelled, Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.progress import Progress
@@ -152,7 +152,9 @@ class Job:
             taken.end()
             async for seal in due():
                 yield seal
-        except (GeneratorExit, Conflict):
+        except Cancelled:  # the other inputs may be unwanted too
+            raise
+        except (GeneratorExit, Exception):
             del inputs  # see Feed.close
             await mapper.leave()
             raise

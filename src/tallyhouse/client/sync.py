@@ -17,7 +17,7 @@ from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window
 from tallyhouse.config.profile import ProfileSource
-from tallyhouse.errors import Conflict
+from tallyhouse.errors import Cancelled
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.progress import Progress
@@ -159,7 +159,9 @@ class Job:
                 yield from due()
             taken.end()
             yield from due()
-        except (GeneratorExit, Conflict):
+        except Cancelled:  # the other inputs may be unwanted too
+            raise
+        except (GeneratorExit, Exception):
             self._loop.run_if_able(mapper.leave())
             raise
         finally:
