@@ -14,6 +14,10 @@ pieces of its combining. A retry's error is searched only when it is shown. A lo
 **Weighed and dropped.** Having workers send a failure again, as for a costly check, would delay the failure itself, and with it the
 seat's next attempt and the throttle.
 
+**Still open: the 12,800 tracebacks.** Their script, with 4,266 open rounds, left the other job without a seal for 1.8 to 3.4 s in five runs of 9961a3f, against a bound of 2.5 s, and the shard had 2 to 6 leaders.
+612ec89 gave 2.5 and 3.3 s. Other tests ran meanwhile. The control, with no tracebacks, had a gap of 1.2 s and 4 leaders. Quoting is now 13% of the leader's time and the rest is flat, so it is probably
+[the cost of many open rounds](bug-183-stalled-leaders.md), whose expected failure stands for it. Which step outlasts the election's timeout was not traced.
+
 **Tests.** `tests/rounds/test_samples.py`.
 
 **Cost.** A sample that still waits is lost in a failover, as is any past 32 MiB waiting for one job. The seal still counts each failure by its reason.
