@@ -341,3 +341,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [371](bug-371-full-node-ready-and-unremovable.md) | A node with a full disk passed for ready, or could not be removed |
 | [372](bug-372-exhausted-behind-a-lagging-relay.md) | A round sealed `short` early while a lagging relay had its task |
 | [373](bug-373-outcomes-from-abandoned-history.md) | A replica that had missed a recovery could give a very late result its outcome |
+| [374](bug-374-live-before-it-could-fork.md) | A worker was live seconds before it could run an isolated task |

@@ -4,9 +4,11 @@ import asyncio
 import dataclasses
 import os
 import pty
+import select
 import sys
 import threading
 import time
+from contextlib import ExitStack, suppress
 from io import FileIO
 from types import SimpleNamespace
 
@@ -167,6 +169,40 @@ worker.handler("h", isolate=True)(lambda task: os.getpid() * (task.round == 2))
         eventually(lambda: gateway.frame()[1] == 1)
         go.touch()
         assert gateway.ask(2, "say(value=os.getpid())")[1] == loading
+
+
+@pytest.mark.parametrize("then", ["ready", "drained", "killed"])
+def test_a_worker_connects_only_once_it_can_start_processes(gateway, profile, then):
+    def end(forker):
+        with suppress(psutil.NoSuchProcess):
+            forker.kill()
+
+    body = """
+        import signal
+        parent = os.getpid()
+        def stop_the_forker():
+            if os.getppid() == parent:
+                print(os.getpid(), flush=True)
+                os.kill(os.getpid(), signal.SIGSTOP)
+        os.register_at_fork(after_in_child=stop_the_forker)
+        worker.handler("h", isolate=True)(lambda task: 1)
+    """
+    with script(profile, body) as process, ExitStack() as cleanup:
+        forker = psutil.Process(int(process.stdout.readline()))
+        cleanup.callback(end, forker)
+        eventually(lambda: forker.status() == psutil.STATUS_STOPPED)
+        assert not select.select([gateway.listener], [], [], 0.5)[0]
+        if then == "ready":
+            forker.resume()
+            gateway.accept()
+            assert gateway.ask(1) == (values.INT, 1)
+        elif then == "drained":
+            process.terminate()
+            assert process.wait(10) == 0
+        else:
+            forker.kill()
+            assert process.wait(10) == 1
+            assert "the process that starts its handlers has died" in process.stderr.read()
 
 
 def test_a_worker_whose_forker_dies_gives_up_its_seats_and_exits_with_the_reason(gateway, profile):

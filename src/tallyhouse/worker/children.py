@@ -244,6 +244,9 @@ class Children:
         self._on_broken = on_broken
         hub.io.post(self.forker.listen, self._break)
 
+    async def ready(self) -> None:
+        await self.forker.ready.wait()
+
     def start(self, task: Task, finish: Finish) -> None:
         (self.idle.pop() if self.idle else self.new_child()).give(task, finish)
 

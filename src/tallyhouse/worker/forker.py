@@ -36,7 +36,7 @@ _EXIT_S = 0.2
 
 # A message is what happened or should, the child's number, and a pid, an exit code or an errno.
 _MESSAGE = struct.Struct("<iqi")
-_SPAWN, _KILL, _SPAWNED, _NOT_SPAWNED, _EXITED, _TORE_A_QUEUE = range(6)
+_SPAWN, _KILL, _READY, _SPAWNED, _NOT_SPAWNED, _EXITED, _TORE_A_QUEUE = range(7)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 
@@ -63,6 +63,7 @@ class Forker:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._socket = private(ours)
         self._socket.setblocking(False)
+        self.ready = asyncio.Event()  # once it has prepared, which takes seconds if the heap is large
         self._numbers = count()
         self._unsent: deque[tuple[bytes, list[FileIO]]] = deque()
         self._exits: dict[int, asyncio.Future[int]] = {}
@@ -129,7 +130,9 @@ class Forker:
             self._on_broken("the process that starts its handlers has died, perhaps for lack of memory")
             return
         what, number, value = _MESSAGE.unpack(message)
-        if what == _SPAWNED:
+        if what == _READY:
+            self.ready.set()
+        elif what == _SPAWNED:
             self._pids[number] = value
         elif what == _NOT_SPAWNED:
             self._exits.pop(number).set_exception(OSError(value, os.strerror(value)))
@@ -159,10 +162,11 @@ class _Parent:
         signal.signal(signal.SIGPIPE, signal.SIG_IGN)
         link.settimeout(None)  # the program may have set a default
         gc.unfreeze()  # frozen objects cannot be searched
-        shared_files.forget_buffers()
-        inherited.cut_the_unshareable(keep={link.fileno(), *program.descriptors})
-        inherited.separate_readers()
-        self._link, self._program, self._new_holdings = link, program, program.prepare()
+        with inherited.one_search():
+            shared_files.forget_buffers()
+            inherited.cut_the_unshareable(keep={link.fileno(), *program.descriptors})
+            inherited.separate_readers()
+            self._link, self._program, self._new_holdings = link, program, program.prepare()
         self._children: dict[int, _Process] = {}  # by number, until each has both exited and been killed
         self._numbers: dict[int, int] = {}  # by pid, until each has exited
         self._doomed: dict[int, float] = {}  # by number: when to kill each, whatever it is doing
@@ -177,6 +181,7 @@ class _Parent:
         actions = {self._link.fileno(): self._obey, self._signals: self._reap}
         try:
             with suppress(ConnectionError):
+                self._link.send(_MESSAGE.pack(_READY, 0, 0))
                 while True:
                     for number, _ in self._poll(actions, _LOOK_S * 1000 if self._doomed else None):
                         actions.get(number, self._give_back)()

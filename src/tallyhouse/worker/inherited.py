@@ -36,6 +36,19 @@ T = TypeVar("T")
 _STANDARD = (0, 1, 2)
 _STATELESS = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, full, random and urandom
 
+_by_type: dict[int, list[Any]] = {}  # the heap, during `one_search`
+
+
+@contextmanager
+def one_search() -> Iterator[None]:
+    """In a fork with no other threads. Meanwhile `instances` finds only what exists now, at little cost."""
+    for each in gc.get_objects():
+        _by_type.setdefault(id(type(each)), []).append(each)
+    try:
+        yield
+    finally:
+        _by_type.clear()
+
 
 def instances(kind: type[T]) -> list[T]:
     """Those that the collector knows and has not frozen. No proxy is asked for its `__class__`.
@@ -43,9 +56,12 @@ def instances(kind: type[T]) -> list[T]:
     Its three steps all run inside one native call. Another thread that ran meanwhile would fail on a
     tuple that it was still building, since the search holds every object.
     """
+    is_of_kind = partial(type.__subclasscheck__, kind)
+    if _by_type:
+        return [each for alike in _by_type.values() if is_of_kind(type(alike[0])) for each in alike]
     heap: list[Any] = []
     fill = map(heap.extend, starmap(gc.get_objects, [()]))
-    search = compress(heap, map(partial(type.__subclasscheck__, kind), map(type, heap)))
+    search = compress(heap, map(is_of_kind, map(type, heap)))
     empty = starmap(heap.clear, [()])
     return list(chain(filter(None, fill), search, filter(None, empty)))
 

@@ -5,7 +5,7 @@ import secrets
 import sys
 from typing import Any
 
-import numpy as np
+import numpy.random  # now, so that its default generator exists when the heap is searched
 
 from tallyhouse.worker.inherited import instances
 from tallyhouse.worker.process import libc
@@ -16,9 +16,9 @@ class Generators:
 
     def __init__(self) -> None:
         self._plain = instances(random.Random)
-        self._bits = instances(np.random.BitGenerator)
-        self._legacy = instances(np.random.RandomState)
-        self._sequences = instances(np.random.SeedSequence)
+        self._bits = instances(numpy.random.BitGenerator)
+        self._legacy = instances(numpy.random.RandomState)
+        self._sequences = instances(numpy.random.SeedSequence)
 
     def reseed(self) -> None:
         for plain in self._plain:
@@ -31,7 +31,7 @@ class Generators:
             legacy.set_state({**legacy.get_state(legacy=False), "has_gauss": 0})  # a draw kept for later
         for sequence in self._sequences:  # it keeps its own seed, but spawns from another place in its series
             state: dict[str, Any] = {**sequence.state, "n_children_spawned": secrets.randbits(31)}
-            np.random.SeedSequence.__init__(sequence, **state)
+            numpy.random.SeedSequence.__init__(sequence, **state)
         libc.srand(secrets.randbits(31))  # the C library's, which native code that has none of its own uses
         libc.srandom(secrets.randbits(31))
         libc.srand48(secrets.randbits(31))

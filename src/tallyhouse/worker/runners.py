@@ -22,6 +22,9 @@ current_task: ContextVar[Task | None] = ContextVar("current_task", default=None)
 
 
 class Runner(Protocol):
+    async def ready(self) -> None:
+        """Returns once it can start tasks. The worker does not connect before."""
+
     def start(self, task: Task, finish: Finish) -> None:
         """Call `finish` on the hub's thread once the task's code has stopped, even if it was told to stop."""
 
@@ -37,6 +40,9 @@ class Coroutines:
         self._hub = hub
         self._handler = handler
         self._running: dict[Task, asyncio.Task[Result]] = {}
+
+    async def ready(self) -> None:
+        """The loop is running already."""
 
     def start(self, task: Task, finish: Finish) -> None:
         self._hub.on_app_loop.add(task)
@@ -91,6 +97,9 @@ class Threads:
         self._busy: set[Task] = set()  # queued or on a thread
         self._awaited: dict[Task, asyncio.Task[Any]] = {}  # touched on the program's loop only
         self._new_thread().start()
+
+    async def ready(self) -> None:
+        """Its first thread is running already."""
 
     def start(self, task: Task, finish: Finish) -> None:
         self._busy.add(task)

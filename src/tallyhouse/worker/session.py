@@ -55,6 +55,7 @@ class Session:
         self._source = source
         self._profile = load_profile(source)
         self._relay = relay
+        self._runners = runners
         self._report = report
         self._dialer = Dialer(self._profile.nodes, Random(), monotonic(), relay)
         self._core = WorkerCore(hello, self._welcomed)
@@ -126,6 +127,8 @@ class Session:
         self._follow()
 
     async def _stay_connected(self) -> None:
+        for runner in self._runners.values():
+            await runner.ready()
         dial = self._dialer.dial
         while True:
             await asyncio.sleep(max(0.0, dial.at - monotonic()))
