@@ -6,6 +6,8 @@
 
 **Fix.** A seal has it too.
 
-**Test.** `tests/client/test_skipped_starts.py`.
+So it has `closed_by`, which an independent model tester found to be missing in the same way.
+
+**Test.** `tests/client/test_seal_members.py`.
 
 **Cost.** None.

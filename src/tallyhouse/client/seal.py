@@ -6,7 +6,7 @@ from typing import Any
 from tallyhouse.errors import ShortRound
 from tallyhouse.model.explain import Explanation, causes, explain
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.seal import SealRecord, Status, TagSeats
+from tallyhouse.model.seal import ClosedBy, SealRecord, Status, TagSeats
 
 
 class BaseSeal:
@@ -19,6 +19,7 @@ class BaseSeal:
         self.round: int = record.round
         self.key: str | None = record.key
         self.status: Status = record.status
+        self.closed_by: ClosedBy = record.closed_by
         self.fresh: int = record.fresh
         self.late: int = record.late
         self.quorum: int = record.quorum
