@@ -23,7 +23,7 @@ So the throttle's growth was left alone. It showed in no timeline that broke the
 | And no room saved up | 2 of 10 | 486 |
 | And 0.25 s and four batches | 0 of 8 | 202 |
 
-**What remains.** If only the workers are slow, the driver has no sign of it. In the model, refusals that take 0.3 s to be heard cost about 550 calls, where they cost 1,350.
+**What remains.** If only the workers are slow, the driver has no sign of it. In the model, refusals that take 0.3 s to be heard cost about 550 calls, where they cost 1,350. `tests/known/test_302_refusals_heard_late.py` shows it.
 
 **Tests.** `test_a_maps_ramp_saves_no_room_up_for_a_burst` and the next, in `tests/seats/test_throttles.py`.
 
