@@ -342,3 +342,5 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [372](bug-372-exhausted-behind-a-lagging-relay.md) | A round sealed `short` early while a lagging relay had its task |
 | [373](bug-373-outcomes-from-abandoned-history.md) | A replica that had missed a recovery could give a very late result its outcome |
 | [374](bug-374-live-before-it-could-fork.md) | A worker was live seconds before it could run an isolated task |
+| [375](bug-375-freeze-taken-for-overload.md) | A freeze just after another was taken for an overload |
+| [376](bug-376-node-back-for-a-moment.md) | A node that was back for a moment left the live count unknown (open) |

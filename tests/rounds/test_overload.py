@@ -226,3 +226,15 @@ def test_a_way_to_the_majority_that_gets_longer_for_good_is_soon_no_lag():
         control.follow(0.0, clock)
         control.committed(took_s)
     assert not control.is_on and control.lag_s < 0.01
+
+
+@pytest.mark.parametrize(("spoke_until_s", "is_on"), [(0.0, False), (0.3, True)])
+def test_a_freeze_that_finds_the_gateways_behind_is_no_overload(spoke_until_s, is_on):
+    """They had thawed for a moment. Lag that built pressure while they spoke is an overload, though."""
+    control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
+    control.suit([spec(every=1.0)])
+    for step in range(1, 101):
+        control.follow(1.0, step * STEP_S, max(0.0, step * STEP_S - spoke_until_s))
+    assert control.is_on
+    control.follow(0.0, 101 * STEP_S, 0.0)
+    assert control.is_on == is_on

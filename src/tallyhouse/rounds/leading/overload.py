@@ -93,6 +93,7 @@ class Overload:
         self._is_in_doubt = False  # pressure is building
         self._awake_s = 0.0  # for which gateways have spoken and still lagged, with the control on
         self._is_freeze = False  # all the pressure has come from gateways' silence
+        self._unpressed_at = -math.inf  # when there last was none
         self._throughput = _Throughput(surroundings.start_rate if self.is_on else 0.0)
         self._loads: dict[int, Counter[float]] = {}  # by priority: how many periodic jobs ask for each rate
         self._periodic: dict[int, float] = {}  # the rate that they ask for together,
@@ -214,7 +215,10 @@ class Overload:
     def _build_pressure(self, lag_s: float, silent_s: float, step_s: float) -> None:
         """While the control is off. Pressure is in seconds of lag, and fades half as fast as it builds."""
         kept = self._kept
-        self._is_freeze = silent_s > ONSET_S and (self._is_freeze or not kept.pressure)
+        if not kept.pressure:
+            self._unpressed_at = self._looked
+        began_in_silence = self._looked - self._unpressed_at < silent_s
+        self._is_freeze = silent_s > ONSET_S and (self._is_freeze or began_in_silence)
         kept.pressure = max(0.0, kept.pressure + (step_s if lag_s > ONSET_S else -RELIEF * step_s))
         self._is_in_doubt = lag_s > ONSET_S and kept.pressure < SUSTAIN_S
         if kept.pressure >= SUSTAIN_S:
