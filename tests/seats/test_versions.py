@@ -1,5 +1,7 @@
 """A round of a job that names no version is never tied to one that no worker of its own has."""
 
+import pytest
+
 from tests.seats.bench import FAIL, TICK_S, Bench
 
 
@@ -100,3 +102,22 @@ def test_a_version_that_one_pool_of_a_panel_has_left_is_not_waited_for():
     bench.run(4)
     shard = bench.shards[1]
     assert not shard.leader.fleet.is_regathering(shard.machine.jobs[1], ["v1"])
+
+
+@pytest.mark.parametrize("link", ["closed", "replaced"])
+def test_a_version_is_waited_for_from_the_instant_that_its_gateways_link_goes(link):
+    bench = Bench()
+    bench.hire("aaa", version="v1")
+    bench.hire("bbb", version="v2")
+    bench.run(4)
+    shard = bench.shards[1]
+    leader, job = shard.leader, shard.machine.jobs[1]
+    assert not leader.fleet.is_regathering(job, ["v2"])
+    [name] = [session.name for session in leader.sessions if session.name[1] == "b"]
+    if link == "closed":
+        leader.sessions.detach(name, leader.sessions.judged_at)
+    else:
+        leader.sessions.attach([name], leader.sessions.judged_at)
+    leader.fleet.recount()
+    assert leader.fleet.served(job) == ["v1"]
+    assert leader.fleet.is_regathering(job, ["v2"])

@@ -15,7 +15,6 @@ from tallyhouse.rounds.leading.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job
-from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import Claim, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
@@ -98,7 +97,7 @@ class Fleet:
             return False
         outlook, served = self._sessions.outlook, self.served(job)
         is_blind = outlook.outage or outlook.taking_over
-        has_lost_some = outlook.greeted < outlook.lost_at + LONGEST_GRACE_S
+        has_lost_some = self._sessions.may_lack_workers
         lately = self._lately_live(job.spec)
         if not served:
             has_other = any(count for version, count in lately.items() if version != graded[0])
