@@ -15,8 +15,14 @@ pieces of its combining. A retry's error is searched only when it is shown. A lo
 seat's next attempt and the throttle.
 
 **Still open: the 12,800 tracebacks.** Their script, with 4,266 open rounds, left the other job without a seal for 1.8 to 3.4 s in five runs of 9961a3f, against a bound of 2.5 s, and the shard had 2 to 6 leaders.
-612ec89 gave 2.5 and 3.3 s. Other tests ran meanwhile. The control, with no tracebacks, had a gap of 1.2 s and 4 leaders. Quoting is now 13% of the leader's time and the rest is flat, so it is probably
-[the cost of many open rounds](bug-183-stalled-leaders.md), whose expected failure stands for it. Which step outlasts the election's timeout was not traced.
+612ec89 gave 2.5 and 3.3 s. Other tests ran meanwhile. The control, with no tracebacks, had a gap of 1.2 s and 4 leaders. Quoting is now 13% of the leader's time and the rest is flat.
+
+A trace on a busy host showed that the gap is **skipped starts**, up to eight in a row, which the next seal reports. The other job's rounds that did start sealed within their deadline.
+The gateways lag while they describe so many rounds, and at that lag the leader sheds every start. Each election makes them describe all of them again.
+
+In the first two traces each election followed a full garbage collection of 0.16 to 0.23 s, so that was **tried**: with full collections put off, three runs still had 4 to 7 leaders, and gaps of 1.9 to 3.1 s.
+Young collections and other steps, a new leader's first among them, take 0.13 to 0.28 s too. So it is [the cost of many open rounds](bug-183-stalled-leaders.md), whose expected failure stands for it.
+Sparing a small job from shedding was weighed: at that lag its rounds would seal short or late.
 
 **Tests.** `tests/rounds/test_samples.py`.
 
