@@ -345,3 +345,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [375](bug-375-freeze-taken-for-overload.md) | A freeze just after another was taken for an overload |
 | [376](bug-376-node-back-for-a-moment.md) | A node that was back for a moment left the live count unknown (open) |
 | [377](bug-377-version-chosen-as-a-link-goes.md) | A graded file was paid for again when a run began just as a node died |
+| [378](bug-378-closed-connection-logged-as-fatal.md) | A closed TLS connection was logged as a fatal error |

@@ -25,8 +25,15 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(line, default=str)
 
 
+def _is_news(record: logging.LogRecord) -> bool:
+    """uvloop calls it fatal when TLS has bytes left for a closed connection, whose link ends anyway."""
+    is_from_tls = record.name == "asyncio" and record.getMessage().startswith("Fatal error on SSL protocol")
+    return not (is_from_tls and record.exc_info and str(record.exc_info[1]).endswith("the handler is closed"))
+
+
 def log_as(node: str, process: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node, process))
+    handler.addFilter(_is_news)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
