@@ -59,6 +59,7 @@ class Window:
         self._places = itertools.count()
         self._input_bytes = 0
         self._open_rounds = 0
+        self._held_up = 0  # items that are done, behind one that is being asked again. They take no room.
         self._ended = False
         self._error: Exception | None = None  # that ended the inputs
 
@@ -81,7 +82,7 @@ class Window:
         if not self._items or _is_due(self._items[0]):
             return False
         too_large = self._follows_fleet and self._is_too_large
-        return self._ended or too_large or len(self._items) >= self._size
+        return self._ended or too_large or len(self._items) >= self._size + self._held_up
 
     @property
     def _is_too_large(self) -> bool:
@@ -129,6 +130,7 @@ class Window:
                 return
             else:
                 self._input_bytes -= len(self._items[0].input)
+                self._held_up = max(0, self._held_up - 1)
                 yield self._items.popleft()
         if self._error:
             raise self._error
@@ -146,9 +148,12 @@ class Window:
         if not self._follows_fleet:
             return False
         wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED)
-        before, self._open_rounds = self._size, open_rounds
-        self._size = max(wanted, READ_AHEAD if replaying else 0, before * 7 // 8)
-        return self._size > before
+        before, self._open_rounds = self._size + self._held_up, open_rounds
+        self._size = max(wanted, READ_AHEAD if replaying else 0, self._size * 7 // 8)
+        items = self.items
+        is_asking_again = bool(items) and items[0].asks > 0 and items[0].outcome is None
+        self._held_up = min(MOST_QUEUED, sum(map(_is_due, items))) if is_asking_again else 0
+        return self._size + self._held_up > before
 
 
 def _is_due(item: Item) -> bool:
