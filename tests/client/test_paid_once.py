@@ -51,6 +51,17 @@ def test_new_records_on_top_do_not_move_a_file(crew, release, inputs, window):
     assert all(old.inputs[n] == 3 and not new.inputs[n] for n in range(60))
 
 
+def test_many_drafts_of_a_few_keys_do_not_outvote_a_file(crew, release):
+    job, _, other = panel(crew), release("r1", gives(1)), release("r2", gives(2))
+    list(job.map(ITEMS, version="r1"))
+    drafted, conflicts = list(ITEMS)[:5], []
+    for draft in range(1000, 1004):
+        list(job.map(dict.fromkeys(drafted, draft), version="r2", replace=True))
+    list(job.map({key: ITEMS[key] for key in drafted}, version="r1", replace=True))
+    seals = job.map(ITEMS, on_conflict=lambda key, _: conflicts.append(key))
+    assert grades(seals) == {("r1", 1): 60} and not conflicts and min(other.inputs) == 1000
+
+
 @pytest.mark.parametrize("as_given", [lambda items: items, iter], ids=["a dict's items", "an iterator"])
 def test_later_keys_find_the_version_that_graded_the_smaller_file(crew, release, as_given):
     job, _, other = panel(crew, deadline=20), release("r1", gives(1)), release("r2", gives(2))

@@ -8,6 +8,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -85,7 +86,7 @@ class Intake:
         await self._commit([None])
         job = self._shard.machine.jobs.find(call.job)
         questions.check_judges(job, call)
-        rounds = await self._rounds_of(job, [call.key])
+        rounds = list(chain.from_iterable(await self._rounds_by_key(job, [call.key])))
         if not rounds:
             raise NotFound(f"job {job.name!r} has no round with key {call.key!r:.220}")
         await self._await_judges(job, call, _graders(job, rounds))
@@ -112,13 +113,11 @@ class Intake:
         tags, submitted = job.spec.need.tags, job.opened + len(job.queue)
         if (named := job.spec.version or call.version) != UNDECIDED:
             return Versions([named], named, tags, submitted)
-        firsts = await self._rounds_of(job, call.keys[:FIRST_KEYS])
-        rounds = firsts + await self._rounds_of(job, call.keys[FIRST_KEYS:])
+        firsts = await self._rounds_by_key(job, call.keys[:FIRST_KEYS])
+        by_key = firsts + await self._rounds_by_key(job, call.keys[FIRST_KEYS:])
+        rounds = list(chain.from_iterable(by_key))
         until = submitted if call.until is None else call.until
-        first, every = (
-            Counter(_graders(job, [asked for asked in some if asked.round <= until]))
-            for some in (firsts, rounds)
-        )
+        first, every = _keys_graded(job, firsts, until), _keys_graded(job, by_key, until)
 
         def merit(version: str | None) -> tuple[int, ...]:
             return first[version], every[version], version == job.last_version
@@ -131,19 +130,18 @@ class Intake:
             best, is_proven = served[0], served[0] in (*graded, job.last_version)
             return Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
-        is_unattributed = (
-            sum(asked.has_grade for asked in rounds if asked.version == UNDECIDED) > every.total()
-        )
+        unattributed = {asked.round for asked in rounds if asked.has_grade and asked.version == UNDECIDED}
+        is_unattributed = sum(any(a.round in unattributed for a in some) for some in by_key) > every.total()
         stored = max((asked.version for asked in rounds if not is_unattributed), key=merit, default=UNDECIDED)
         has_no_choice = stored == UNDECIDED and (bool(rounds) or not job.takes_inputs)
         return Versions([], None if has_no_choice else stored, tags, submitted)
 
-    async def _rounds_of(self, job: Job, some_keys: list[str]) -> list[Asked]:
+    async def _rounds_by_key(self, job: Job, some_keys: list[str]) -> list[list[Asked]]:
+        """Of those that have any."""
         machine = self._shard.machine
         found = await keys.latest(machine, self._archive, job, list(map(key_label, some_keys)))
         lasts = {key: found[key_label(key)] for key in some_keys if key_label(key) in found}
-        each_keys = [await keys.all_rounds(machine, self._archive, job, *pair) for pair in lasts.items()]
-        return [asked for rounds in each_keys for asked in rounds]
+        return [await keys.all_rounds(machine, self._archive, job, *pair) for pair in lasts.items()]
 
     async def job(self, job_id: int) -> Job:
         """A deposed leader may not know of it, so NotFound takes a commit."""
@@ -352,6 +350,12 @@ def _graders(job: Job, rounds: list[Asked]) -> list[str | None]:
     """The version of each round that has a grade under the job's needs, or may yet."""
     graded = (asked for asked in rounds if asked.has_grade and asked.needs == job.spec.need.tags)
     return [asked.version for asked in graded if asked.version not in (ANY_VERSION, UNDECIDED)]
+
+
+def _keys_graded(job: Job, by_key: list[list[Asked]], until: int) -> Counter[str | None]:
+    """By version, up to that round. A key counts once, however many of its inputs a version has graded."""
+    earlier = ([asked for asked in rounds if asked.round <= until] for rounds in by_key)
+    return Counter(version for rounds in earlier for version in dict.fromkeys(_graders(job, rounds)))
 
 
 def _with_known_hash(call: Submit, last: Asked | None) -> Submit:
