@@ -346,3 +346,6 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [376](bug-376-node-back-for-a-moment.md) | A node that was back for a moment left the live count unknown (open) |
 | [377](bug-377-version-chosen-as-a-link-goes.md) | A graded file was paid for again when a run began just as a node died |
 | [378](bug-378-closed-connection-logged-as-fatal.md) | A closed TLS connection was logged as a fatal error |
+| [379](bug-379-window-full-behind-a-retry.md) | `map` left the fleet idle while it asked one input again |
+| [380](bug-380-drafts-outvote-a-file.md) | Drafts of a few keys moved a graded file to another version |
+| [381](bug-381-cancel-with-a-generator.md) | `cancel` with a generator could hang a blocking client |

@@ -5,6 +5,7 @@ import contextlib
 import json
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -149,3 +150,19 @@ def test_the_blocking_client_works_under_gevent(shared, job):
     command = [sys.executable, "-c", GEVENT_DRIVER, shared.profile(), job.name]
     run = subprocess.run(command, capture_output=True, text=True, timeout=40)
     assert (run.stdout, run.stderr) == (f"{[1225] * 4}\n", "")
+
+
+def test_a_blocking_cancel_reads_its_keys_on_the_callers_thread(crew):
+    def keys():
+        threads.append(threading.current_thread())
+        yield "b"
+
+    job, threads = crew.job(th.Sum(), paused=True), []
+    kept, dropped = job.submit(1, key="a"), job.submit(2, key="b")
+    job.cancel(keys())
+    assert threads == [threading.current_thread()]
+    with pytest.raises(th.Invalid, match="not one key"):
+        job.cancel("a")
+    crew.hire(lambda task, number: 1, 3)
+    job.resume()
+    assert not kept.result(20).cancelled and job.seal(dropped.round, 20).cancelled

@@ -216,7 +216,7 @@ class Job:
         self._loop.run(self._job.resume(start_at=start_at))
 
     def cancel(self, keys: Iterable[str] | None = None) -> None:
-        self._loop.run(self._job.cancel(keys))
+        self._loop.run(self._job.cancel(keys if keys is None or isinstance(keys, str) else list(keys)))
 
     def close(self) -> None:
         self._loop.run(self._job.close())
