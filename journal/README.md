@@ -349,3 +349,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [379](bug-379-window-full-behind-a-retry.md) | `map` left the fleet idle while it asked one input again |
 | [380](bug-380-drafts-outvote-a-file.md) | Drafts of a few keys moved a graded file to another version |
 | [381](bug-381-cancel-with-a-generator.md) | `cancel` with a generator could hang a blocking client |
+| [390](bug-390-bench-test-and-a-moved-worker.md) | The test of benching failed when a hung worker was told to move |

@@ -5,8 +5,10 @@ import time
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse.config.profile import load_profile
 from tallyhouse.wire.api import CountLive, Live
 
 pytestmark = pytest.mark.slow
@@ -15,12 +17,16 @@ WORKERS, BROKEN, FANOUT = 100, 30, 50
 
 
 class Crew:
-    def __init__(self, how):
-        self.how, self.tasks = how, Counter()
-        self.workers = [self._worker(number) for number in range(WORKERS)]
+    """Its workers are dealt evenly to the nodes, so none is told to move, which would end its benching."""
 
-    def _worker(self, number):
-        worker = th.Worker(name=f"w{number}", grace=1)
+    def __init__(self, cluster, how):
+        self.how, self.tasks = how, Counter()
+        profile = load_profile(cluster.profile("admin"))
+        homes = [replace(profile, nodes={name: address}) for name, address in profile.nodes.items()]
+        self.workers = [self._worker(number, homes[number % len(homes)]) for number in range(WORKERS)]
+
+    def _worker(self, number, profile):
+        worker = th.Worker(profile, name=f"w{number}", grace=1)
 
         @worker.handler("h")
         async def answer(task):
@@ -73,7 +79,7 @@ def test_they_are_benched_within_ten_rounds_and_work_again_once_repaired(cluster
         await job.seal(first + 3)
         assert crew.share_of_broken(range(first, first + 4)) > 0.2
 
-    crew = Crew(how)
+    crew = Crew(cluster, how)
     crew.run(story, every=every, deadline=every, quorum=0.8, input=0)
 
 
@@ -85,4 +91,4 @@ def test_an_input_that_fails_on_everyone_benches_nobody(cluster):
         seal = await job.seal((await job.info()).opened + 1)
         assert (seal.status, seal.record.unoffered) == ("complete", 0)
 
-    Crew(None).run(story, every=0.2, deadline=2, input="poison")
+    Crew(cluster, None).run(story, every=0.2, deadline=2, input="poison")
