@@ -11,7 +11,7 @@ from tallyhouse.rounds.replicated.state import Earlier, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
 
-FORMAT = 4  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
+FORMAT = 5  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
