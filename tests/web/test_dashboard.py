@@ -1,10 +1,14 @@
 import asyncio
 import contextlib
+import json
+import re
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tallyhouse as th
+from tallyhouse.model.histogram import add_to
 from tests.web.api import Api, until
 from tests.web.browser import CHROMIUM, open_tab
 
@@ -87,7 +91,8 @@ def test_it_explains_the_worst_of_500_jobs_and_keeps_users_text_as_text(shared, 
     assert tab.text("#picked") == MARKUP and "450 more" in tab.text("#jobs")
     assert tab.run("document.querySelectorAll('main img').length") == 0
     until(lambda: tab.text("#zones tbody").split() == ["east", "2", "0", "west", "2", "0"])
-    until(lambda: tab.run("document.querySelectorAll('#times .line').length") == 2)
+    for series in "median", "slowest":
+        until(lambda series=series: tab.run(f"document.querySelector('#times .line.{series}') !== null"))
     until(lambda: tab.text("#nodes").count("leader") == 3)
     assert min(tab.run(REDRAW_MS) for _ in range(5)) < 100
     tab.screenshot(tmp_path / "dashboard.png")
@@ -206,25 +211,126 @@ def test_withdrawn_inputs_a_new_deadline_and_a_deleted_job_mislead_no_panel(shar
     assert tab.run("document.getElementById('number').value") == "2"
 
 
+def test_the_p99_is_of_every_round_in_a_burst(shared, crew, tab):
+    async def answer(task, _):
+        await asyncio.sleep(task.input)
+        return 1
+
+    crew.hire(answer, count=1, slots=64)
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: "in the last" in tab.text("#tiles"))
+    job = crew.job(th.Sum(), fanout=1, deadline=60)
+    slowest = max(seal.explain().elapsed for seal in job.map({f"slow {number}": 2 for number in range(10)}))
+    list(job.map({f"quick {number}": 0 for number in range(20)}))
+
+    def p99():
+        shown = re.search(r"p99\s+([\d.]+) s", tab.text("#tiles"))
+        return shown and float(shown[1])
+
+    until(lambda: 2 <= (p99() or 0) <= 1.05 * slowest)
+
+
+def test_a_blocked_job_comes_first_and_one_at_its_rate_is_in_no_trouble(shared, client, crew, tab):
+    crew.hire(lambda task, number: 1, count=1)
+    stem = crew.handler + "-long" * 12
+    paced = client.job(f"{stem}-paced", **crew.definition(th.Sum(), fanout=1, rate=1))
+    for number in range(100):
+        paced.submit(number)
+    waiting = client.job(f"{stem}-waiting", **crew.definition(th.Sum(), fanout=6))
+
+    def wait_for_workers():
+        with contextlib.suppress(th.TallyhouseError):
+            list(waiting.map({"only": 0}))
+
+    driver = threading.Thread(target=wait_for_workers, daemon=True)
+    driver.start()
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: tab.text("#jobs"))
+    tab.type("#filter", crew.handler)
+    until(lambda: "it waits for 3 live workers" in tab.text("#jobs tbody tr"))
+    until(lambda: "its rate is 1 task a second" in tab.text("#jobs tbody tr:last-child"))
+    assert "blocked" in tab.text("#jobs tbody tr") and "blocked" not in tab.text("#jobs tbody tr:last-child")
+    assert tab.run(
+        "[...document.querySelectorAll('#jobs .name')].every((n) => n.scrollWidth <= n.clientWidth)"
+    )
+    assert tab.run(f"{BOX % '#jobs .why'}.width") > 150
+    tab.type("#filter", "nothing")
+    until(lambda: tab.text("#jobs") == "No job matches the filter.")
+    paced.delete()
+    waiting.delete()
+    driver.join(30)
+
+
+def test_a_groups_error_is_the_headline_and_can_be_copied_while_rounds_go_on(shared, crew, tab):
+    def answer(task, _):
+        raise ExceptionGroup("in a task group", [ExceptionGroup("inner", [KeyError(f"rubric {task.round}")])])
+
+    crew.hire(answer, count=1)
+    job = crew.job(th.Sum(), fanout=1, attempts=1, deadline=5)
+    job.submit(0).result(10)
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: tab.text("#jobs"))
+    tab.type("#filter", crew.handler)
+    until(lambda: tab.text("#round .message") == "KeyError: 'rubric 1'")
+
+    select = "getSelection().selectAllChildren(document.querySelector('%s'))"
+    tab.run(select % "#round .message")
+    job.submit(1).result(10)
+    until(lambda: tab.text("#jobs tbody tr td:nth-child(3)") == "2")
+    assert tab.run("getSelection().toString().trim()") == "KeyError: 'rubric 1'"
+    tab.run(select % "#nodes tbody td")
+    until(lambda: "Round 2." in tab.text("#round"))
+    assert tab.run("getSelection().toString().trim()") == "a"
+    job.delete()
+
+
+NODES = """import("./panels.js").then(({ showNodes, showWorkers }) => {
+    const node = { name: "a", state: "recovering", workers: 1, jobs_led: 0, replicas: [], alarms: [] };
+    showNodes({ nodes: [{ ...node, waiting: ["some advice ".repeat(80)] }], leaders: [] });
+    const live = { count: 1, relayed: 1, relays: 1, benched: [["judge-7", "it keeps failing"]] };
+    showWorkers(live, { points: [{ time: 0, live: 1, suspect: 0 }] });
+    const { scrollWidth, clientWidth } = document.getElementById("nodes");
+    const texts = ["relays", "benched"].map((id) => document.getElementById(id).innerText);
+    return [scrollWidth - clientWidth, ...texts];
+})"""
+
+
+def test_advice_fits_its_table_and_benched_workers_are_named(shared, tab):
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: tab.text("#nodes"))
+    overflow, relays, benched = tab.run(NODES)
+    assert (overflow, relays) == (0, "1 through 1 relay")
+    assert benched.split()[-4:] == ["judge-7", "it", "keeps", "failing"]
+
+
+def trend_of(tab, ages):
+    """`ages` gives, by the time of each overview, for how long a replica has sealed 283 rounds a second."""
+    overviews = []
+    for time, age in ages.items():
+        seconds = {}
+        for took in ([0.03] * 280 + [0.2] * 2 + [3]) * age:
+            add_to(seconds, took)
+        replica = {"group": 1, "counters": {}, "seal_seconds": seconds, "seal_shares": seconds}
+        status = {"live": {"count": 23}, "nodes": [{"name": "a", "replicas": [replica]}]}
+        overviews.append({"time": time, "status": status, "jobs": []})
+    return tab.run(TREND % json.dumps(overviews))
+
+
 TREND = """import("./trend.js").then(({ Trend }) => {
     const trend = new Trend();
-    const job = (id, sealed, took) => ({
-        id, sealed, withdrawn: 0, short: 0, partial: 0,
-        recent: Array(8).fill(["complete", took]), recent_deadlines: Array(8).fill(5),
-    });
-    for (const time of %s) {
-        const jobs = [job(1, 280 * time, 0.03), job(2, 2 * time, 0.2), job(3, time, 3)];
-        trend.add({ time, status: { live: { count: 23 } }, jobs });
-    }
-    return { ...trend.lately(), live: trend.points.map((point) => point.live) };
+    for (const overview of %s) trend.add(overview);
+    const series = (key) => trend.points.map((point) => point[key]);
+    return { ...trend.lately(), live: series("live"), slowest: series("slowest") };
 })"""
 
 
 def test_figures_weigh_each_round_alike_and_leave_out_time_that_was_not_seen(shared, tab):
     sign_in(tab, Api(shared, "reader"))
-    steady = tab.run(TREND % [*range(100, 112)])
-    assert (steady["p99"], steady["rate"]) == (0.2, 283)
-    broken = tab.run(TREND % [100, 101, 127, 128])
+    steady = trend_of(tab, {time: time for time in range(100, 112)})
+    assert 0.2 <= steady["p99"] <= 0.2 * 1.045 and steady["rate"] == 283
+    broken = trend_of(tab, {time: time for time in [100, 101, 127, 128]})
     assert (broken["live"], broken["seals"]) == ([23, 23, None, 23, 23], 283)
+    idle_then_restarted = trend_of(tab, {100: 5, 101: 6, 102: 6, 103: 1, 104: 2})
+    assert [each is not None for each in idle_then_restarted["slowest"]] == [False, True, False, False, True]
     shares = tab.run("import('./draw.js').then(({ percent }) => [0, 1e-5, 0.996, 0.9999, 1].map(percent))")
     assert shares == ["0%", "<0.1%", "99.6%", ">99.9%", "100%"]

@@ -11,6 +11,7 @@ from msgspec.structs import force_setattr, replace
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Aggregate, Sum
 from tallyhouse.errors import Invalid
+from tallyhouse.text import counted
 
 DAY = 86_400.0
 ANY_VERSION = "*"
@@ -128,6 +129,11 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
         tags = f" and tags {', '.join(map(repr, self.needs))}" if self.needs else ""
         floors = ", ".join(f"{part.floor_count:,} tagged {tag!r}" for tag, part in self.by_tag.items())
         return f"handler {self.handler!r}{version}{tags}" + (f" ({floors})" if floors else "")
+
+    @property
+    def rate_limit(self) -> str:
+        """What `JobInfo.blocked` says of a job that only its own rate holds back."""
+        return f"its rate is {counted(self.rate, 'task')} a second" if self.rate else ""
 
     @cached_property
     def floor_count(self) -> int:

@@ -16,6 +16,7 @@ from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.text import counted
 from tallyhouse.wire.calls import Waiting
 from tallyhouse.wire.mesh import job_of, round_key
 
@@ -85,6 +86,13 @@ class Demand:
             self._counted = clock, list(pools.values())
         return self._counted[1]
 
+    def explain(self, job: Job, clock: float) -> str:
+        """Why a driver is holding its inputs back, or ""."""
+        spec = job.spec
+        if not self._is_asked(job, clock) or self.leader.fleet.eligible(spec) >= spec.floor_count:
+            return ""
+        return f"it waits for {counted(spec.floor_count, 'live worker')} with {spec.worker_needs}"
+
     def progress(self, job: Job, number: int | None, clock: float) -> Progress:
         """Of a round that has not sealed, or else of the oldest such round."""
         oldest, newest = job.sealed + 1, job.opened + len(job.queue)
@@ -123,11 +131,14 @@ class Demand:
             return 0, clock
         if job.queue:
             return len(job.queue) * spec.fanout, self._came_at(job, job.opened + 1)
-        arrivals = self._arrivals.get(job.id)
-        is_asked = arrivals and clock - arrivals.asked_at <= ASKING_S and job.opened == job.sealed
-        if arrivals and is_asked and self._live(job, spec) < spec.floor_count:
-            return spec.fanout, arrivals.asking_since
+        if self._is_asked(job, clock) and self._live(job, spec) < spec.floor_count:
+            return spec.fanout, self._arrivals[job.id].asking_since
         return 0, clock
+
+    def _is_asked(self, job: Job, clock: float) -> bool:
+        """Whether it has no open round, and a driver has just found too few workers for one."""
+        arrivals = self._arrivals.get(job.id)
+        return arrivals is not None and clock - arrivals.asked_at <= ASKING_S and job.opened == job.sealed
 
     def _live(self, job: Job, spec: JobSpec) -> int:
         """The most workers of one version that `spec` could use."""

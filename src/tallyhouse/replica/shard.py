@@ -262,6 +262,7 @@ class ShardApp(App):
             gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
             gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
+        status.seal_seconds, status.seal_shares = self.service.seal_seconds, self.service.seal_shares
 
     async def _create(self, call: CreateJob) -> JobInfo:
         if call.job not in self.service.machine.jobs:
@@ -350,7 +351,9 @@ class ShardApp(App):
         leader, jobs = self.service.leader, self.service.machine.jobs
         blocked = (leader.why_blocked(job) if leader else "") or jobs.standing_refusal(job)
         if not blocked and leader and job.state == "running":
-            blocked = leader.fleet.throttles.explain(job)
+            blocked = leader.fleet.throttles.explain(job) or self._leaders_demand().explain(
+                job, self._clock()
+            )
         return job.info(self.replica.group, job.restored_wait if job.held else blocked or job.restored_wait)
 
     def _disk_refusal(self) -> str:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec.msgpack import encode
 
 from tallyhouse.model.clock import ShardClock
+from tallyhouse.model.histogram import Histogram, add_to
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.rounds.leading.leader import Leader
@@ -29,6 +30,8 @@ class Shard:
         self.leader: Leader | None = None
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
+        self.seal_seconds: Histogram = {}  # likewise: from start to seal,
+        self.seal_shares: Histogram = {}  # and that as a share of the deadline
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
 
@@ -68,6 +71,8 @@ class Shard:
                 self.counters["seal_seconds"] += seal.elapsed
                 self.counters["overdue_seals"] += seal.elapsed > seal.deadline + 1
                 self.counters["skipped_starts"] += seal.skipped
+                add_to(self.seal_seconds, seal.elapsed)
+                add_to(self.seal_shares, seal.elapsed / seal.deadline)
 
     def snapshot(self) -> Callable[[], memoryview]:
         return snapshot.capture(self.machine)

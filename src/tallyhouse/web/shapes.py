@@ -190,6 +190,7 @@ class JobBrief(Struct):
     """`recent` has the status and seconds of the last few rounds, oldest first.
 
     `recent_deadlines` are those of its last rounds. `withdrawn` counts the sealed rounds that never ran.
+    `is_at_rate` is true if `blocked` gives only the job's own rate.
     """
 
     name: str
@@ -203,6 +204,8 @@ class JobBrief(Struct):
     blocked: str
     withdrawn: int
     recent_deadlines: list[float]
+    skipped: int
+    is_at_rate: bool
 
 
 class Overview(Struct):

@@ -81,5 +81,8 @@ class Site:
 
 
 def _brief(job: JobInfo) -> JobBrief:
-    copied = {name: getattr(job, name) for name in JobBrief.__struct_fields__ if name != "deadline"}
-    return JobBrief(deadline=job.spec.deadline, **copied)
+    copied = {
+        name: getattr(job, name) for name in JobBrief.__struct_fields__ if name in job.__struct_fields__
+    }
+    is_at_rate = bool(job.blocked) and job.blocked == job.spec.rate_limit
+    return JobBrief(deadline=job.spec.deadline, is_at_rate=is_at_rate, **copied)

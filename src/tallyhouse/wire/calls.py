@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
+from tallyhouse.model.histogram import Histogram
 from tallyhouse.model.job import UNDECIDED, JobInfo, JobSpec
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
@@ -312,6 +313,8 @@ class ReplicaStatus(Struct, kw_only=True):
     jobs: int = 0  # that are not closed
     load: float = 0.0  # seats a second that its jobs ask for
     counters: dict[str, float] = {}  # totals since the process started
+    seal_seconds: Histogram = {}  # likewise, of the rounds that it sealed as leader: from start to seal,
+    seal_shares: Histogram = {}  # and that as a share of the deadline
     still_listed: dict[int, str] = {}  # of a shard: some deleted jobs that the catalog has yet to hear of
     gateway_nodes: list[str] = []  # of the catalog: the nodes from which it hears a gateway
     chores_s: dict[str, float] = {}  # of the catalog: each node's latest wire.mesh.ChoreTime

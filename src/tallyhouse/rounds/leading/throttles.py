@@ -14,7 +14,7 @@ from tallyhouse.rounds.leading.samples import end_of_error
 from tallyhouse.rounds.leading.throttle import Pace, Throttle, is_most
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.text import printable
+from tallyhouse.text import counted, printable
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of, round_key
 
@@ -81,7 +81,8 @@ class Throttles:
         if throttle is None or throttle.is_free:
             return ""
         if throttle.probing_since is None:
-            how = f"it has slowed to {throttle.rate:,.0f} tasks a second, as tasks asked to retry or failed"
+            tasks = counted(round(throttle.rate), "task")
+            how = f"it has slowed to {tasks} a second, as tasks asked to retry or failed"
         else:
             how = "its tasks all fail or ask to retry, so it starts only probes until one succeeds"
         if isinstance(throttle.error, bytes):
@@ -95,7 +96,7 @@ class Throttles:
         throttle, open_rounds = self._by_job.get(job.id), range(job.sealed + 1, job.opened + 1)
         is_felt = throttle and (job.queue or any(map(throttle.had_trouble, open_rounds)))
         slowdown = self.slowdown(job) if is_felt else ""
-        return slowdown or (f"its rate is {job.spec.rate:g} tasks a second" if is_at_rate else "")
+        return slowdown or (job.spec.rate_limit if is_at_rate else "")
 
     def tidy(self, clock: float) -> None:
         if clock >= self._tidied_at + FORGET_S:

@@ -63,7 +63,8 @@ async function follow() {
   const picked = jobs?.find((each) => each.name === pick.job);
   if (picked?.id !== pick.id) pick.round = null; // a round's number means nothing in another job
   const job = picked ?? ranked?.[0];
-  showJobs(ranked, job?.name);
+  showJobs(ranked, job?.name, $("filter").value);
+  if (isCopyingRound()) return;
   $("latest").ariaPressed = pick.round === null;
   $("last-short").ariaPressed = pick.round === "short";
   $("last-short").disabled = !job?.short;
@@ -81,9 +82,13 @@ async function follow() {
   const none = !jobs ? "Unknown." : "No round has sealed yet.";
   const round = path ? await get(path).catch((error) => error.message) : none;
   if (wanted !== pick.shown) return;
+  if (isCopyingRound()) return (pick.shown = "");
   if (typeof round === "string") pick.shown = "";
   draw(round, round.round ?? number, choice);
 }
+
+/** The round stays as it is while some of its text is selected. */
+const isCopyingRound = () => getSelection().toString() !== "" && $("round").contains(getSelection().anchorNode);
 
 function draw(round, number, choice) {
   pick.drawn = choice;
@@ -92,6 +97,7 @@ function draw(round, number, choice) {
 }
 
 function choose(job, round) {
+  if (isCopyingRound()) getSelection().empty();
   Object.assign(pick, { job, round, id: jobs?.find((each) => each.name === job)?.id, isTyping: false });
   follow();
 }

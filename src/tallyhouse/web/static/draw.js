@@ -2,6 +2,7 @@
 
 export const $ = (id) => document.getElementById(id);
 export const count = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+export const counted = (amount, noun) => `${count(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 export const seconds = (s) => (s < 1 ? `${count(1000 * s)} ms` : `${+s.toFixed(2)} s`);
 
 /** Only none is 0%, and only all is 100%. */
@@ -16,6 +17,18 @@ export function el(tag, classes, ...children) {
   if (classes) node.className = classes;
   node.append(...children);
   return node;
+}
+
+/** Gives a box these children. What has not changed is left in place, so selected text stays selected. */
+export function fill(box, ...children) {
+  const wanted = [...el("div", "", ...children).childNodes];
+  while (box.childNodes.length > wanted.length) box.lastChild.remove();
+  wanted.forEach((child, i) => {
+    const old = box.childNodes[i];
+    if (!old) box.append(child);
+    else if (old.cloneNode().isEqualNode(child.cloneNode())) fill(old, ...child.childNodes);
+    else old.replaceWith(child);
+  });
 }
 
 function svg(tag, attributes, ...children) {
@@ -74,18 +87,18 @@ export function timeline(box, points, series, { height, top, ticks, label, limit
     for (const run of runs(points, key)) {
       const path = run.map((point) => `${x(point.time)},${y(point[key])}`).join("L");
       const area = `M${path}V${bottom}H${x(run[0].time)}Z`;
-      chart.append(svg("path", { d: area, class: `area ${key}` }), svg("path", { d: `M${path}h0`, class: `line ${key}` }));
+      chart.append(svg("path", { d: area, class: `area ${key}` }), svg("path", { d: `M${path}h0`, class: `line ${key} ${run.length > 1 ? "" : "lone"}` }));
     }
   }
-  box.replaceChildren(chart, legend(series));
+  fill(box, chart, legend(series));
 }
 
-/** Stretches of points whose value is known. Null breaks a line; undefined only has nothing to add. */
+/** Stretches of points whose value is known. */
 function runs(points, key) {
   const found = [[]];
   for (const point of points) {
     if (point[key] === null) found.push([]);
-    else if (point[key] !== undefined) found.at(-1).push(point);
+    else found.at(-1).push(point);
   }
   return found.filter((run) => run.length);
 }
@@ -97,7 +110,7 @@ export function arrivals(round, width) {
   bins.forEach((amount, i) => {
     const tall = amount && Math.max(1, (amount / peak) * (bottom - 4));
     const shape = { x: i * step + 1, y: bottom - tall, width: step - 2, height: tall, rx: 2, class: "fresh" };
-    chart.append(svg("rect", shape, svg("title", {}, `${count(amount)} results`)));
+    chart.append(svg("rect", shape, svg("title", {}, counted(amount, "result"))));
   });
   const at = Math.min(round.elapsed / round.deadline, 1) * (width - 1);
   const [side, anchor] = at > width / 2 ? [-5, "end"] : [5, "start"];

@@ -1,7 +1,6 @@
 // Each panel, drawn afresh from what it is given.
 
-import { $, arrivals, bar, ceiling, count, el, legend, percent, seconds, table, timeline } from "./draw.js";
-import { lastRounds, roundsRun } from "./trend.js";
+import { $, arrivals, bar, ceiling, count, counted, el, fill, legend, percent, seconds, table, timeline } from "./draw.js";
 
 const ROWS = 50;
 const MESSAGE_CHARS = 300;
@@ -16,6 +15,8 @@ const pill = (text, kind = text) => el("span", `pill ${kind}`, text);
 const note = (text) => el("p", "dim", text);
 const more = (items, what) => (items.length > ROWS ? [note(`and ${count(items.length - ROWS)} more${what}`)] : []);
 const zoneName = (zone) => el("span", "name", zone || "(none)");
+const roundsRun = (job) => job.sealed - job.withdrawn; // a withdrawn input's round is sealed without running
+const isBlocked = (job) => job.state === "running" && job.blocked !== "" && !job.is_at_rate;
 const shareOf = (job, status) => job[status] / (roundsRun(job) || 1);
 
 const known = (value, format = count) => (value === null ? "unknown" : format(value));
@@ -31,13 +32,13 @@ export function showTiles(status, jobs, trend) {
   const tiles = [
     ["Live workers", known(live), live === null ? "no majority or no gateway is heard" : `counted ${seconds(status.live.age)} ago`],
     ["Suspect workers", known(suspect), "connected, but silent", suspect ? "suspect" : ""],
-    ofRounds("Seals a second", lately.rate === null ? "–" : `${+lately.rate.toPrecision(3)}`, `${count(running)} of ${count(jobs?.length)} jobs running`),
-    ofRounds("Answer time, p99", lately.p99 === undefined ? "–" : seconds(lately.p99), seen + (lately.isSample ? ", from a sample" : "")),
+    ofRounds("Seals a second", lately.rate === null ? "–" : `${+lately.rate.toPrecision(3)}`, `${count(running)} of ${counted(jobs?.length, "job")} running`),
+    ofRounds("Answer time, p99", lately.p99 === null ? "–" : seconds(lately.p99), seen),
     ofRounds("Short rounds", share(lately.short), lately.seals ? `and ${share(lately.partial)} partial` : seen, lately.short ? "short" : ""),
     ["Nodes serving", `${serving} of ${status.nodes.length}`, `${status.leaders.filter(Boolean).length} of ${status.leaders.length} groups have a leader`, serving < status.nodes.length ? "short" : ""],
   ];
   const tile = ([name, value, under, kind]) => el("div", "card", el("span", "dim", name), el("b", kind, value), el("span", "dim", under));
-  $("tiles").replaceChildren(...tiles.map(tile));
+  fill($("tiles"), ...tiles.map(tile));
 }
 
 export function showTimes({ points }) {
@@ -56,10 +57,12 @@ export function showWorkers(live, { points }) {
   const rows = zones.slice(0, ROWS).map(([zone, [heard, silent]]) => [
     zoneName(zone), count(heard), count(silent), bar([["live", heard], ["suspect", silent]], most),
   ]);
-  $("zones").replaceChildren(table(["Zone", ">Live", ">Suspect", ""], rows), ...more(zones, " zones"));
-  const relayed = live.relays ? `${count(live.relayed ?? 0)} through ${count(live.relays)} relays` : "none relayed";
+  fill($("zones"), table(["Zone", ">Live", ">Suspect", ""], rows), ...more(zones, " zones"));
+  const benched = (live.benched ?? []).map(([name, cause]) => [el("span", "name", name), el("span", "why", cause)]);
+  fill($("benched"), ...(benched.length ? [table(["Benched worker", "Cause"], benched)] : []));
+  const relayed = live.relays ? `${count(live.relayed ?? 0)} through ${counted(live.relays, "relay")}` : "none relayed";
   const lagging = live.lagging_relays ? [el("span", "short", `. Lagging: ${live.lagging_relays.join(", ")}`)] : [];
-  $("relays").replaceChildren(live.count === null ? "unknown" : relayed, ...lagging);
+  fill($("relays"), live.count === null ? "unknown" : relayed, ...lagging);
 }
 
 export function showPools(pools) {
@@ -69,37 +72,39 @@ export function showPools(pools) {
     el("span", pool.waiting ? "waiting" : "", known(pool.waiting)), pool.waiting === 0 ? "–" : known(pool.longest_wait, seconds),
   ]);
   const headings = ["Handler", "Tags", ">Workers", ">Slots", ">Free", "Busy", ">Waiting seats", ">Longest wait"];
-  $("pools").replaceChildren(pools.length ? table(headings, rows) : note("None is known."));
+  fill($("pools"), pools.length ? table(headings, rows) : note("None is known."));
 }
 
-/** Worst first: by the share of short rounds, then of partial ones. */
+/** Worst first: those that are blocked now, then by the share of short rounds, of partial ones, and of skipped starts. */
 export function rank(jobs, filter) {
   return jobs
     .filter((job) => job.name.toLowerCase().includes(filter.toLowerCase()))
-    .sort((a, b) => shareOf(b, "short") - shareOf(a, "short") || shareOf(b, "partial") - shareOf(a, "partial"));
+    .sort((a, b) => isBlocked(b) - isBlocked(a) || ["short", "partial", "skipped"].map((kind) => shareOf(b, kind) - shareOf(a, kind)).find(Boolean) || 0);
 }
 
 /** `ranked` is null if the jobs have never been listed. */
-export function showJobs(ranked, picked) {
-  if (!ranked) return $("jobs").replaceChildren(note("The jobs are unknown until every shard has a leader."));
+export function showJobs(ranked, picked, filter) {
+  if (!ranked) return fill($("jobs"), note("The jobs are unknown until every shard has a leader."));
   const focused = document.activeElement.dataset;
   const rows = ranked.slice(0, ROWS).map((job) => {
     const name = el("button", "name", job.name);
     name.dataset.job = name.title = job.name;
     name.ariaPressed = job.name === picked;
-    const held = job.state === "running" ? pill("blocked", "short") : el("span", "dim", job.state);
+    const held = isBlocked(job) ? pill("blocked", "short") : el("span", "dim", job.state);
     const state = job.blocked ? el("span", "", held, el("span", "dim why", job.blocked)) : el("span", "dim", job.state);
     state.title = job.blocked;
-    const { elapsed, deadline } = lastRounds(job).at(-1) ?? job;
+    const elapsed = job.recent.at(-1)?.[1];
+    const deadline = job.recent.length ? job.recent_deadlines.at(-1) : job.deadline; // an earlier release kept none
     return [
       name, state, count(roundsRun(job)), job.short ? lastShort(job) : percent(0),
       bar([["short", job.short], ["partial", job.partial]], roundsRun(job)),
+      el("span", job.skipped ? "partial" : "dim", count(job.skipped)),
       el("span", "dots", ...job.recent.map(([status]) => Object.assign(el("i", status), { title: status }))),
       el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", deadline ? ` of ${seconds(deadline)}` : "")),
     ];
   });
-  const headings = ["Job", "State", ">Rounds", ">Short", "Short and partial", "Last rounds", ">Answer time"];
-  $("jobs").replaceChildren(ranked.length ? table(headings, rows) : note("No jobs."), ...more(ranked, "; filter to find one"));
+  const headings = ["Job", "State", ">Rounds", ">Short", "Short, partial", ">Skipped", "Last rounds", ">Answer time"];
+  fill($("jobs"), ranked.length ? table(headings, rows) : note(filter ? "No job matches the filter." : "No jobs."), ...more(ranked, "; filter to find one"));
   const isFocused = ({ dataset }) => dataset.job === focused.job && dataset.round === focused.round;
   [...$("jobs").querySelectorAll("button")].find(isFocused)?.focus({ preventScroll: true });
 }
@@ -107,13 +112,13 @@ export function showJobs(ranked, picked) {
 function lastShort(job) {
   const button = el("button", "link short", percent(shareOf(job, "short")));
   Object.assign(button.dataset, { job: job.name, round: "short" });
-  button.title = `Show the last of its ${count(job.short)} short rounds`;
+  button.title = `Show the last of its ${counted(job.short, "short round")}`;
   return button;
 }
 
 /** A traceback's message follows its last frame, and may take many lines. Other errors are all message. */
 function messageOf(error) {
-  const lines = error.trimEnd().split("\n");
+  const lines = lastOfGroup(error.trimEnd().split("\n"));
   const frame = lines.findLastIndex((line) => /^ +File "/.test(line));
   const message = lines.slice(frame + 1);
   const start = frame < 0 ? 0 : Math.max(0, message.findIndex((line) => /^\S/.test(line)));
@@ -121,9 +126,15 @@ function messageOf(error) {
   return text.length > MESSAGE_CHARS ? `${text.slice(0, MESSAGE_CHARS)}…` : text;
 }
 
+/** An exception group's traceback has each member in a numbered box. Gives the last one's lines, or else all. */
+function lastOfGroup(lines) {
+  const box = lines.findLastIndex((line) => /^ +\+[-+]+ \d+ -+$/.test(line));
+  return box < 0 ? lines : lines.slice(box + 1).flatMap((line) => line.match(/^ +\| ?(.*)/)?.[1] ?? []);
+}
+
 /** `round` is an explanation, or the reason why there is none. */
 export function showRound(round) {
-  if (typeof round === "string") return $("round").replaceChildren(note(round));
+  if (typeof round === "string") return fill($("round"), note(round));
   const owed = ["running", "waiting", "unknown"].map((state) => [state, round[state]]);
   const seats = Object.entries(round.seats).flatMap((seat) => (seat[0] === "owed" ? owed : [seat]));
   const zones = Object.entries(round.zones).slice(0, ROWS).map(([zone, states]) => [
@@ -135,7 +146,7 @@ export function showRound(round) {
     round.version && (round.version === "*" ? "Versions may mix." : `Version ${round.version}.`),
     round.key !== null && `Key: ${round.key}`,
   ];
-  $("round").replaceChildren(
+  fill($("round"),
     el("p", "", pill(round.status), ` Round ${round.round}. Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
       el("span", "dim", facts.filter(Boolean).join(" "))),
     ...[...new Set(round.errors.map(messageOf))].map((message) => el("p", "message failed", message)),
@@ -153,10 +164,10 @@ export function showNodes({ nodes, leaders }) {
     el("b", "", node.name), el("span", "dim", node.address), pill(node.leaving ? "leaving" : node.state, node.state),
     node.workers === null ? "–" : count(node.workers), count(node.jobs_led),
     ...leaders.map((_, group) => replica(node.replicas.find((each) => each.group === group), nodes)),
-    el("span", node.alarms.length ? "short" : "dim", [...node.alarms, ...node.waiting].join("; ")),
+    el("span", node.alarms.length ? "why short" : "why dim", [...node.alarms, ...node.waiting].join("; ")),
   ]);
   const groups = leaders.map((_, group) => (group ? `Shard ${group}` : "Catalog"));
-  $("nodes").replaceChildren(table(["Node", "Address", "State", ">Workers", ">Jobs led", ...groups, ""], rows));
+  fill($("nodes"), table(["Node", "Address", "State", ">Workers", ">Jobs led", ...groups, ""], rows));
 }
 
 function replica(status, nodes) {

@@ -4,32 +4,24 @@ const KEEP_S = 120;
 const WINDOW_S = 10;
 const GAP_LISTINGS = 3; // that may pass between two overviews, before the time counts as unseen
 const JOBS_PER_S = 1000; // that a node lists
-
-/** How many of a job's rounds ran. A withdrawn input's round is sealed without running. */
-export const roundsRun = (job) => job.sealed - job.withdrawn;
-
-/** A job's last rounds, oldest first. One of an earlier release has no deadline. */
-export function lastRounds({ recent, recent_deadlines }) {
-  return recent.map(([status, elapsed], i) => ({ status, elapsed, deadline: recent_deadlines.at(i - recent.length) }));
-}
+const STEPS = 16; // buckets to a doubling: see model/histogram.py
 
 export class Trend {
   points = [];
-  #before = null; // each job as last seen, by id
-  #listedAt = 0;
+  #before = new Map(); // each replica's totals as last seen, and when
+  #jobs = 0;
 
-  add({ time, status: { live }, jobs }) {
+  add({ time, status: { live, nodes }, jobs }) {
     const last = this.points.at(-1)?.time;
     if (time === last) return;
-    const gap = GAP_LISTINGS * Math.max(1, (this.#before?.size ?? jobs?.length ?? 0) / JOBS_PER_S);
-    const unseen = { live: null, suspect: null, median: null, slowest: null };
-    if (!(time > last)) [this.points, this.#before] = [[], null];
-    else if (time - last > gap) this.points.push({ ...unseen, time: (last + time) / 2 });
-    if (time - this.#listedAt > gap) this.#before = null;
+    this.#jobs = jobs?.length ?? this.#jobs;
+    const gap = GAP_LISTINGS * Math.max(1, this.#jobs / JOBS_PER_S);
+    if (!(time > last)) [this.points, this.#before] = [[], new Map()];
+    else if (time - last > gap) this.points.push({ live: null, suspect: null, median: null, slowest: null, time: (last + time) / 2 });
     const suspect = Object.values(live.zones ?? {}).reduce((sum, [, silent]) => sum + silent, 0);
-    const point = { ...unseen, time, live: live.count, suspect: live.count === null ? null : suspect };
+    const span = time > last && time - last <= gap ? time - last : 0;
+    const point = { time, span, live: live.count, suspect: live.count === null ? null : suspect, ...this.#rounds(nodes, time, gap) };
     this.points = [...this.points.filter((old) => time - old.time < KEEP_S), point];
-    if (jobs) Object.assign(point, this.#rounds(jobs, time));
   }
 
   /** Totals of the last few seconds, of which `span` were seen. */
@@ -38,36 +30,43 @@ export class Trend {
     const points = this.points.filter((point) => point.span && now - point.time < WINDOW_S);
     const sum = (key) => points.reduce((total, point) => total + point[key], 0);
     const times = points.flatMap((point) => point.times);
-    const [seals, span] = [sum("seals"), sum("span")];
-    const shares = { short: sum("short"), partial: sum("partial") };
-    return { seals, span, rate: span ? seals / span : null, ...shares, p99: quantile(times, 0.99), isSample: times.length < seals };
+    const [seals, span] = [total(times), sum("span")];
+    return { seals, span, rate: span ? seals / span : null, short: sum("short"), partial: sum("partial"), p99: quantile(times, 0.99) };
   }
 
-  #rounds(jobs, time) {
-    const totals = { seals: 0, short: 0, partial: 0, times: [], span: this.#before ? time - this.#listedAt : 0 };
+  /** What the replicas have sealed since each was last seen. */
+  #rounds(nodes, time, gap) {
+    const sealed = { short: 0, partial: 0, times: [] };
     const shares = [];
-    for (const job of this.#before ? jobs : []) {
-      const old = this.#before.get(job.id) ?? { sealed: 0, withdrawn: 0, short: 0, partial: 0 };
-      const added = roundsRun(job) - roundsRun(old);
-      if (added <= 0) continue;
-      totals.seals += added;
-      totals.short += job.short - old.short;
-      totals.partial += job.partial - old.partial;
-      const sample = lastRounds(job).slice(-added);
-      const weight = added / sample.length; // so that a fast job counts for all its rounds
-      for (const { elapsed, deadline } of sample) {
-        totals.times.push([elapsed, weight]);
-        if (deadline) shares.push([elapsed / deadline, weight]);
+    for (const node of nodes) {
+      for (const replica of node.replicas) {
+        const name = `${replica.group} ${node.name}`;
+        const old = this.#before.get(name);
+        this.#before.set(name, { ...replica, time });
+        if (!old || time - old.time > gap || hasRestarted(old, replica)) continue;
+        for (const status of ["short", "partial"]) {
+          sealed[status] += (replica.counters[`seals_${status}`] ?? 0) - (old.counters[`seals_${status}`] ?? 0);
+        }
+        sealed.times.push(...added(old.seal_seconds, replica.seal_seconds));
+        shares.push(...added(old.seal_shares, replica.seal_shares));
       }
     }
-    [this.#before, this.#listedAt] = [new Map(jobs.map((job) => [job.id, job])), time];
-    return { ...totals, median: quantile(shares, 0.5), slowest: quantile(shares, 1) };
+    return { ...sealed, median: quantile(shares, 0.5), slowest: quantile(shares, 1) };
   }
 }
 
-/** Samples are [value, weight]. */
+const hasRestarted = (old, now) => Object.entries(old.seal_seconds).some(([bucket, amount]) => (now.seal_seconds[bucket] ?? 0) < amount);
+const total = (samples) => samples.reduce((sum, [, amount]) => sum + amount, 0);
+
+/** What a histogram has gained, as [value, amount]. A value is the top of its bucket. */
+function added(old, now) {
+  const gains = Object.entries(now).map(([bucket, amount]) => [2 ** (bucket / STEPS), amount - (old[bucket] ?? 0)]);
+  return gains.filter(([, amount]) => amount);
+}
+
+/** Null if there are no samples. */
 function quantile(samples, share) {
   const falling = [...samples].sort(([a], [b]) => b - a);
-  let above = (1 - share) * falling.reduce((total, [, weight]) => total + weight, 0);
-  return falling.find(([, weight]) => (above -= weight) < 0)?.[0];
+  let above = (1 - share) * total(falling);
+  return falling.find(([, amount]) => (above -= amount) < 0)?.[0] ?? null;
 }
