@@ -2,6 +2,7 @@
 
 import threading
 from math import inf, nan
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from tallyhouse.drill import scenario
 from tallyhouse.drill.audit.findings import Findings, RoundRow
 from tallyhouse.drill.audit.live import LiveFigures
 from tallyhouse.drill.audit.recovery import longest_recovery_s
-from tallyhouse.drill.audit.timing import check_timing
+from tallyhouse.drill.audit.timing import _scheduled_starts, check_timing
 from tallyhouse.drill.audit.truth import Truth
 from tallyhouse.drill.faults import declared, outages, starve
 from tallyhouse.drill.figures import make_report
@@ -118,6 +119,20 @@ def test_a_start_may_be_skipped_only_near_trouble(troubles, broken, overloaded):
     counts = {rule: breach.count for rule, breach in found.breaches.items()}
     assert counts == {"a start was skipped though no node was starved or lost": broken}
     assert [row.status for row in found.rounds] == ["skipped"] * overloaded and not found.answers_ms
+
+
+@pytest.mark.parametrize(("queued_at", "late_by_s"), [(6.5, 6), (-inf, 0)])
+def test_a_seal_dates_its_round_later_only_for_starts_that_had_no_input(queued_at, late_by_s):
+    job, found = PLAN.jobs[0], Findings()
+    slots = [0, *range(4, 20)]  # three starts passed, and the cluster reported none
+    seals = [
+        SimpleNamespace(round=number, started=100 + 2 * slot, skipped=0)
+        for number, slot in enumerate(slots, 1)
+    ]
+    history = JobHistory(job, [], queued=[-inf, job.first + queued_at, *[-inf] * 18])
+    starts = _scheduled_starts(history, seals, Truth(PLAN, Logs(), Troubles(starved=[(0, 10)])), found)
+    assert starts[:3] == [job.first, job.first + 2 + late_by_s, job.first + 4 + late_by_s]
+    assert [row.status for row in found.rounds] == ["skipped"] * (late_by_s // 2) and not found.breaches
 
 
 @pytest.mark.parametrize(

@@ -27,6 +27,7 @@ class JobRun:
         self.name = workload.job_name(run, self._job.number)
         self._on_seal = on_seal
         self._submitted = 0
+        self._clock: Clock | None = None  # once it is being fed
 
     async def open(self, client: aio.Client) -> aio.Job:
         """Create the job or attach to it."""
@@ -59,6 +60,8 @@ class JobRun:
             except Overloaded:
                 await asyncio.sleep(RETRY_S)
             else:
+                now = self._clock.now() if self._clock else -math.inf
+                self.history.queued += [now] * (number - self._submitted)  # they are queued in order
                 self._submitted = max(self._submitted, number)
                 return round
 
@@ -85,6 +88,7 @@ class JobRun:
 
         Its schedule is set before `begin`, while the trip to its leader is at its quickest.
         """
+        self._clock = clock
         stagger = self._job.number * 0.618 % 1 / 2
         with self.noting_errors():
             await clock.until(begin - RESUME_S * (1 - stagger))

@@ -125,6 +125,7 @@ class JobHistory:
     closing: bool = False
     skipped: int = 0  # starts in all, as the job reports them at the end
     submitted: list[float] = field(default_factory=list)  # when a closed loop asked for each round
+    queued: list[float] = field(default_factory=list)  # when the input of each round was confirmed
     copies: dict[str, list[SealRecord]] = field(default_factory=dict)  # the seals that each node serves
     contributors: dict[int, Rows] = field(default_factory=dict)  # by round
     list_hashes: dict[str, dict[int, bytes]] = field(default_factory=dict)  # by node, then round

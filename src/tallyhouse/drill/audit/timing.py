@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -72,7 +73,13 @@ def _scheduled_starts(
         due = [start for start in history.submitted[len(seals) :] if start < job.closes - CLOSE_RACE_S]
         return history.submitted[: len(seals)] + due
     starts, slot = [], 0
-    for seal in seals:
+    for before, seal in pairwise([None, *seals]):
+        # Starts pass unreported while a job has no input. The seal's word is taken only for how many did, of
+        # those for which the drill knows that it had none confirmed.
+        passed = round((seal.started - before.started) / every) - 1 - seal.skipped if before else 0
+        while passed > 0 and _lacked_input(history, seal.round, job.first + slot * every):
+            _judge_skip(history, job.first + slot * every, truth, found)
+            slot, passed = slot + 1, passed - 1
         for _ in range(seal.skipped):
             _judge_skip(history, job.first + slot * every, truth, found)
             slot += 1
@@ -80,7 +87,9 @@ def _scheduled_starts(
         slot += 1
     unsealed_skips = history.skipped - sum(seal.skipped for seal in seals)
     while (start := job.first + slot * every) < job.closes - CLOSE_RACE_S:
-        if unsealed_skips > 0:
+        if _lacked_input(history, len(starts) + 1, start):
+            _judge_skip(history, start, truth, found)
+        elif unsealed_skips > 0:
             _judge_skip(history, start, truth, found)
             unsealed_skips -= 1
         elif not truth.in_outage(start - GRACE_S, start + GRACE_S):
@@ -89,8 +98,12 @@ def _scheduled_starts(
     return starts
 
 
+def _lacked_input(history: JobHistory, number: int, start: float) -> bool:
+    return number <= len(history.queued) and history.queued[number - 1] > start
+
+
 def _judge_skip(history: JobHistory, start: float, truth: Truth, found: Findings) -> None:
-    """A start that the cluster says it skipped: for lack of a majority, or else as overloaded."""
+    """A start that the cluster skipped, or took no input for: for lack of a majority, or else as overloaded."""
     job, scenario = history.job, truth.plan.scenario
     found.tally(skipped=scenario.is_timed(start))
     if truth.in_outage(start - GRACE_S, start + GRACE_S):
