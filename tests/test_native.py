@@ -85,7 +85,11 @@ FACTS = {
         f"MOST_OFFERS >= {dispatch.STACK}",
         f"1 << 8 * sizeof(((Result *)0)->connection) >= {core.CONNECTIONS}",
     ],
-    "drill/_desk.c": [*equal(records, "FAILED WRONG_INPUT"), *laid_out("Row", records.TASK)],
+    "drill/_desk.c": [
+        *equal(records, "FAILED WRONG_INPUT"),
+        f"FLOAT_KIND == {values.FLOAT}",
+        *laid_out("Row", records.TASK),
+    ],
 }
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tallyhouse import values
-from tallyhouse.drill import records
+from tallyhouse.drill import records, workload
 from tallyhouse.drill._desk import Desk
 from tallyhouse.drill.fleet.answers import Question, fail
 from tallyhouse.model.outcome import Code
@@ -93,3 +93,13 @@ def test_the_record_has_a_row_for_each_task():
         (3, 3, 0, 9, 1, np.nan, np.nan, 1, Code.CANCELLED, records.WRONG_INPUT),
     ]
     np.testing.assert_equal(np.frombuffer(rows, records.TASK).tolist(), expected)
+
+
+def test_a_plain_number_is_the_one_that_the_audit_expects():
+    core, salt = connected(32), workload.salt(499, 1)
+    desk = Desk(9, bytearray(), 0.0, {}, lambda _: Question(3, b"", salt), iter([0.25]), fail)
+    (task,), _ = core.receive(tasks(1, seat=1999), 0.0)
+    desk.start([task], 1.0, core.held_until)
+    desk.catch_up(1.0, core.finish)
+    expected = results.of_value(workload.number(workload.draw(salt, 1999)))
+    assert task.row == results.pack_row(task.ticket, *expected[:2])

@@ -2,9 +2,11 @@
 
 #include "../native.h"
 #include <math.h>
+#include <structmember.h>
 
 #define FAILED 1 /* these two, and Row, are records.py's */
 #define WRONG_INPUT 4
+#define FLOAT_KIND 1
 
 typedef struct {
     uint32_t job, origin, seat, worker;
@@ -27,7 +29,11 @@ typedef struct {
     uint32_t worker;
 } Desk;
 
-static PyObject *TICKET, *OFFER, *INPUT, *STARTS, *NOTE, *OUTCOME;
+/* Where a Task or an Offer keeps a field. Looking each up by name was a twentieth of the fleet's CPU. */
+static Py_ssize_t TICKET, OFFER, STARTS, NOTE, OUTCOME, INPUT;
+static PyObject *TASK_TYPE, *OFFER_TYPE;
+#define FIELD(object, place) (*(PyObject **)((char *)(object) + (place)))
+#define IS(object, type) Py_IS_TYPE(object, (PyTypeObject *)(type))
 
 static Row *row_at(Desk *desk, size_t index) {
     if (index < PyByteArray_GET_SIZE(desk->rows) / sizeof(Row)) return (Row *)PyByteArray_AS_STRING(desk->rows) + index;
@@ -43,12 +49,24 @@ static PyObject *question_of(Desk *desk, PyObject *task, const char *ticket) {
 
 /* 1 if the input is right. It is then replaced, so that the tasks of a large input share one copy. */
 static int check_input(PyObject *task, PyObject *wanted) {
-    OWNED offer = PyObject_GetAttr(task, OFFER);
-    OWNED input = offer ? PyObject_GetAttr(offer, INPUT) : NULL;
-    if (!input) return -1;
-    if (input == wanted) return 1;
-    int right = PyObject_RichCompareBool(input, wanted, Py_EQ);
-    return right == 1 && PyObject_SetAttr(offer, INPUT, wanted) ? -1 : right;
+    PyObject **input = &FIELD(FIELD(task, OFFER), INPUT);
+    int right = PyObject_RichCompareBool(*input, wanted, Py_EQ);
+    if (right == 1) Py_SETREF(*input, Py_NewRef(wanted));
+    return right;
+}
+
+/* workload.py's `number(draw(salt, seat))`, as a Result. The audit holds every result to that definition. */
+static PyObject *number_for(PyObject *salt, uint32_t seat) {
+    double number = (uint32_t)((PyLong_AsUnsignedLongMask(salt) + seat) * 0x9E3779B1) / 429496729.7;
+    OWNED kind = PyLong_FromLong(FLOAT_KIND);
+    OWNED word = PyBytes_FromStringAndSize((char *)&number, sizeof number);
+    return word ? PyTuple_Pack(3, kind, word, Py_None) : NULL;
+}
+
+static PyObject *answer_for(PyObject *answer, uint32_t seat) {
+    if (PyLong_Check(answer)) return number_for(answer, seat);
+    OWNED number = PyLong_FromLong(seat);
+    return number ? PyObject_CallOneArg(answer, number) : NULL;
 }
 
 static void insert(Desk *desk, Entry entry) {
@@ -69,13 +87,12 @@ static double call_for_time(PyObject *function, PyObject *task, double moment) {
 
 /* Returns a borrowed None, or NULL. */
 static PyObject *start_one(Desk *desk, PyObject *task, double factor, PyObject *held_until) {
-    OWNED ticket = PyObject_GetAttr(task, TICKET);
-    REQUIRE(ticket && PyBytes_Check(ticket) && PyBytes_GET_SIZE(ticket) >= 12);
+    REQUIRE(IS(task, TASK_TYPE) && IS(FIELD(task, OFFER), OFFER_TYPE));
+    PyObject *ticket = FIELD(task, TICKET), *starts = FIELD(task, STARTS);
+    REQUIRE(PyFloat_Check(starts) && PyBytes_Check(ticket) && PyBytes_GET_SIZE(ticket) >= 12);
     OWNED question = question_of(desk, task, PyBytes_AS_STRING(ticket));
     if (!question) return NULL;
     REQUIRE(PyTuple_Check(question) && PyTuple_GET_SIZE(question) == 3);
-    OWNED starts = PyObject_GetAttr(task, STARTS);
-    REQUIRE(starts && PyFloat_Check(starts));
     OWNED fate = PyIter_Next(desk->fates);
     REQUIRE(fate && PyFloat_Check(fate));
     int right = check_input(task, PyTuple_GET_ITEM(question, 1)), fails = signbit(PyFloat_AS_DOUBLE(fate));
@@ -90,7 +107,8 @@ static PyObject *start_one(Desk *desk, PyObject *task, double factor, PyObject *
     memcpy(&row.origin, PyBytes_AS_STRING(ticket) + 4, 4);
     memcpy(&row.seat, PyBytes_AS_STRING(ticket) + 8, 4);
     OWNED note = PyLong_FromSsize_t(size / sizeof(Row));
-    if (!note || PyObject_SetAttr(task, NOTE, note) || PyByteArray_Resize(desk->rows, size + sizeof(Row))) return NULL;
+    if (!note || PyByteArray_Resize(desk->rows, size + sizeof(Row))) return NULL;
+    Py_SETREF(FIELD(task, NOTE), Py_NewRef(note));
     memcpy(PyByteArray_AS_STRING(desk->rows) + size, &row, sizeof(Row));
 
     double finishes = PyFloat_AS_DOUBLE(starts) + fabs(PyFloat_AS_DOUBLE(fate)) * factor;
@@ -128,14 +146,11 @@ static PyObject *catch_up(Desk *desk, PyObject *const *args, Py_ssize_t count) {
         Entry entry = desk->entries[--desk->count];
         OWNED task = entry.task;
         OWNED answer = entry.answer;
-        OWNED outcome = PyObject_GetAttr(task, OUTCOME);
-        if (!outcome) return NULL;
-        if (PyObject_IsTrue(outcome)) continue;
+        if (PyObject_IsTrue(FIELD(task, OUTCOME))) continue;
         Row *row = row_at(desk, entry.row);
         if (!row) return NULL;
         row->finished = entry.finishes - desk->epoch;
-        OWNED seat = PyLong_FromLong(entry.seat);
-        OWNED result = seat ? PyObject_CallOneArg(answer, seat) : NULL;
+        OWNED result = answer_for(answer, entry.seat);
         OWNED finishes = result ? PyFloat_FromDouble(entry.finishes) : NULL;
         OWNED done = finishes ? PyObject_Vectorcall(args[1], (PyObject *[]){task, result, finishes}, 3, NULL) : NULL;
         if (!done) return NULL;
@@ -155,12 +170,11 @@ static PyObject *stamp(Desk *desk, PyObject *const *args, Py_ssize_t count, int 
     REQUIRE(count == 2 && PyList_Check(args[0]) && PyFloat_Check(args[1]));
     for (Py_ssize_t at = 0; at < PyList_GET_SIZE(args[0]); at++) {
         PyObject *task = PyList_GET_ITEM(args[0], at);
-        OWNED note = PyObject_GetAttr(task, NOTE);
-        OWNED outcome = note && answered ? PyObject_GetAttr(task, OUTCOME) : NULL;
-        Row *row = PyErr_Occurred() ? NULL : row_at(desk, PyLong_AsSize_t(note));
+        REQUIRE(IS(task, TASK_TYPE));
+        Row *row = row_at(desk, PyLong_AsSize_t(FIELD(task, NOTE)));
         if (!row) return NULL;
         *(answered ? &row->answered : &row->sent) = PyFloat_AS_DOUBLE(args[1]) - desk->epoch;
-        if (answered) row->outcome = PyLong_AsUnsignedLongMask(outcome);
+        if (answered) row->outcome = PyLong_AsUnsignedLongMask(FIELD(task, OUTCOME));
     }
     Py_RETURN_NONE;
 }
@@ -211,12 +225,23 @@ static PyTypeObject DeskType = {
 
 static PyMethodDef functions[] = {{"prefetch", prefetch, METH_VARARGS, NULL}, {NULL}};
 
+static PyObject *imported(const char *from, const char *name) {
+    OWNED module = PyImport_ImportModule(from);
+    return module ? PyObject_GetAttrString(module, name) : NULL;
+}
+
 PyMODINIT_FUNC PyInit__desk(void) {
     static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_desk", NULL, -1, functions};
-    PyObject **names[] = {&TICKET, &OFFER, &INPUT, &STARTS, &NOTE, &OUTCOME};
-    const char *texts[] = {"ticket", "offer", "input", "starts", "note", "outcome"};
-    for (size_t at = 0; at < Py_ARRAY_LENGTH(names); at++)
-        if (!(*names[at] = PyUnicode_InternFromString(texts[at]))) return NULL;
+    if (!(TASK_TYPE = imported("tallyhouse.worker.task", "Task"))) return NULL;
+    if (!(OFFER_TYPE = imported("tallyhouse.wire.worker", "Offer"))) return NULL;
+    Py_ssize_t *places[] = {&TICKET, &OFFER, &STARTS, &NOTE, &OUTCOME, &INPUT};
+    const char *names[] = {"ticket", "offer", "starts", "note", "outcome", "input"};
+    for (size_t at = 0; at < Py_ARRAY_LENGTH(names); at++) {
+        OWNED field = PyObject_GetAttrString(places[at] == &INPUT ? OFFER_TYPE : TASK_TYPE, names[at]);
+        if (!field) return NULL;
+        REQUIRE(Py_IS_TYPE(field, &PyMemberDescr_Type));
+        *places[at] = ((PyMemberDescrObject *)field)->d_member->offset;
+    }
     OWNED module = PyModule_Create(&definition);
     return !module || PyModule_AddType(module, &DeskType) ? NULL : Py_NewRef(module);
 }

@@ -3,7 +3,6 @@
  * The interpreter follows one pointer at a time, and waits for memory at each. Walking the same objects
  * breadth first lets those waits overlap.
  */
-#include <structmember.h>
 
 #define LINE_BYTES 64
 #define MOST_OBJECTS 4096 /* in one call, so that the first are still in the cache when they are used */

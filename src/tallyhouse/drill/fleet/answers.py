@@ -1,7 +1,6 @@
 """The synthetic handler: how long a task takes, and what comes of it."""
 
 import math
-import struct
 from collections.abc import Callable, Iterator
 from itertools import chain, count
 from typing import NamedTuple
@@ -21,9 +20,7 @@ Z_99 = 2.3263478740408408
 KNOWN = 512  # rounds remembered; a round's tasks all come within moments
 DRAWS = 4096  # made at a time
 
-Answer = Callable[[int], Result]  # from a seat
-
-_pack_float = struct.Struct("<d").pack
+Answer = Callable[[int], Result] | int  # from a seat; or the round's salt, if its answers are plain numbers
 
 
 def fates(pool: Pool, random: np.random.Generator) -> Iterator[float]:
@@ -44,9 +41,9 @@ def fail(seat: int) -> Result:
 
 def answerer(kind: JobKind) -> Callable[[int], Answer]:
     """From a round's salt to its answers."""
-    draw, number = workload.draw, workload.number
+    draw = workload.draw
     if kind.aggregate in ("sum", "stats", "histogram"):
-        return lambda salt: lambda seat: (values.FLOAT, _pack_float(number(draw(salt, seat))), None)
+        return lambda salt: salt
     if variants := workload.variants(kind):
         encoded = [of_value(workload.value(kind, bits)) for bits in range(variants)]
         return lambda salt: lambda seat: encoded[draw(salt, seat) % variants]
