@@ -73,10 +73,10 @@ def _scheduled_starts(
         due = [start for start in history.submitted[len(seals) :] if start < job.closes - CLOSE_RACE_S]
         return history.submitted[: len(seals)] + due
     starts, slot = [], 0
-    for before, seal in pairwise([None, *seals]):
+    for before, seal in pairwise(seals[:1] + seals):
         # Starts pass unreported while a job has no input. The seal's word is taken only for how many did, of
         # those for which the drill knows that it had none confirmed.
-        passed = round((seal.started - before.started) / every) - 1 - seal.skipped if before else 0
+        passed = round((seal.started - before.started) / every) - 1 - seal.skipped
         while passed > 0 and _lacked_input(history, seal.round, job.first + slot * every):
             _judge_skip(history, job.first + slot * every, truth, found)
             slot, passed = slot + 1, passed - 1
@@ -103,7 +103,7 @@ def _lacked_input(history: JobHistory, number: int, start: float) -> bool:
 
 
 def _judge_skip(history: JobHistory, start: float, truth: Truth, found: Findings) -> None:
-    """A start that the cluster skipped, or took no input for: for lack of a majority, or else as overloaded."""
+    """A start that the cluster skipped or had no input for: for lack of a majority, or else as overloaded."""
     job, scenario = history.job, truth.plan.scenario
     found.tally(skipped=scenario.is_timed(start))
     if truth.in_outage(start - GRACE_S, start + GRACE_S):
