@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import itertools
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tallyhouse as th
-from tallyhouse.client import mapping, ramp
+from tallyhouse.client import mapping, ramp, window
 from tests.worker.hosts import eventually
 
 pytestmark = pytest.mark.slow
@@ -86,11 +88,79 @@ def test_a_cancel_spares_the_job_those_inputs(job):
     assert keys_of(job) == ["0"]
 
 
-def test_with_no_workers_left_it_says_which_did_not_run(crew, job, caplog):
-    with contextlib.closing(job.map(rows([]))) as seals:
+def test_with_no_workers_left_they_are_queued_and_handed_back_too(crew, job, caplog):
+    with contextlib.closing(job.map(rows(taken := []))) as seals:
         next(seals)
         crew.leave()
-    eventually(lambda: "inputs that may not run, from key '1'" in caplog.text)
+        job.pause()
+    assert "inputs that may not run, from key '1'; job.unsent()" in caplog.text
+    assert job.info().submitted == len(taken) > 2
+    assert job.unsent() == [(key, int(key)) for key in taken[1:]] and job.unsent() == []
+
+
+def interrupted(pairs, after):
+    yield from itertools.islice(pairs, after)
+    raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize("where", ["in the source", "while an input is encoded"])
+def test_ctrl_c(job, monkeypatch, where):
+    taken, encode, strikes = [], window.encode_input, [4]
+
+    def encode_input(value):
+        if value in strikes and where != "in the source":
+            strikes.clear()
+            raise KeyboardInterrupt
+        return encode(value)
+
+    monkeypatch.setattr(window, "encode_input", encode_input)
+    with pytest.raises(KeyboardInterrupt):
+        list(job.map(interrupted(rows(taken), after=5)))
+    assert keys_of(job) == taken == list("01234")
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+@pytest.mark.parametrize("how", ["cancel", "break", "break and wait a moment", "keep it"])
+def test_an_async_map_however_its_program_ends(shared, job, how, is_closed):
+    taken, kept = [], []
+
+    async def drive():
+        client = await th.aio.connect(shared.profile())
+        seals = (await client.job(job.name)).map(rows(taken))
+        await anext(seals)
+        if how == "cancel":
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(seals), 0.1)
+        kept.append(seals if how == "keep it" else None)
+        del seals
+        for _ in range(5 * (how == "break and wait a moment")):
+            await asyncio.sleep(0)
+        if is_closed:
+            await client.close()
+
+    asyncio.run(drive())
+    assert keys_of(job) == taken and len(taken) > 2
+
+
+@pytest.mark.parametrize("keys", [["0"], None])
+def test_another_drivers_cancel_of_one_key_or_of_all(shared, job, keys):
+    taken = []
+    job.pause()
+    with th.connect(shared.profile()) as other, ThreadPoolExecutor() as pool:
+        run = pool.submit(list, job.map(rows(taken)))
+        eventually(lambda: job.info().submitted == 1)
+        other.job(job.name).cancel(keys)
+        job.resume()
+        with pytest.raises(th.Cancelled):
+            run.result(30)
+    assert (keys_of(job), [key for key, _ in job.unsent()]) == ((taken, []) if keys else (["0"], taken[1:]))
+
+
+def test_those_that_a_closed_job_refuses_are_handed_back(job):
+    job.close()
+    with pytest.raises(th.JobClosed):
+        next(job.map(rows(taken := [])))
+    assert job.unsent() == [(key, int(key)) for key in taken] != []
 
 
 def test_a_program_that_exits_without_closing_its_client(shared, job):

@@ -149,6 +149,8 @@ class Connection:
         failures = silences = 0
         if self._loop is not asyncio.get_running_loop():
             raise Invalid("an async client belongs to the event loop in which it connected: connect again")
+        if self._tasks[0].cancelling() and not self._closed:
+            return await self._call_at_exit(call, reply, deadline)
         while True:
             peer = self._at_leader(call) or self._best() or await self._wait_for_peer(deadline)
             sent = monotonic()
@@ -174,6 +176,14 @@ class Connection:
                 await asyncio.sleep(min(random.uniform(*PAUSE_S), deadline.remaining))
             if deadline.remaining <= 0:
                 raise deadline.error()
+
+    async def _call_at_exit(self, call: Call | Callable[[], Call], reply: Any, deadline: Deadline) -> Any:
+        """As `asyncio.run` ends it cancels the tasks that hold the links, but a cleanup may need one."""
+        spare = Connection(self._profile, self._order[0] if self.pinned else None, self.timeout)
+        try:
+            return await spare.call(call, reply, deadline)
+        finally:
+            await spare.close()
 
     async def company(self) -> None:
         """Wait for a moment that other unhurried calls wait for too, so that a node takes them together."""

@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary
 
 from tallyhouse.client.mapping import Mapper
 from tallyhouse.client.window import Window, log
+from tallyhouse.errors import Invalid
 
 QUICK_S = 0.25  # for which a seal waits for a read, until one has taken longer
 IDLE_S = 2.0  # after which a version is chosen from the keys so far, as the source may be waiting for a grade
@@ -33,9 +34,19 @@ class _Source:
     def __init__(self) -> None:
         self.mappers: set[Mapper] = set()
         self.arrived: deque[tuple[str, Any]] = deque()
+        self.unsent: deque[tuple[str, Any]] = deque()  # of the job that last read it
         self.task: asyncio.Task[None] | None = None
         self.wanted = asyncio.Event()
         self._inputs: Any = None
+
+    def take_up(self, unsent: deque[tuple[str, Any]]) -> None:
+        """An input that came between two maps goes to the second, unless the program has taken it back."""
+        if self.arrived and len(self.mappers) == 1:
+            if kept := [at for at, pair in enumerate(self.unsent) if pair is self.arrived[0]]:
+                del self.unsent[kept[0]]
+            else:
+                self.arrived.clear()
+        self.unsent = unsent
 
     def ask(self, inputs: Pairs) -> asyncio.Task[None]:
         if self.task is None:
@@ -68,9 +79,8 @@ class _Source:
                 self.wanted.clear()
                 self._wake()
                 if not self.mappers:
-                    log.warning(
-                        "an input came after its map was left, and waits for its generator's next map"
-                    )
+                    self.unsent.append(self.arrived[-1])
+                    log.warning("an input came after its map was left; the next map or job.unsent() gets it")
                     self.task = self._inputs = None
                     return
 
@@ -88,11 +98,12 @@ _generators = WeakKeyDictionary[Pairs, _Source]()
 
 
 class Feed:
-    def __init__(self, inputs: Pairs, window: Window, mapper: Mapper) -> None:
+    def __init__(self, inputs: Pairs, window: Window, mapper: Mapper, unsent: deque[tuple[str, Any]]) -> None:
         self._inputs, self._window, self._mapper = inputs, window, mapper
         self._is_generator = inspect.isasyncgen(inputs)
         self._source = _generators.setdefault(inputs, _Source()) if self._is_generator else _Source()
         self._source.mappers.add(mapper)
+        self._source.take_up(unsent)
         self._is_slow = not self._is_generator
 
     async def step(self) -> bool:
@@ -125,6 +136,9 @@ class Feed:
         del self._inputs
         source, caller = self._source, asyncio.current_task()
         source.mappers.discard(self._mapper)
+        while source.arrived and not source.mappers:
+            with contextlib.suppress(Invalid):
+                self._window.add(source.arrived.popleft())
         is_kept = self._is_generator and source.wanted.is_set() and not (caller and caller.cancelling())
         if source.task and not source.mappers:
             if is_kept:

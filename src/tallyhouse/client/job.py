@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections import deque
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Iterable
 from functools import partial
 from time import monotonic
@@ -21,14 +22,15 @@ from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.waiters import Waiters
-from tallyhouse.client.window import Keyed, Window, known_keys
-from tallyhouse.errors import Cancelled, Conflict, Expired, Invalid, JobClosed, NotFound
+from tallyhouse.client.window import Keyed, Window, known_keys, log
+from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import hashes_of_input, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
+from tallyhouse.text import counted
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
@@ -60,6 +62,7 @@ CLOSING_TURNS = (
 )
 
 _mappers: dict[Mapper, tuple[Connection, int]] = {}  # that are running, each with its client and job
+_tasks: set[asyncio.Task[None]] = set()  # theirs, which the loop alone would not keep
 
 
 async def leave_maps(connection: Connection) -> None:
@@ -78,6 +81,7 @@ class Job:
         self._namings = [named]  # with one more for each update that changes the judges
         self._connection, self._caller = connection, Caller(info.id)
         self._waiters = Waiters(self._poll, self.info, connection.deadline(None))
+        self._unsent: deque[tuple[str, Any]] = deque()
         self._owner = b""  # of the inputs that it maps: see sync.Run
 
     def __repr__(self) -> str:
@@ -132,15 +136,16 @@ class Job:
             for item in taken.due():
                 if item is None:
                     await mapper.wait()
-                elif record := item.take_seal(on_conflict):
+                elif record := mapper.take_seal(item, on_conflict):
                     seal = await self._whole(record)
                     seal.reused = item.reused
                     yield seal
 
-        running = asyncio.create_task(self._run(mapper))
+        self._start(mapper)
+        is_cancelled = False
         try:
             if isinstance(inputs, AsyncIterable):
-                with contextlib.closing(Feed(inputs, taken, mapper)) as feed:
+                with contextlib.closing(Feed(inputs, taken, mapper, self._unsent)) as feed:
                     while await feed.step():
                         async for seal in due():
                             yield seal
@@ -152,14 +157,28 @@ class Job:
             taken.end()
             async for seal in due():
                 yield seal
-        except Cancelled:  # the other inputs may be unwanted too
-            raise
-        except (GeneratorExit, Exception):
-            del inputs  # see Feed.close
-            await mapper.leave()
+        except asyncio.CancelledError:
+            is_cancelled = True
             raise
         finally:
-            running.cancel()
+            del inputs  # see Feed.close
+            taken.keep_in_hand()
+            mapper.abandon()
+            if (
+                not is_cancelled
+            ):  # a timeout must not be held up, so that hands in its inputs in the background
+                await mapper.wait_if_left()
+
+    async def unsent(self) -> list[tuple[str, Any]]:
+        """Take back the (key, input) pairs that maps took from iterators, and left without a round.
+
+        Also those that were queued while the job lacked workers. Give them to another `map`.
+        """
+        await _after_those_left(self._own_mappers())
+        return self._take_unsent()
+
+    def _take_unsent(self) -> list[tuple[str, Any]]:
+        return [self._unsent.popleft() for _ in range(len(self._unsent))]
 
     async def seal(
         self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
@@ -321,16 +340,23 @@ class Job:
             self._named.at(version), check_retry(retry), bool(replace), self._owner, known_keys(inputs)
         )
         ramp, read = Ramp(self.spec.fanout), partial(self._next, timeout=None)
-        return Mapper(self.id, self.name, window, ramp, options, self._forward, self._submit_many, read)
+        ask, submit = self._forward, self._submit_many
+        return Mapper(self.id, self.name, window, ramp, options, ask, submit, read, lambda: self._caller.seen)
 
-    async def _run(self, mapper: Mapper) -> None:
-        earlier = self._own_mappers()
+    def _start(self, mapper: Mapper) -> None:
+        earlier = partial(_after_those_left, self._own_mappers())
         _mappers[mapper] = self._connection, self.id
-        try:
-            await _after_those_left(earlier)
-            await mapper.run()
-        finally:
-            del _mappers[mapper]
+        _tasks.add(task := asyncio.create_task(mapper.run(earlier, partial(self._end, mapper))))
+        task.add_done_callback(_tasks.discard)
+
+    def _end(self, mapper: Mapper, unsent: list[tuple[str, Any]]) -> None:
+        del _mappers[mapper]
+        if unsent:
+            self._unsent += unsent
+            log.warning(
+                "map of job %r took %s that may not run, from key %r; job.unsent() gives them back",
+                *(self.name, counted(len(unsent), "input"), unsent[0][0]),
+            )
 
     def _own_mappers(self) -> list[Mapper]:
         return [each for each, job in list(_mappers.items()) if job == (self._connection, self.id)]

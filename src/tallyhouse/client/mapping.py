@@ -10,14 +10,14 @@ import contextlib
 import random
 from collections.abc import Awaitable, Callable, Container
 from time import monotonic
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from tallyhouse.client.corrections import Corrections
 from tallyhouse.client.judges import Named
 from tallyhouse.client.ramp import Ramp
-from tallyhouse.client.retries import Item, Retries
+from tallyhouse.client.retries import Item, OnConflict, Retries
 from tallyhouse.client.trial import Trial
 from tallyhouse.client.window import Window, log, sample_of
 from tallyhouse.errors import (
@@ -33,7 +33,6 @@ from tallyhouse.errors import (
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, is_seal_of
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.text import counted
 from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
@@ -41,6 +40,7 @@ from tallyhouse.wire.calls import (
     FIRST_KEYS,
     AskAgain,
     FindVersions,
+    Refusal,
     Submit,
     SubmitMany,
     Taken,
@@ -84,11 +84,12 @@ class Mapper:
         ask: Ask,
         submit: Callable[[SubmitMany], Awaitable[Taken]],
         read: Callable[[int, int], Awaitable[list[SealRecord]]],
+        seen: Callable[[], int] = int,
     ) -> None:
         """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
         self._job_id, self._name, self._window, self._ramp = job_id, name, window, ramp
         self._options, self._ask, self._submit, self._read = options, ask, submit, read
-        self._retries = Retries(options.retry)
+        self._retries, self._seen = Retries(options.retry), seen
         self._trial = Trial(options.known_keys, bool(options.retry))
         self._corrections = Corrections()
         self._batch_bytes = FIRST_BATCH_BYTES
@@ -103,9 +104,11 @@ class Mapper:
         self._has_work = asyncio.Event()
         self._progressed = asyncio.Event()
         self._error: Exception | None = None
-        self._handing_in: asyncio.Task[None] | None = None
+        self._left, self._ended = asyncio.Event(), asyncio.Event()
+        self._seen_before_cancel: int | None = None
 
     def add(self, item: Item) -> None:
+        item.seen = self._seen()
         if self._trial.add(item):
             self._retries.add(item)
         self._has_work.set()
@@ -143,45 +146,81 @@ class Mapper:
             pass
 
     async def leave(self) -> None:
-        """The reader has gone. The inputs that were taken from an iterator still run."""
-        if not self._error and not self._options.known_keys:
-            self._stop(Invalid("this client is closed"))  # or else nobody reads on
-            if self._window.unanswered:
-                self._handing_in = asyncio.create_task(self._hand_in())
-        await self.wait_if_left()
+        """The reader has gone. Returns once the inputs that were taken from an iterator have been queued."""
+        self.abandon()
+        await self._ended.wait()
+
+    def abandon(self) -> None:
+        self._stop(Invalid("this client is closed"))  # or else nobody reads on
+        self._left.set()
 
     async def wait_if_left(self) -> None:
-        if self._handing_in:
-            await asyncio.wait([self._handing_in])
+        if self._left.is_set():
+            await self._ended.wait()
+
+    async def run(
+        self,
+        earlier: Callable[[], Awaitable[None]] | None = None,
+        hand_back: Callable[[list[tuple[str, Any]]], None] = lambda _: None,
+    ) -> None:
+        """Until it is left or cancelled. Rounds already submitted then go on, and their keys find them again.
+
+        `asyncio.run` cancels every task as it ends, perhaps while this hands in, which is then repeated.
+        """
+        feeding = asyncio.create_task(self._feed_after(earlier))
+        try:
+            with contextlib.suppress(asyncio.CancelledError):
+                await self._left.wait()
+            self.abandon()
+            for _ in range(0 if self._options.known_keys else 2):
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.create_task(self._hand_in())
+                    break
+        finally:
+            for task in filter(None, (feeding, self._reader)):
+                task.cancel()
+            hand_back([] if self._options.known_keys else self._window.unsent)
+            self._ended.set()
+
+    def take_seal(self, item: Item, on_conflict: OnConflict | None) -> SealRecord | None:
+        if isinstance(item.outcome, Cancelled):
+            self._note_cancel(item)
+        return item.take_seal(on_conflict)
+
+    def _note_cancel(self, item: Item) -> None:
+        """If that cancel was of every input, the others are unwanted too. The shard knows whether it was."""
+        self._seen_before_cancel = item.seen if self._seen_before_cancel is None else self._seen_before_cancel
 
     async def _hand_in(self) -> None:
-        """It does not wait for workers or room, since its caller has moved on."""
+        """It waits a little for room, but not for workers, since its caller has moved on."""
         with contextlib.suppress(TallyhouseError, TimeoutError):
             async with asyncio.timeout(LEAVE_S), self._sending:
                 unsent = Retries(False)
                 for item in self._window.unanswered:
                     unsent.add(item)
-                while self._judges.version != UNDECIDED and (batch := unsent.take(BATCH_INPUTS, BATCH_BYTES)):
-                    await self._send(batch)
+                while batch := unsent.take(BATCH_INPUTS, BATCH_BYTES):
+                    try:
+                        taken = await self._send(batch)
+                        answered = list(zip(batch, taken.answers, strict=True))
+                    except Overloaded as error:
+                        answered = [(item, Refusal.of(error)) for item in batch]
+                    for item, answer in answered:
+                        if isinstance(answer, int):
+                            item.is_stranded = bool(taken.lacks_workers) and answer > taken.sealed
+                    if refused := [item for item, answer in answered if _is_for_now(answer)]:
+                        unsent.put_back(refused)
+                        await asyncio.sleep(PAUSE_S[0])
 
-    async def run(self) -> None:
-        """Until it is cancelled. Rounds already submitted then go on, and their keys find them again."""
+    async def _feed_after(self, earlier: Callable[[], Awaitable[None]] | None) -> None:
         try:
-            try:
-                await self._feed()
-            except Exception as error:
-                self._stop(error)
-            await asyncio.Future()
-        finally:
-            self._error = self._error or Invalid("this client is closed")
-            for task in filter(None, (self._reader, self._handing_in)):
-                task.cancel()
-            if not self._options.known_keys and (lost := self._window.unanswered):
-                taken, first = counted(len(lost), "input"), lost[0].key
-                log.warning("map of job %r took %s that may not run, from key %r", self._name, taken, first)
+            if earlier:
+                await earlier()
+            await self._feed()
+        except Exception as error:
+            self._stop(error)
 
     def _stop(self, error: Exception) -> None:
-        self._error = error
+        self._error = self._error or error
         self._progressed.set()
 
     async def _feed(self) -> None:
@@ -293,11 +332,16 @@ class Mapper:
     async def _send(self, batch: list[Item]) -> Taken:
         call = SubmitMany(job=self._job_id, submits=[], **self._judges._asdict())
         submits = list(map(self._call, batch, new_requests(len(batch))))
-        taken = await self._submit(replace(call, submits=submits))
+        if self._seen_before_cancel is None or not self._left.is_set():
+            taken = await self._submit(replace(call, submits=submits))
+        else:
+            submits = [replace(each, seen=self._seen_before_cancel) for each in submits]
+            taken = await self._ask(replace(call, submits=submits), Taken)
         answered = zip(batch, submits, taken.answers, strict=True)
         replacing = [item for item, submit, answer in answered if submit.replace and isinstance(answer, int)]
         for item, answer in zip(batch, taken.answers, strict=True):
             item.is_answered |= isinstance(answer, int)
+            item.seen = self._seen()
         for item in self._corrections.undone_by(replacing, self._judges.version):
             again = replace(self._call(item, new_request()), replace=True, retry=False, instead_of=0)
             [answer] = (await self._submit(replace(call, submits=[again]))).answers
@@ -329,7 +373,7 @@ class Mapper:
             replace=may_ask and self._options.replace and not item.seal,  # it may since have been replaced
             instead_of=item.seal.round if item.seal and may_ask else item.expired,
             only_finds=item.is_withdrawn,
-            needs_workers=True,
+            needs_workers=not self._left.is_set(),
             is_chosen=self._is_chosen,
             owner=self._options.owner,
         )
@@ -352,10 +396,10 @@ class Mapper:
                 if self._options.retry == "thin":
                     self._submitted_keys.add(item.key)
                 self._await_round(answer, item)
-            elif isinstance(error := answer.as_error(), Overloaded | Unavailable):
+            elif _is_for_now(answer):
                 refused.append(item)
                 refusal = answer.message
-            elif type(error) is Conflict and self._options.replace and item.seal:
+            elif type(error := answer.as_error()) is Conflict and self._options.replace and item.seal:
                 item.fallback = item.grade or item.seal
                 self._retries.failed(item, error)
             elif isinstance(error, Invalid):
@@ -404,6 +448,7 @@ class Mapper:
                 if not is_seal_of(seal, item.key, item.input_hash, item.raw_hash):
                     self._retries.put_back([item])  # a forced recovery lost its round
                 elif seal.cancelled:
+                    self._note_cancel(item)
                     raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
                 elif not self._is_judged(item, seal):  # they were chosen or changed while it was queued
                     self._retries.put_back([item])
@@ -429,6 +474,10 @@ class Mapper:
         self._retries.spared_asks = self._trial.untried
         self._has_work.set()
         self._progressed.set()
+
+
+def _is_for_now(answer: int | Refusal) -> bool:
+    return isinstance(answer, Refusal) and isinstance(answer.as_error(), Overloaded | Unavailable)
 
 
 def _was_interrupted(seal: SealRecord) -> bool:

@@ -47,6 +47,8 @@ class Item:
     fallback: SealRecord | Exception | None = None  # while it is recalled: its outcome, should that fail
     is_withdrawn: bool = False  # its driver has cancelled it, so it gets no new round
     is_answered: bool = False  # with a round, by a submit
+    is_stranded: bool = False  # that round was queued while the job lacked workers, after its map was left
+    seen: int = 0  # a count of the job's changes from before any cancel of it: see Caller
     asks: int = 0  # rounds of its that have sealed, under any version
     lost_workers: bool = False  # in an earlier round of this run
     is_excused: bool = False  # the last such loss came with an outage, or was not certain

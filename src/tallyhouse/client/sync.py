@@ -1,5 +1,6 @@
 """The blocking client. Each method runs its namesake in `session` or `job`, which documents it."""
 
+import contextlib
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from copy import copy
@@ -13,11 +14,12 @@ from tallyhouse.client import job as aio_job
 from tallyhouse.client import session
 from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
+from tallyhouse.client.mapping import Mapper
 from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window
 from tallyhouse.config.profile import ProfileSource
-from tallyhouse.errors import Cancelled
+from tallyhouse.errors import Invalid
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.progress import Progress
@@ -147,25 +149,26 @@ class Job:
             for item in taken.due():
                 if item is None:
                     self._loop.run(mapper.wait())
-                elif record := item.take_seal(on_conflict):
+                elif record := mapper.take_seal(item, on_conflict):
                     seal = self._whole(record)
                     seal.reused = item.reused
                     yield seal
 
-        running = self._loop.start(self._job._run(mapper))
+        self._loop.call(self._job._start, mapper)
         try:
             for item in taken.read(inputs):
                 self._loop.call(mapper.add, item)
                 yield from due()
             taken.end()
             yield from due()
-        except Cancelled:  # the other inputs may be unwanted too
-            raise
-        except (GeneratorExit, Exception):
-            self._loop.run_if_able(mapper.leave())
-            raise
         finally:
-            running.cancel()
+            taken.keep_in_hand()
+            with contextlib.suppress(Invalid):  # the client is closed, which has left its maps
+                self._loop.call(Mapper.abandon, mapper)
+            self._loop.run_if_able(mapper.leave())
+
+    def unsent(self) -> list[tuple[str, Any]]:
+        return self._job._take_unsent()
 
     def seal(
         self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None

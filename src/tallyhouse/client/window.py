@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.client.retries import Item
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
@@ -62,6 +62,8 @@ class Window:
         self._held_up = 0  # items that are done, behind one that is being asked again. They take no room.
         self._ended = False
         self._error: Exception | None = None  # that ended the inputs
+        self._raising: list[Item] = []  # the one being handed over, whose outcome may be an error
+        self._in_hand: tuple[str, Any] | None = None  # taken from the source, and not yet an item
 
     @property
     def items(self) -> list[Item]:
@@ -71,6 +73,12 @@ class Window:
     def unanswered(self) -> list[Item]:
         """Those that have yet to get a round, and should."""
         return [item for item in self.items if not (item.is_answered or item.outcome or item.is_withdrawn)]
+
+    @property
+    def unsent(self) -> list[tuple[str, Any]]:
+        """The inputs that got no round, or none that had workers. Those that were cancelled are left out."""
+        left = (item for item in self._raising + self.items if item.is_stranded or not item.is_answered)
+        return [(item.key, values.decode(item.input)) for item in left if not item.is_withdrawn]
 
     @property
     def has_due(self) -> bool:
@@ -103,8 +111,15 @@ class Window:
 
     def read(self, inputs: Keyed) -> Iterator[Item]:
         with self.reading():
-            for pair in inputs.items() if isinstance(inputs, Mapping) else inputs:
-                yield self.add(pair)
+            for self._in_hand in inputs.items() if isinstance(inputs, Mapping) else inputs:
+                item, self._in_hand = self.add(self._in_hand), None
+                yield item
+
+    def keep_in_hand(self) -> None:
+        """Ctrl-C may come while an input is being encoded."""
+        if self._in_hand and not (self._items and self._items[-1].key == self._in_hand[0]):
+            with contextlib.suppress(Exception):
+                self.add(self._in_hand)
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
@@ -112,6 +127,7 @@ class Window:
         try:
             yield
         except Exception as error:
+            self._in_hand = None
             if not self._items:
                 raise
             log.warning("map will raise %s once the earlier inputs have their seals", type(error).__name__)
@@ -131,7 +147,9 @@ class Window:
             else:
                 self._input_bytes -= len(self._items[0].input)
                 self._held_up = max(0, self._held_up - 1)
-                yield self._items.popleft()
+                self._raising = [self._items.popleft()]
+                yield self._raising[0]
+                self._raising = []
         if self._error:
             raise self._error
 

@@ -59,6 +59,11 @@ class Caller:
         self._has_turn = False
         self._cancels: dict[_Cancel, None] = {}  # that have yet to return, in order
 
+    @property
+    def seen(self) -> int:
+        """The count of the job's changes, as it was last read."""
+        return self._seen
+
     async def submit(self, call: Submit, ask: Ask) -> int:
         tries = _Tries()
         while True:
