@@ -1,55 +1,96 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST := $(BIN)/pytest -q -n $(shell nproc) --maxprocesses 8 --dist loadgroup
+PYTEST := pytest -q --dist loadgroup
+INSTALL := pip install -q --disable-pip-version-check
+CORES := $(shell nproc)
+one_for_each = $(shell echo $$((($(CORES) + $(1) - 1) / $(1))))
+SPARING := $(shell echo $$(((2 * $(CORES) + 2) / 3)))
 
-.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test test-lowest test-slow
+.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test \
+	test-known test-lowest test-newest test-processes test-simulated test-slow test-speed test-storm
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
 
 # The pure code, and a sample of the tests on real processes. It takes under 10 minutes on two cores.
 test: lint
-	$(PYTEST) -m "not slow" --ignore tests/known
+	$(BIN)/$(PYTEST) -n $(SPARING) -m "not slow" --ignore tests/known
 
-# All the rest, in five steps. The first needs only CPU. The second runs real processes, with cores to spare.
-# The next two have bounds on speed, and so little beside them. The last shows the known issues, as expected failures.
+# All the rest. `.ci/run` runs these four side by side with other steps, each on cores of its own.
+test-slow: test-simulated test-processes test-speed test-known
+
+# These need only CPU.
 SIMULATED_TESTS := tests/consensus tests/search tests/seats tests/sim
+test-simulated: .venv/.dev
+	$(BIN)/$(PYTEST) -n $(CORES) -m slow $(SIMULATED_TESTS)
+
+# These have bounds on speed, and so little beside them.
 SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py tests/fuzz/test_ports.py \
 	tests/operations/test_large_states.py
 # 690 of its workers share one process, which needs most of a core to keep their beats.
 LONE_TEST := tests/promises/test_faults.py::test_a_wave_of_silence_then_nearly_all_then_a_new_fleet
-test-slow: .venv/.dev
-	$(PYTEST) --maxprocesses 32 -m slow $(SIMULATED_TESTS)
-	$(PYTEST) --maxprocesses 10 -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known) \
+test-speed: .venv/.dev
+	$(BIN)/$(PYTEST) -n $(call one_for_each,5) -m slow $(SPEED_TESTS)
+	$(BIN)/$(PYTEST) $(LONE_TEST)
+
+# These run real processes, with cores to spare.
+test-processes: .venv/.dev
+	$(BIN)/$(PYTEST) -n $(SPARING) -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known) \
 		--deselect $(LONE_TEST)
-	$(PYTEST) --maxprocesses 3 -m slow $(SPEED_TESTS)
-	$(BIN)/pytest -q $(LONE_TEST)
-	$(PYTEST) --maxprocesses 4 tests/known
+
+# The known issues, as expected failures.
+test-known: .venv/.dev
+	$(BIN)/$(PYTEST) -n $(call one_for_each,2) tests/known
+
+# A small storm, with its audit and its bounds.
+test-storm: .venv/.runtime
+	mkdir -p out
+	$(BIN)/tallyhouse drill scenarios/storm-small.toml --report out/storm-small.json
+
+# Each of the next three installs a copy of the source in its own folder, so that they can be built side by side.
+SOURCE := pyproject.toml README.md $(shell find src -type f ! -name '*.so' ! -name '*.pyc' ! -path '*.egg-info/*')
+COPY_SOURCE = rm -rf $(@D) && mkdir -p $(@D)/source && cp -r pyproject.toml README.md src $(@D)/source
+TEST_TOOLS := hypothesis jsonschema pytest pytest-timeout pytest-xdist
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \
 	tests/web --ignore tests/web/test_dashboard.py \
 	tests/client/test_commands.py tests/client/test_users_data.py tests/client/test_whole_files.py
-test-lowest:
-	$(PYTHON) -m venv --clear build/lowest
-	grep -oE '[a-z-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' > build/lowest/versions.txt
-	build/lowest/bin/pip install -q --disable-pip-version-check -c build/lowest/versions.txt \
-		'.[parquet]' hypothesis jsonschema pytest pytest-timeout pytest-xdist
-	$(subst $(BIN),build/lowest/bin,$(PYTEST)) $(LIBRARY_TESTS)
+test-lowest: build/lowest/.built
+	build/lowest/bin/$(PYTEST) -n $(SPARING) $(LIBRARY_TESTS)
+
+build/lowest/.built: $(SOURCE)
+	@$(COPY_SOURCE)
+	$(PYTHON) -m venv $(@D)
+	grep -oE '[a-z-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' > $(@D)/versions.txt
+	$(@D)/bin/$(INSTALL) -c $(@D)/versions.txt '$(@D)/source[parquet]' $(TEST_TOOLS)
+	@touch $@
+
+# The tests of what runs in users' programs, on a recent Python from conda-forge. It needs micromamba.
+NEWEST_PYTHON ?= 3.15
+test-newest: build/newest/.built
+	build/newest/python/bin/$(PYTEST) -n $(SPARING) tests/client tests/worker $(addprefix --ignore ,$(SPEED_TESTS))
+
+build/newest/.built: $(SOURCE)
+	@$(COPY_SOURCE)
+	micromamba create -q -y -p $(CURDIR)/$(@D)/python -c conda-forge python=$(NEWEST_PYTHON) pip
+	$(@D)/python/bin/$(INSTALL) '$(@D)/source[dev]'
+	@touch $@
 
 # The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
 # The interpreter keeps memory until it exits, so leaks are not looked for.
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
 NATIVE_TESTS := tests/aggregates tests/rounds tests/gateway tests/seats tests/wire tests/relay/test_cores.py \
 	tests/drill/test_desk.py tests/fuzz/test_parsers.py
-sanitize: .venv/.dev
-	rm -rf build/sanitize && mkdir -p build/sanitize
-	cp -r pyproject.toml README.md src build/sanitize
-	CFLAGS="$(SANITIZERS) -g -O1" $(BIN)/pip install -q --disable-pip-version-check --no-deps \
-		--target build/sanitize/installed ./build/sanitize
+sanitize: .venv/.dev build/sanitize/.built
 	PYTHONPATH=build/sanitize/installed PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
 		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
-		$(PYTEST) --capture=sys -m "not timed" $(NATIVE_TESTS)
+		$(BIN)/$(PYTEST) -n $(CORES) --capture=sys -m "not timed" $(NATIVE_TESTS)
+
+build/sanitize/.built: $(SOURCE) | $(BIN)/python
+	@$(COPY_SOURCE)
+	CFLAGS="$(SANITIZERS) -g -O1" $(BIN)/$(INSTALL) --no-deps --target $(@D)/installed $(@D)/source
+	@touch $@
 
 # Whole clusters on a fake clock, network and disk: see docs/simulator.md.
 SEEDS ?= 0 1999
@@ -107,9 +148,9 @@ $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
 .venv/.runtime: pyproject.toml requirements.txt $(wildcard src/*/*.h src/*/*/*.[ch] src/*/*/*/*.[ch]) | $(BIN)/python
-	$(BIN)/pip install -q --disable-pip-version-check -c requirements.txt -e .
+	$(BIN)/$(INSTALL) -c requirements.txt -e .
 	@touch $@
 
 .venv/.dev: .venv/.runtime
-	$(BIN)/pip install -q --disable-pip-version-check -c requirements.txt -e '.[dev]'
+	$(BIN)/$(INSTALL) -c requirements.txt -e '.[dev]'
 	@touch $@

@@ -28,6 +28,16 @@ def pytest_configure():
     signal.signal(signal.SIGINT, signal.default_int_handler)  # or they ignore it under a background shell
 
 
+def pytest_collection_modifyitems(items):
+    """The longest tests, which ask for more time, go first, so that none of them is left running alone."""
+
+    def timeout_of(item):
+        marker = item.get_closest_marker("timeout")
+        return marker.args[0] if marker else 0
+
+    items.sort(key=timeout_of, reverse=True)
+
+
 def pytest_collection_finish():
     """Workers run in this process, and would miss their beats while the collector walked every test."""
     gc.freeze()
