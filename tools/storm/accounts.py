@@ -1,0 +1,117 @@
+"""Reads what `meter.py` recorded: where the CPU went, which rounds were slow, and what held them up.
+
+Run `python tools/storm/accounts.py FOLDER [FROM_S TO_S]` to look again at part of a run.
+"""
+
+import itertools
+import json
+import math
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import click
+import numpy as np
+
+BUCKET_S = 0.5  # slow rounds are grouped by when they would usually have been answered
+
+
+class Accounts:
+    """Times are seconds from the run's `window` event."""
+
+    def __init__(self, folder):
+        self.events = defaultdict(lambda: defaultdict(list))  # by kind, then by process
+        for path in Path(folder).glob("*.jsonl"):
+            rows = [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+            name = "/".join(rows[0][2:]) if rows and rows[0][0] == "process" else ""
+            for kind, *fields in rows:
+                self.events[kind][name, path.stem].append(fields)
+        [[(_, self.zero, self.duration_s)]] = self.events["window"].values()
+
+    def within(self, kind, begin, end):
+        for (name, _), rows in self.events[kind].items():
+            if rows := [(at - self.zero, *rest) for at, *rest in rows if begin <= at - self.zero <= end]:
+                yield name, rows
+
+    def cpu(self, begin, end, least=0.004):
+        """A line for each role and unit of work, with each function's cores and calls a second."""
+        roles = defaultdict(lambda: defaultdict(lambda: np.zeros(2)))
+        for name, rows in self.within("spent", begin - 0.1, end + 0.1):
+            first, last = rows[0][1], rows[-1][1]
+            spent = {key: np.subtract(row, first.get(key, 0)) / (1e9, 1) for key, row in last.items()}
+            for key, row in spent.items():
+                roles[_role(name)][key] += row / (end - begin)
+        for role, rows in sorted(roles.items()):
+            yield f"{role} {sum(cores for cores, _ in rows.values()):.2f}"
+            for unit, keys in itertools.groupby(sorted(rows), lambda key: key.split()[0]):
+                costs = [(key.split()[1].split(".")[-1], *rows[key]) for key in keys]
+                named = [f"{name} {cores:.3f} {calls:.0f}/s" for name, cores, calls in costs if cores > least]
+                if named:
+                    yield f"  {unit} {sum(cores for _, cores, _ in costs):.2f}: {', '.join(named)}"
+
+    def lines(self, role, begin, end, most=25):
+        """The costliest lines, each with its caller and its cores."""
+        spent = Counter()
+        for name, rows in self.within("lines", begin + 0.1, end + 0.1):
+            for _, lines in rows if _role(name) == role else ():
+                spent.update(lines)
+        return [f"{ns / 1e9 / (end - begin):.3f} {line}" for line, ns in spent.most_common(most)]
+
+    def tail(self, begin, end, most=12):
+        """Answer times, and then the bursts that hold most of the slowest 2% of rounds."""
+        rows = np.array([row for _, rows in self.within("answer", -math.inf, math.inf) for row in rows])
+        rows = rows[(rows[:, 0] - rows[:, 1] >= begin) & (rows[:, 0] - rows[:, 1] < end)]
+        held, took, sealed, shard = rows.T
+        delivery = held - (sealed - self.zero)
+        usual, slow, *_ = levels = np.percentile(took, [50, 98, 99, 99.9])
+        yield f"{len(rows)} rounds; p50, p98, p99, p99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
+        buckets = (held - took + usual) // BUCKET_S * BUCKET_S
+        times, counts = np.unique(buckets[took > slow], return_counts=True)
+        yield "due at, by shard: slow rounds/slowest/median delivery/entry gap/commit/horizon/greeted"
+        for at in sorted(times[np.argsort(-counts)[:most]]):
+            parts = []
+            for each in np.unique(shard).astype(int):
+                if (picked := (took > slow) & (buckets == at) & (shard == each)).sum() > 2:
+                    figures = took[picked].max(), np.median(delivery[picked]), *self._entries(each, at)
+                    parts.append(f"{each}:{picked.sum()}/{_ms(*figures, between='/')}")
+            yield f"{at:.1f} {' '.join(parts)}"
+
+    def _entries(self, shard, at):
+        found = self.within("entry", at - BUCKET_S, at + 2 * BUCKET_S)
+        rows = np.array(sorted(row for name, rows in found if name.endswith(f"-{shard}") for row in rows))
+        if len(rows) < 2:
+            return ()
+        later = rows[1:, 0] >= at
+        return np.diff(rows[:, 0])[later].max(initial=0), *rows[1:][later, 1:].max(axis=0, initial=0)
+
+    def stalls(self, begin, end, most=10):
+        """The calls that used most CPU without a break, in milliseconds: in all, of CPU, and by function."""
+        found = [(row, name) for name, rows in self.within("stall", begin, end) for row in rows]
+        yield f"{len(found)} stalls"
+        for (at, took, cpu, costs), name in sorted(sorted(found, key=lambda each: -each[0][2])[:most]):
+            named = " ".join(f"{function.strip('_')[:9]} {ns / 1e6:.0f}" for function, ns in costs)
+            yield f"{at - took:.2f} {name[:3]}{name[-1]} {_ms(took, cpu, between='/')} {named}"
+
+
+def _role(name):
+    return "catalog" if name.endswith("replica-0") else name.split("/")[1].split("-")[0]
+
+
+def _ms(*seconds, between=" "):
+    return between.join(f"{each * 1000:.0f}" for each in seconds)
+
+
+@click.command()
+@click.argument("folder")
+@click.argument("span", nargs=-1, type=float)
+@click.option("--lines", metavar="ROLE", help="Show only the costliest lines of a gateway, replica or front.")
+def main(folder, span, lines):
+    accounts = Accounts(folder)
+    span = span or (0, accounts.duration_s)
+    if lines:
+        print(*accounts.lines(lines, *span, 50), sep="\n")
+    else:
+        print(*accounts.cpu(*span), *accounts.stalls(*span, 30), *accounts.tail(*span), sep="\n")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,201 @@
+"""Records what a cluster's processes spend their time on, for `accounts.py` to read.
+
+Each wrapped function is charged its own thread time, less that of the wrapped functions under it.
+A process writes one JSON list a line: the kind of event, the Unix time, and then the event's fields.
+
+    spent   every half second: nanoseconds and calls so far, by function
+    stall   a call that held up the loop: its seconds, its CPU seconds, and the costliest functions in it
+    lines   likewise: nanoseconds since the last, by the line of the product that a sample found running
+    entry   on a leader: seconds to commit, and by how much its horizon and its greeted time were behind
+    answer  on a reader: seconds from the round's start, when it was sealed, and its shard
+"""
+
+import asyncio
+import contextlib
+import functools
+import importlib
+import json
+import os
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+from time import monotonic, thread_time_ns
+
+FOLDER, NO_BALANCING = "METER_FOLDER", "METER_NO_BALANCING"  # environment variables
+STALL_S = 0.03
+DUMP_S = 0.5
+SAMPLE_S = 0.004  # of CPU
+
+# By unit of work, then by module. A name that the source no longer has is passed over.
+WRAPPED = {
+    "result": {
+        "gateway._relays": "parse offer flush",
+        "gateway._intake": "parse route",
+        "gateway._mail": "post tasks collect",
+        "gateway.results": "ResultQueue.take_batch ResultQueue.take_names ResultQueue.upkeep",
+        "rounds.leading._verdicts": "decide",
+        "rounds.replicated._sheet": "record seats_by_outcome",
+    },
+    "sockets": {"wire.sockets": "Sockets.poll Sockets.write"},
+    "step": {
+        "gateway.server": "Server._step",
+        "gateway.core": "Gateway.receive Gateway.send Gateway._upkeep",
+        "replica.host": "Host._step Host._finish Host.receive",
+        "replica.shard": "ShardApp.flush",
+    },
+    "scan": {"gateway.core": "Gateway._judge", "gateway.supply": "SupplyCounter.count"},
+    "worker": {
+        "gateway.server": "Server._send_census",
+        "gateway.core": "Gateway._greet",
+        "gateway.joins": "Joins.take",
+        "gateway.connections": "Connections._close_link",
+        "gateway.assignments": "SeatAssignments._adopt_gathered",
+    },
+    "report": {
+        "gateway.core": "Gateway._report",
+        "gateway.session": "ShardSession.report ShardSession.update",
+        "rounds.leading.leader": "Leader.report Leader.updates",
+        "rounds.leading.sessions": "Sessions.judge",
+    },
+    "evidence": {
+        "gateway.assignment": "Assignment.describe",
+        "gateway.assignments": "SeatAssignments.take_changes SeatAssignments.refuse",
+        "gateway.core": "Gateway._note_changes",
+        "rounds.leading.open_rounds": "OpenRounds.hear OpenRounds.take_logs",
+    },
+    "dealing": {
+        "gateway.dispatch": "Dispatch._serve_arrivals Dispatch._serve_queue",
+        "gateway.assignments": "SeatAssignments.fill",
+        "gateway.session": "ShardSession._follow_seal",
+        "gateway.outbox": "Outbox.hurry",
+        "rounds.leading.tending": "Tending.start",
+    },
+    "look": {
+        "rounds.leading.open_rounds": "OpenRounds.settle",
+        "rounds.leading.tending": "Tending.tend Tending._look",
+    },
+    "round": {
+        "rounds.leading.tending": "Tending._draft Tending._go_on_sealing",
+        "rounds.leading.leader": "Leader.__init__ Leader._start_rounds Leader._follow_openings",
+        "rounds.replicated.machine": "Machine.apply",
+    },
+    "entry": {"rounds.shard": "Shard.propose Shard.apply Shard.snapshot Shard.restore"},
+    "link": {"wire.link": "Link._write Link._flush Link.data_received"},
+    "memory": {"node.garbage": "collect_steadily trim_steadily"},
+}
+
+_spent = {}  # by "unit function": nanoseconds, and calls
+_inner = [0]  # the nanoseconds of the wrapped calls under the one that is running
+_costly = Counter()  # nanoseconds by function, within the outermost call
+_depth = [0]
+_lines, _sampled = Counter(), [0]  # and the thread's time at the last sample
+
+
+@contextlib.contextmanager
+def measuring(folder, balancing=True):
+    """Processes that start within this block write to the folder, or with None to nowhere."""
+    before = os.environ.copy()
+    os.environ["PYTHONPATH"] = str(Path(__file__).parent)
+    os.environ[FOLDER], os.environ[NO_BALANCING] = str(folder or ""), "" if balancing else "1"
+    try:
+        yield
+    finally:
+        os.environ.clear()
+        os.environ.update(before)
+
+
+def note(kind, *fields):
+    if folder := os.environ.get(FOLDER):
+        _file(folder, os.getpid()).write(json.dumps([kind, time.time(), *fields]) + "\n")
+
+
+@functools.cache
+def _file(folder, pid):
+    return Path(folder, f"{pid}.jsonl").open("a", buffering=1)
+
+
+def install_in_node():
+    from tallyhouse.node import process
+    from tallyhouse.rounds.leading.leader import Leader
+
+    for unit, modules in WRAPPED.items():
+        for module, names in modules.items():
+            for name in names.split():
+                with contextlib.suppress(ImportError, AttributeError):
+                    _wrap(unit, importlib.import_module(f"tallyhouse.{module}"), name)
+    run, applied = process._run, Leader.applied
+
+    async def run_metered(config, main):
+        note("process", config.name, Path("/proc/self/comm").read_text().strip().removeprefix(process.TITLE))
+        signal.signal(signal.SIGPROF, _sample)
+        signal.siginterrupt(signal.SIGPROF, False)
+        signal.setitimer(signal.ITIMER_PROF, SAMPLE_S, SAMPLE_S)
+        _keep_dumping()
+        await run(config, main)
+
+    def note_entry(self, entry, answers, clock):
+        outlook = self.sessions.outlook
+        behind = (min(9.0, entry.clock - each) for each in (outlook.horizon, outlook.greeted))
+        note("entry", clock - entry.clock, *behind)
+        applied(self, entry, answers, clock)
+
+    process._run, Leader.applied = run_metered, note_entry
+
+
+def install_in_driver():
+    from tallyhouse.drill.jobs import JobRun
+
+    hold, skipped = JobRun._hold, Counter()
+
+    def note_answer(self, reader, seal, now):
+        if not reader and self._kind.every_s:
+            skipped[self] += seal.record.skipped
+            started = self._start_of(seal.round + skipped[self])
+            note("answer", now - started, seal.record.sealed_at, self.history.shard)
+        hold(self, reader, seal, now)
+
+    JobRun._hold = note_answer
+
+
+def _wrap(unit, owner, name):
+    *classes, attribute = name.split(".")
+    owner = functools.reduce(getattr, classes, owner)
+    function, row = getattr(owner, attribute), _spent.setdefault(f"{unit} {name}", [0, 0])
+
+    def metered(*args, **kwargs):
+        outer, _inner[0], began, entered = _inner[0], 0, thread_time_ns(), monotonic()
+        _depth[0] += 1
+        try:
+            return function(*args, **kwargs)
+        finally:
+            took = thread_time_ns() - began
+            row[0] += took - _inner[0]
+            row[1] += 1
+            _costly[attribute] += took - _inner[0]
+            _inner[0] = outer + took
+            _depth[0] -= 1
+            if not _depth[0]:
+                if monotonic() - entered > STALL_S:
+                    note("stall", monotonic() - entered, took / 1e9, _costly.most_common(3))
+                _costly.clear()
+
+    setattr(owner, attribute, metered)
+
+
+def _sample(number, frame):
+    before, _sampled[0], places = _sampled[0], thread_time_ns(), []
+    while frame and len(places) < 2:
+        if "/tallyhouse/" in (path := frame.f_code.co_filename):
+            places.append(f"{path.rpartition('/')[2][:-3]}.{frame.f_code.co_name}:{frame.f_lineno}")
+        frame = frame.f_back
+    _lines[" < ".join(places)] += _sampled[0] - before
+
+
+def _keep_dumping():
+    note("lines", _lines.copy())
+    _lines.clear()
+    own, whole = thread_time_ns(), time.process_time_ns()
+    rest = {"loop rest": [own - sum(row[0] for row in _spent.values()), 0], "threads rest": [whole - own, 0]}
+    note("spent", {name: row for name, row in _spent.items() if row[1]} | rest)
+    asyncio.get_running_loop().call_later(DUMP_S - time.time() % DUMP_S + 0.002, _keep_dumping)

@@ -1,0 +1,15 @@
+"""Python runs this in each process that `meter.measuring` starts, since this folder is on its path."""
+
+import os
+import sys
+
+if "serve" in sys.orig_argv or "driver" in sys.orig_argv:
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    import meter
+
+    if os.environ.get(meter.NO_BALANCING):
+        from tallyhouse.gateway import rebalancer
+
+        rebalancer.BALANCE_SHARE = 0.0
+    if os.environ.get(meter.FOLDER):
+        (meter.install_in_node if "serve" in sys.orig_argv else meter.install_in_driver)()
