@@ -8,14 +8,16 @@ import pytest
 from msgspec.msgpack import decode, encode
 
 from tallyhouse.aggregates import Collect, Fields, VectorMean
+from tallyhouse.model.job import DAY
 from tallyhouse.replica import keys
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.rewind import as_restored, put_back, rewound
+from tallyhouse.wire.calls import CreateJob
 from tallyhouse.wire.history import DROP
 from tallyhouse.wire.mesh import round_key
-from tests.rounds.bench import Bench
+from tests.rounds.bench import Bench, spec_of
 
 LABEL = records.key_label("k")
 
@@ -114,3 +116,50 @@ def test_a_key_that_was_graded_again_while_a_backup_ran_keeps_its_earlier_grade(
     bench.send(replacing(bench, 1), range(10))
     record = as_restored(machine, stored(bench)[records.label_key(1, LABEL)])
     assert records.label_decoder.decode(record.body) == records.Asked(1, b"hash")
+
+
+def detail_lasts_s(bench):
+    number = bench.submit()
+    bench.send(number, range(8))
+    return stored(bench)[records.detail_key(1, number)].expires - bench.now
+
+
+@pytest.mark.parametrize(
+    ("settings", "lasts_s"),
+    [
+        ({}, DAY),
+        ({"keep_values": True}, math.inf),
+        ({"keep_values": True, "keep": 30 * DAY}, 30 * DAY),
+        ({"keep_values": True, "keep_contributors": DAY}, DAY),
+    ],
+)
+def test_kept_values_last_as_long_as_their_seal_unless_the_job_says_otherwise(settings, lasts_s):
+    bench = Bench(**settings)
+    bench.follower.restore(bench.follower.snapshot()(), bench.now)
+    assert detail_lasts_s(bench) == pytest.approx(lasts_s, abs=1)
+
+
+def test_large_kept_values_and_their_workers_names_last_as_long_as_their_seal():
+    bench = Bench(aggregate=VectorMean(110_000), keep_values=True, quorum=1)
+    bench.submit()
+    rows, blobs = bench.rows(1, [0], np.ones(110_000))
+    bench._report(results=rows.tobytes(), blobs=encode(blobs), names={100: "w"})
+    for seat in range(1, 10):
+        bench.send(1, [seat], np.ones(110_000))
+    bench.run(0.5)
+    kept = records.page_key(1, 1, 0), records.page_key(1, 1, 1), records.name_key(100)
+    assert [stored(bench)[key].expires for key in kept] == [math.inf] * 3
+
+
+@pytest.mark.parametrize(("old_s", "lasts_s"), [(DAY, math.inf), (3600, 3600)])
+def test_a_job_of_format_4_with_the_default_of_its_day_keeps_its_values_from_now_on(old_s, lasts_s):
+    bench, old = Bench(keep_values=True), spec_of(keep_values=True, keep_contributors=old_s)
+    for shard in bench.shard, bench.follower:
+        machine = Machine()
+        machine.apply(Entry(4, 0.0, commands=[CreateJob(job=1, name="job", spec=old)]))
+        shard.restore(snapshot.capture(machine)(), bench.now)
+    bench.elect(2)
+    assert detail_lasts_s(bench) == pytest.approx(lasts_s, abs=1)
+    job = bench.shard.machine.jobs[1]
+    assert old.attaches_to(job.first_spec, job.spec)
+    assert bench.spec.attaches_to(job.first_spec, job.spec) == (old_s == DAY)

@@ -81,6 +81,22 @@ def test_the_stored_sample_of_format_1_keeps_opening():
     assert (shard.machine.jobs[1].state, shard.machine.jobs[1].retired) == ("closed", 2)
 
 
+@pytest.mark.parametrize("count_differs", [True, False])
+def test_a_replica_that_numbers_its_records_otherwise_knows_until_it_has_the_leaders_state(count_differs):
+    bench = midway()
+    bench.follower.restore(bench.follower.snapshot()(), bench.now)
+    bench.submit()
+    assert not bench.follower.machine.is_astray
+    bench.follower.machine._store(b"only here", b"", 0.0)
+    if not count_differs:
+        bench.shard.machine._store(b"only there", b"", 0.0)
+    bench.submit()
+    assert bench.follower.machine.is_astray and not bench.shard.machine.is_astray
+    bench.follower.restore(bench.shard.snapshot()(), bench.now)
+    bench.submit()
+    assert not bench.follower.machine.is_astray
+
+
 def test_a_newer_format_is_refused_by_name():
     with pytest.raises(Invalid, match="format 99"):
         new_shard().restore(encode((99, [])), 0.0)

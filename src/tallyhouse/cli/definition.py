@@ -28,7 +28,10 @@ _HELP = {
     "close": "What closes a round. auto is its quorum, but a vote with no period also waits for its winner.",
     "grace": "Seconds that a round stays open once it has its quorum.",
     "keep": "Seconds to keep seals. Default: until the job is deleted.",
-    "keep_contributors": "Seconds to keep contributor lists.",
+    "keep_contributors": (
+        "Seconds to keep contributor lists and values. "
+        "Default: a day, or with --keep-values as long as the seal."
+    ),
     "priority": "A job with a higher one gets free slots first.",
     "weight": "Jobs of one priority share busy workers in this proportion.",
     "attempts": "The most workers that one seat is offered to.",

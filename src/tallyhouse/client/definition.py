@@ -29,7 +29,7 @@ class Settings(TypedDict, total=False):
     close: Literal["auto", "quorum", "deadline", "decided"]
     grace: float
     keep: float | None
-    keep_contributors: float
+    keep_contributors: float | None
     keep_values: bool
     priority: int
     weight: float

@@ -61,7 +61,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     close: Literal["auto", "quorum", "deadline", "decided"] = "auto"
     grace: float = 0.0  # how long a round stays open once it has its quorum
     keep: float | None = None  # seals; None keeps them until the job is deleted
-    keep_contributors: float = DAY
+    keep_contributors: float | None = None  # None is a day, or with `keep_values` as long as the seal
     keep_values: bool = False  # for as long as the contributors
     priority: int = 0  # a higher one gets free slots first
     weight: float = 1.0  # jobs of one priority share busy workers in this proportion
@@ -123,6 +123,11 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
         return Need(self.handler, self.version or ANY_VERSION, tags, self.deadline, panel)
 
     @property
+    def contributors_kept_s(self) -> float:
+        """For how long contributor lists and kept values last, unless their seal goes first."""
+        return self.keep_contributors or (math.inf if self.keep_values else DAY)
+
+    @property
     def worker_needs(self) -> str:
         """What a worker must have, in words."""
         version = "" if self.version in (None, ANY_VERSION) else f" at version {self.version!r}"
@@ -161,13 +166,19 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
         return self._describes(first) and has_version and has_tags
 
     def _describes(self, stored: "JobSpec") -> bool:
-        """A job keeps `close="quorum"`, which was once the default, when a driver names no rule."""
+        """A driver that names no setting accepts a former default: `close="quorum"`, or lists for a day."""
         rules = self.close, stored.close
         same_rule = rules == ("auto", "quorum") or (
             rules == ("quorum", "auto") and not stored.waits_for_winner
         )
         needs = stored.needs if set(self.needs) == set(stored.needs) else self.needs
-        return replace(self, close=stored.close if same_rule else self.close, needs=needs) == stored
+        kept = (
+            DAY
+            if (self.keep_contributors, stored.keep_contributors) == (None, DAY)
+            else self.keep_contributors
+        )
+        close = stored.close if same_rule else self.close
+        return replace(self, close=close, needs=needs, keep_contributors=kept) == stored
 
     def differences(self, other: "JobSpec") -> str:
         pairs = ((name, getattr(self, name), getattr(other, name)) for name in self.__struct_fields__)

@@ -106,9 +106,12 @@ class Shard:
     def propose(self, now: float) -> bytes | None:
         clock = max(self.clock.read(now), self.machine.clock)
         entry = self.leader.propose(clock) if self.leader else None
-        if entry and self.leader and self.leader.term != self.machine.cuts[-1].term:
+        if entry is None:
+            return None
+        if self.leader and self.leader.term != self.machine.cuts[-1].term:
             entry.term = self.leader.term
-        return encode(entry) if entry else None
+        entry.numbering = self.machine.numbering
+        return encode(entry)
 
     def wake_at(self) -> float:
         # A hair late, so that rounding between the two clocks cannot wake it before its time.

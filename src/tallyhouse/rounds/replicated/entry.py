@@ -80,6 +80,7 @@ class Entry(Struct, array_like=True):
     term: int = 0  # in a leader's first entry, which makes a cut before all else: see wire/cuts.py
     origin: Origin | None = None  # of that cut
     reviews: bool = False  # its seals' rounds may retire once late work fills them. Early format 4 lacks it.
+    numbering: tuple[int, int] | None = None  # the leader's before this entry, for replicas to compare
 
 
 _decoder = Decoder(Entry)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
-from tallyhouse.model.job import UNDECIDED, JobSpec, check_name
+from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
@@ -66,8 +66,16 @@ class Jobs(dict[int, Job]):
         job.state = "paused" if call.paused else "running"
         job.kept_until = 0.0 if self.format > 3 else math.inf
         job.has_chosen_start = self.format > 3 and start > clock
+        job.has_old_default = self.format < 5
         self[job.id] = job
         return job
+
+    def renew_defaults(self) -> None:
+        """A stored day may have been chosen, but values that are kept too long can still be deleted."""
+        for job in self.values():
+            if job.has_old_default and job.spec.keep_contributors == DAY:
+                job.spec = replace(job.spec, keep_contributors=None)
+            job.has_old_default = False
 
     def submit(self, command: CheckedSubmit, clock: float) -> int:
         call = command.call

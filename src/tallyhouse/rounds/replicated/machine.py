@@ -13,6 +13,7 @@ A job's rounds open and seal in order. Each retires at its own time.
 
 import heapq
 import math
+import zlib
 
 from msgspec.msgpack import encode
 from msgspec.structs import astuple, replace
@@ -65,14 +66,21 @@ class Machine:
         self.names = Names()
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
         self.seq = 0
+        self.key_hash = 0  # of the records' keys in their order, from format 5
+        self.is_astray = False  # its records have other numbers than those of the last entry's leader
         self.records: list[Record] = []  # for the history; the owner takes them
         self.cuts = NO_CUTS
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
-        self._has_whole_labels = False
+        self._has_whole_labels = self._has_new_defaults = False
 
     @property
     def epoch(self) -> int:
         return epoch(self.cuts[-1].term)
+
+    @property
+    def numbering(self) -> tuple[int, int]:
+        """Replicas copy records by number, so this must be the same on all of them after each entry."""
+        return self.seq, self.key_hash
 
     @property
     def seats_held(self) -> int:
@@ -94,12 +102,17 @@ class Machine:
                 job.stamps.sweep()
         self.clock, self.jobs.format = entry.clock, entry.format
         self.settled = self.seq
+        if entry.numbering:
+            self.is_astray = entry.numbering != self.numbering
         if entry.term:
             for job in self.jobs.values() if epoch(entry.term) != self.epoch else ():
                 job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, job.opened))[-KEPT_EPOCHS:]
             self.cuts = with_cut(self.cuts, entry.term, self.seq, entry.origin)
         if entry.format > 3 and not self._has_whole_labels:
             self._mend_labels()
+        if entry.format > 4 and not self._has_new_defaults:
+            self.jobs.renew_defaults()
+            self._has_new_defaults = True
         self._store_names(self.names.tell(entry.names, self.clock))
         _sheet.record(self.sheets, entry.runs)
         has_pages = entry.format > 1
@@ -160,7 +173,7 @@ class Machine:
             spec = round_.spec
             for_outcomes = spec.late_window + records.OUTCOME_MEMORY_S
             keep = max(spec.deadline, round_.held_s) + max(
-                for_outcomes, min(spec.keep_contributors, spec.keep or math.inf)
+                for_outcomes, min(spec.contributors_kept_s, spec.keep or math.inf)
             )
             self._store_names(self.names.keep_for(keep, self.clock))
         if any(round_.due + RETELL_S < self.clock for round_ in sealing):
@@ -186,7 +199,7 @@ class Machine:
         for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, self.clock):
             self._store(*page)
         if self.jobs.format > 3 and kept_apart and not seal.is_stored_apart and spec.aggregate.grows:
-            self._store(*pages.drop_order(round_, self.clock + spec.keep_contributors))
+            self._store(*pages.drop_order(round_, self.clock + spec.contributors_kept_s))
         retire_at = max(self.clock, self._needed_until(round_, seal))
         job.retire_at = max(job.retire_at, retire_at)
         if self.jobs.format < 4:  # rounds retired in order
@@ -205,7 +218,7 @@ class Machine:
         self._store(
             records.detail_key(job.id, seal.round),
             encode(Detail(contributors, kept)),
-            max(remembered, min(expires, self.clock + spec.keep_contributors)),
+            max(remembered, min(expires, self.clock + spec.contributors_kept_s)),
         )
         if label := round_.asked.label:
             until = self.clock + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
@@ -326,7 +339,7 @@ class Machine:
         except TallyhouseError as error:
             return error
         spec = job.spec
-        keep = spec.deadline + min(spec.keep_contributors, spec.keep or math.inf)
+        keep = spec.deadline + min(spec.contributors_kept_s, spec.keep or math.inf)
         self._store_names(self.names.keep_for(keep, self.clock))
         if job.state == "deleted":
             heapq.heappush(self.retiring, (self.clock + records.OUTCOME_MEMORY_S, round_key(job.id, 0)))
@@ -383,4 +396,6 @@ class Machine:
 
     def _store(self, key: bytes, body: bytes, expires: float) -> None:
         self.seq += 1
+        if self.jobs.format > 4:
+            self.key_hash = zlib.crc32(key, self.key_hash)
         self.records.append(Record(self.seq, key, body, expires))

@@ -76,7 +76,7 @@ def _page(round_: Round, page: int, body: bytes, sealed_by: float) -> Stored:
 def _kept_s(round_: Round) -> float:
     """As long as the seal if its result may need them, and otherwise as long as the contributors."""
     spec = round_.spec
-    return min(spec.keep or math.inf, math.inf if spec.aggregate.grows else spec.keep_contributors)
+    return min(spec.keep or math.inf, math.inf if spec.aggregate.grows else spec.contributors_kept_s)
 
 
 def with_result(seal: SealRecord, aggregate: Aggregate, pages: list[bytes]) -> SealRecord:

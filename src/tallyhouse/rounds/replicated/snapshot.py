@@ -70,6 +70,7 @@ class _Live(Struct, array_like=True):
     cuts: Cuts = NO_CUTS
     still_listed: dict[int, str] = {}
     settled: int | None = None
+    key_hash: int = 0
 
 
 class _Body(Struct, array_like=True):
@@ -142,7 +143,7 @@ def restore(data: bytes | memoryview) -> Machine:
     machine = Machine()
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
-    machine.jobs.still_listed = live.still_listed
+    machine.jobs.still_listed, machine.key_hash = live.still_listed, live.key_hash
     machine.settled = live.seq if live.settled is None else live.settled
     machine.jobs.update((job.id, job) for job in jobs)
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
@@ -214,6 +215,7 @@ def _without_inputs(machine: Machine) -> _Live:
         machine.cuts,
         machine.jobs.still_listed,
         machine.settled,
+        machine.key_hash,
     )
 
 

@@ -76,6 +76,7 @@ class Job(Struct, array_like=True):
     recent_deadlines: list[float] = []  # of the last of `recent`, likewise
     opened_by_epoch: tuple[tuple[int, int], ...] = ()  # `opened`, as each of the last few epochs ended
     was_cancelled: bool = False  # as a whole, while it awaited workers, so any version's will do
+    has_old_default: bool = True  # before format 5, `keep_contributors` was a day if a job did not say
 
     @property
     def ended(self) -> bool:
