@@ -5,7 +5,7 @@ import math
 import subprocess
 import sys
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -14,6 +14,7 @@ from tallyhouse.replica import anchor, server
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.clock import ClockEstimate
+from tallyhouse.wire.mesh import Clock
 
 DAY = 86_400
 READ_CLOCK = """
@@ -174,3 +175,36 @@ def test_a_file_of_format_3_is_taken_and_another_shards_is_refused(machine):
     with pytest.raises(ForeignDataError, match="another cluster or shard"):
         Anchor(machine.path, "ours/2", lambda: 0.0)
     assert machine.path.read_text() == before
+
+
+@pytest.mark.parametrize(("out_of_touch_s", "gained_s"), [(1, 0.5), (60, 0)])
+def test_a_candidate_takes_a_voters_higher_clock_unless_that_may_have_drifted(
+    machine, out_of_touch_s, gained_s
+):
+    voter, candidate = machine.start(), machine.start()
+    voter.hear_leader(1, 50.5, 0, machine.now)
+    candidate.hear_leader(1, 50, 0, machine.now)
+    machine.wait(out_of_touch_s)
+    candidate.hear(voter.estimate(machine.now), machine.now)
+    assert candidate.clock.read(machine.now) == 50 + out_of_touch_s + gained_s
+
+
+def test_a_follower_whose_clock_is_ahead_asks_the_leader_and_goes_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "Host", Mock())
+    config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock-1")
+    config.view.return_value = Mock(groups=[["a", "b"], ["a", "b"]])
+    follower, link = server.Server(config, 1), Mock(call=AsyncMock(return_value=100.0))
+    follower.mesh.links[1, "b"], link.greeting.node = link, "b"
+    follower.host.status.return_value = Mock(leader="b", term=1)
+    clock = follower.app.service.clock
+    clock.at_least(5000.0, server.monotonic())
+
+    async def hear_the_leader():
+        checking = asyncio.create_task(follower.app._check_clock())
+        follower.app.notice(link, Clock(1, 100.0))
+        assert clock.read(server.monotonic()) >= 5000
+        await asyncio.sleep(0)
+        checking.cancel()
+
+    asyncio.run(hear_the_leader())
+    assert 100 <= clock.read(server.monotonic()) < 200

@@ -41,10 +41,19 @@ def test_a_dead_leaders_readings_that_waited_out_a_freeze_cost_a_replica_no_time
     assert clock.read(300.0) == pytest.approx(300.0)
 
 
-def test_a_replica_that_is_ahead_expires_nothing_by_its_own_clock_and_soon_follows_a_live_leader():
+def test_readings_that_are_steadily_late_cost_a_replica_no_time():
+    clock = ReplicaClock(0.0)
+    for term in range(1, 6):
+        follow(clock, term, 100.0 * term, 50, behind_s=0.2)
+        clock.at_most(100.0 * term + 50.1, asked_at=100.0 * term + 50)
+    assert clock.read(600.0) == pytest.approx(600.0)
+
+
+def test_a_replica_that_is_ahead_expires_nothing_by_its_own_clock_and_follows_the_leaders_answer():
     clock = ReplicaClock(0.0)
     assert clock.trusted(5.0, 100.0) == 5.0
-    follow(clock, 1, 100.0, 0.5, behind_s=60)
-    assert clock.trusted(5.0, 100.5) == pytest.approx(40.5)
-    follow(clock, 1, 100.6, 0.6, behind_s=60)
+    follow(clock, 1, 100.0, 1.2, behind_s=60)
+    assert clock.may_be_ahead and clock.trusted(5.0, 101.2) == pytest.approx(41.2)
+    clock.at_most(41.2, asked_at=101.2)
     assert clock.read(101.2) == pytest.approx(41.2) == clock.trusted(5.0, 101.2)
+    assert not clock.may_be_ahead

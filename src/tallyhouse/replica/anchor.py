@@ -10,6 +10,8 @@ that starts takes the highest of these readings, none of which can be ahead:
 A replica stores a reading before it first votes in a boot, and sends one with every vote. Each election has
 a voter that has not rebooted since the last leader, or else it has every replica's vote.
 
+A candidate takes the highest clock among its voters, but for those long out of touch, which may have drifted.
+
 So the clock stands still only while every replica's machine is down. Only wall clocks know for how long, and
 all of them may be wrong. Their word is used for one thing, which loses nothing if it is false: to move
 periodic schedules past the starts that were missed. The *calendar* is the shard's clock plus the time for
@@ -37,6 +39,7 @@ FIRST_LOOK_S = 0.02  # until the file has a current reading
 SAVE_S = 10.0  # the most of an idle shard's time that goes uncounted when every machine reboots
 SLACK_S = 0.01  # the file is written sooner when the clocks have parted by this much
 WRONG_S = 2.0  # a wall clock that moves by more is logged
+IN_TOUCH_S = 5.0  # since a leader's last reading
 LEAST_OUTAGE_S = 0.25  # less is the delay of an estimate on its way
 
 log = logging.getLogger(__name__)
@@ -93,11 +96,13 @@ class Anchor:
     def estimate(self, now: float) -> ClockEstimate:
         clock = self.clock.read(now)
         calendar = clock + self._all_outages if self._is_current else self._own_calendar + now
-        return ClockEstimate(clock, calendar)
+        is_in_step = self.clock.has_had_leader and now - self.clock.heard_at < IN_TOUCH_S
+        return ClockEstimate(clock, calendar, is_in_step)
 
     def hear(self, estimate: ClockEstimate, now: float) -> None:
-        if not self._is_current:
+        if estimate.is_in_step or not self._is_current:
             self.clock.at_least(estimate.clock, now)
+        if not self._is_current:
             self._peers_calendar = min(self._peers_calendar, estimate.calendar - now)
             self._looks.wake()
 

@@ -6,6 +6,7 @@ import math
 import random
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from time import monotonic, thread_time
 from typing import Any
@@ -82,6 +83,7 @@ from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 
 CLOCK_S = 0.1
+CHECK_CLOCK_S = 1.0
 STRAIN_S = 0.4
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
 TOLD_DELETIONS = 32  # in one status
@@ -126,6 +128,7 @@ class ShardApp(App):
         self._demand: Demand | None = None
         self._crowding = Crowding()
         self._starvation = Starvation()
+        self._doubts_clock = asyncio.Event()
 
     @property
     def leading(self) -> int | None:
@@ -140,6 +143,7 @@ class ShardApp(App):
             tasks.create_task(self.archive.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
+            tasks.create_task(self._check_clock())
             while True:
                 await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
                 self._survey()
@@ -154,11 +158,14 @@ class ShardApp(App):
 
     def notice(self, link: Link, message: Any) -> None:
         if isinstance(message, ClockEstimate):
-            self._anchor.hear(message, monotonic())
+            if not self.service.leader:
+                self._anchor.hear(message, monotonic())
         elif not isinstance(message, Clock):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
             self._anchor.hear_leader(message.term, message.now, message.stood_still, monotonic())
+            if self.service.clock.may_be_ahead:
+                self._doubts_clock.set()
             self._surroundings.start_rate, self._surroundings.pressure = message.start_rate, message.pressure
 
     def beat(self) -> None:
@@ -383,8 +390,23 @@ class ShardApp(App):
     def _send_clock(self, leader: Leader) -> None:
         now, surroundings = self.service.clock.read(monotonic()), self._surroundings
         stood_still = self.service.machine.stood_still
+        self._anchor.hear_leader(leader.term, now, stood_still, monotonic())
         for link in self._peers():
             link.send(Clock(leader.term, now, surroundings.start_rate, surroundings.pressure, stood_still))
+
+    async def _check_clock(self) -> None:
+        """Either this replica's clock is ahead or the leader's readings are slow. A round trip can tell."""
+        while True:
+            await self._doubts_clock.wait()
+            before, asked_at, offset = self.replica.host.status(), monotonic(), self.service.clock.offset
+            if link := self.replica.mesh.links.get((self.replica.group, before.leader or "")):
+                with suppress(TallyhouseError):
+                    reading = await link.call(ReadClock(), float)
+                    if self.replica.host.status().term == before.term:
+                        self.service.clock.at_most(reading, asked_at)
+            if self.service.clock.offset >= offset:  # it is the readings
+                await asyncio.sleep(CHECK_CLOCK_S)
+            self._doubts_clock.clear()
 
     async def _mind_strain(self) -> None:
         strain = Strain()

@@ -8,3 +8,4 @@ class ClockEstimate(Notice):
 
     clock: float  # the shard's clock has surely come this far
     calendar: float  # the sender's best guess, or infinity if it has none
+    is_in_step: bool = False  # it has followed a leader so lately that it cannot have drifted
