@@ -5,12 +5,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tallyhouse.config import tokens
 from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
 from tallyhouse.errors import Unavailable
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.node.local import LocalCluster
-from tallyhouse.node.old_view import end_trial, judge_old_view
+from tallyhouse.node.old_view import end_trial, judge_old_view, trust_old_view
 from tallyhouse.node.sweep import _departed, keep_sweeping
 from tallyhouse.node.watcher import give_up_lost_shards, spare_foreign_view
 from tallyhouse.storage.record import Format
@@ -105,6 +106,20 @@ def test_the_catalogs_view_replaces_one_on_trial_unless_it_may_follow_from_it(ol
     judge_old_view(old)
     assert end_trial(old, latest) == is_foreign
     assert old.view() == (latest if is_foreign else saved)
+
+
+@pytest.mark.parametrize("role", ["reader", "worker", "admin"])
+@pytest.mark.parametrize("confirm", [trust_old_view, lambda config: end_trial(config, config.view())])
+def test_no_client_is_served_by_a_view_on_trial(old, role, confirm):
+    token = tokens.issue(old.secret, old.cluster, role, "maybe-revoked")
+    write_log(old, old.cluster)
+    save_as_an_earlier_release(old, view := replace(old.view(), version=3))
+    judge_old_view(old)
+    with pytest.raises(Unavailable, match="serves no client"):
+        old.authorize(token, view, role)
+    assert old.authorize(old.node_token, view, "node")
+    confirm(old)
+    assert old.authorize(token, old.view(), role) and old.view() == view
 
 
 def test_no_file_is_swept_for_a_view_on_trial(old):

@@ -107,11 +107,18 @@ def renew(dir: Path, names: tuple[str, ...]) -> None:
 
 @click.command()
 @click.argument("folder", type=click.Path(path_type=Path))
-def serve(folder: Path) -> None:
+@click.option(
+    "--trust-view",
+    is_flag=True,
+    help="Vouch that the view which 0.2.0 or older saved here is this cluster's, when no catalog can.",
+)
+def serve(folder: Path, trust_view: bool) -> None:
     """Run the node in FOLDER until SIGTERM or Ctrl-C."""
     config = load_node(folder)
-    from tallyhouse.node import supervisor
+    from tallyhouse.node import old_view, supervisor
 
+    if trust_view:
+        old_view.trust_old_view(config)
     supervisor.serve(config)
 
 

@@ -17,7 +17,7 @@ from tallyhouse.config.addresses import check_address, check_node, uses_tls
 from tallyhouse.config.cores import usable_cores
 from tallyhouse.config.files import read_text, read_toml, write_file
 from tallyhouse.config.tokens import Token
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
 
 SETTINGS_FILE = "node.toml"
@@ -176,8 +176,17 @@ class NodeConfig:
         claims = tokens.verify(self.secret, self.cluster, token)
         tokens.permit(claims, view.revoked, *roles)
         if claims.role != "node":
+            self._check_trial_is_over(view)
             self.accepted.add(claims)
         return claims
+
+    def _check_trial_is_over(self, view: View) -> None:
+        """Another cluster's view would lack this one's revocations."""
+        if not self.accepted and view.version and not self.requires_checksum:
+            raise Unavailable(
+                f"node {self.name} serves no client until the catalog's leader confirms the view that an "
+                "earlier release saved; start the other nodes, or if most are lost, use `serve --trust-view`"
+            )
 
     def server_tls(self) -> ssl.SSLContext | None:
         return self._server.current() if self._server else None

@@ -1,7 +1,8 @@
 """Decides whether a view that an earlier release saved, which names no cluster, is this node's own.
 
-One that fits the folder is on trial until the catalog is heard. The node goes by it, so that it keeps its
-revocations, but removes no file for it. It gives it only to a node that has none, also on trial.
+One that fits the folder is on trial until the catalog is heard. The node goes by it, to find the other
+nodes, but serves no client and removes no file for it. It gives it only to a node that has none,
+also on trial.
 """
 
 from tallyhouse.config.node import NodeConfig
@@ -13,6 +14,13 @@ def judge_old_view(config: NodeConfig) -> None:
     """Before any replica writes a log. A view that fails counts as lost, and the catalog gives another."""
     if not config.requires_checksum and not ((view := config.view()).version and _fits_folder(config, view)):
         config.require_checksum()
+
+
+def trust_old_view(config: NodeConfig) -> None:
+    """On an operator's word. Without it, a cluster that has lost its catalog could not be told to recover."""
+    judge_old_view(config)
+    if not config.requires_checksum:
+        end_trial(config, config.view())
 
 
 def end_trial(config: NodeConfig, latest: View) -> bool:
