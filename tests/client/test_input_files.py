@@ -23,6 +23,8 @@ from tallyhouse.cli.tables import Dialect, Hints, table_records
 from tallyhouse.config.profile import load_profile
 from tallyhouse.errors import Invalid
 
+# From 3.13, Python points at a trailing comma, and not past it.
+AT_THE_COMMA = "line 3, column " + ("9: .*found ',}" if sys.version_info >= (3, 13) else "10: .*found '}")
 ROWS = [{"text": 'Café, "noir"\r\nsecond\rthird\n', "id": "007"}, {"text": " plain ", "id": "8"}]
 CELL = '"Café, ""noir""\r\nsecond\rthird\n"'
 CSV = f"text,id\n{CELL},007\n plain ,8\n"
@@ -210,7 +212,7 @@ REFUSED = [
     ("a.jsonl", '{"id": 1.5}', "line 1: a key must be .*not 1.5"),
     ("a.jsonl", "[" * 100_000, "nested more than"),
     ("a.jsonl", '{"id": 1}\n{"id": 2, "text": "%s"}' % ("x" * 2**20), "line 2: .*the limit is 1,048,576"),
-    ("a.json", '[\n{"id": 1},\n{"id": 2,}\n]', "line 3, column 10: .*found '}"),
+    ("a.json", '[\n{"id": 1},\n{"id": 2,}\n]', AT_THE_COMMA),
     ("a.json", '[{"id": 1}, {"id": 1}]', "item 2: key '1' is also on item 1"),
     ("a.json", '{"id": 1, "data": [{"id": 1}]}', "--records data "),
     ("a.json", '{"id": {"0": 1, "1": 2}}', 'orient="records"'),

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import sys
 
 import pytest
 from click.testing import CliRunner
@@ -118,7 +119,7 @@ def test_half_an_emoji_is_refused_by_name_on_every_path(shared, echoes, submit):
     [
         (b'{"input": {"a": 1, "a": 2}}', "the key 'a' twice"),
         (b'{"input": "caf\xe9"}', r"b'\xe9'"),
-        (b'{"input": [1, 2,]}', "found ']}'"),
+        (b'{"input": [1, 2,]}', "found ',]}'" if sys.version_info >= (3, 13) else "found ']}'"),
         (b'{"input": 1, "\\ud83d": 1}', r"\ud83d"),
         (b'{"input": 1, "after": NaN}', "after"),
         (b'{"input": 1, "key": "\\ud83d"}', r"\ud83d"),
