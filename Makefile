@@ -6,7 +6,7 @@ CORES := $(shell nproc)
 one_for_each = $(shell echo $$((($(CORES) + $(1) - 1) / $(1))))
 SPARING := $(shell echo $$(((2 * $(CORES) + 2) / 3)))
 
-.PHONY: backup-drill decay demo lint model pin promises sanitize search sim soak test \
+.PHONY: backup-drill decay demo formats lint model pin promises sanitize search sim soak test \
 	test-known test-lowest test-newest test-processes test-simulated test-slow test-speed test-storm
 
 demo: .venv/.runtime
@@ -136,6 +136,10 @@ promises: .venv/.dev
 # Checks the recovery rules exhaustively. It needs spin and gcc, 4 cores, 12 GB and about 3 minutes.
 model:
 	$(PYTHON) models/check.py
+
+# Pins the schemas and replays of formats that are not yet released: see tests/upgrade/pin.py.
+formats: .venv/.dev
+	$(BIN)/python -m tests.upgrade.pin $(PIN)
 
 # Pins the newest versions that pyproject.toml allows.
 pin:

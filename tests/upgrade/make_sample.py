@@ -1,7 +1,7 @@
 """Writes a release's sample: a stopped three-node cluster, a backup, and what the release says they hold.
 
 It must be run by that release, and a sample need never be made again. RELEASE is 0.1.0, whose COMMIT is
-50255a9, or cf1cad2, or a7829e1:
+50255a9, or a later release's commit:
 
     mkdir old && git archive COMMIT | tar -x -C old && make -C old .venv/.runtime
     cp -r tests/upgrade old/tests && cd old && .venv/bin/python -m tests.upgrade.make_sample RELEASE

@@ -28,7 +28,7 @@ WAIT_S = 30
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1"])
+@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb"])
 def release(request):
     return request.param
 
@@ -54,9 +54,10 @@ def set_boot(path, has_rebooted):
     """Make a replica's clock file that of another boot, or of this one a moment ago."""
     version, *fields = path.read_text().split()
     if version != "1":  # which names no boot
-        _, clock, _, *rest = fields[: len(fields) // 2]
+        owner = fields[:1] if int(version) > 3 else []
+        _, clock, _, *rest = fields[len(owner) : len(fields) // 2]
         boot, offset = boot_id()[::-1] if has_rebooted else boot_id(), float(clock) - time.monotonic()
-        path.write_text(version + f" {boot} {clock} {offset} {' '.join(rest)}" * 2)
+        path.write_text(" ".join([version, *[*owner, boot, clock, str(offset), *rest] * 2]))
 
 
 @pytest.fixture(params=["rebooted", "same boot"])
@@ -163,9 +164,10 @@ def check_old_keys_belong_to_their_version(client, expected):
 
 
 def check_old_drivers_attach(client, expected):
-    close = "auto" if expected["release"] == "a7829e1" else "quorum"  # the default of its day
+    close = "quorum" if expected["release"] in ("0.1.0", "cf1cad2") else "auto"  # the default of its day
     usual = {"handler": "grade", "aggregate": th.Sum(), "fanout": 3, "quorum": 1, "deadline": 5}
-    assert client.job("graded", **usual, keep_values=True).spec.close == close
+    spec = client.job("graded", **usual, keep_values=True).spec
+    assert (spec.close, spec.keep_contributors) == (close, None)
     if "voted" in expected["seals"]:
         job = client.job("voted", **usual | {"aggregate": th.Vote()})
         assert job.spec.close == close

@@ -74,6 +74,10 @@ class Archive:
         """What an operator should know, or an empty string."""
         if self._write_error:
             return f"history cannot be written: {self._write_error}"
+        if self._history.has_displaced_rows:
+            return misnumbered("the records that it is now given")
+        if others := self.healer.numbered_otherwise:
+            return misnumbered(f"node {min(others)}'s, so none is copied from there")
         missing = sum(stop - start for start, stop in self._history.gaps())
         if missing and self._history.lacks_room:
             return "history was damaged, and the disk has no room to copy the rest of it; make room"
@@ -173,7 +177,7 @@ class Archive:
             rows = _newest(replies)
             seqs = [rows[key].seq if key in rows else 0 for key in _answered(keys, replies)]
             doubted = must_exist and 0 in seqs and not _cover(replies[1:], head, 0)
-            return (not doubted or self._peers.is_alone) and _cover(replies, head, min(seqs))
+            return (not doubted or self._peers.is_alone) and _cover(replies, head, max(min(seqs), 0))
 
         replies = await self._gather(Lookup(keys, max_bytes), enough)
         rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
@@ -246,6 +250,10 @@ class Archive:
 
     async def _on_disk(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.wrap_future(self._disk.submit(work, *arguments))
+
+
+def misnumbered(than: str) -> str:
+    return f"history is numbered differently from {than}; see 'Histories that differ' in docs/recovery.md"
 
 
 def _cover(replies: list[HistoryReply], head: int, after: int) -> bool:

@@ -12,7 +12,7 @@ from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.records import input_key, is_input, job_of, may_replace
 from tallyhouse.rounds.replicated.rewind import rewound, unsealed
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.storage.history_work import LAST_SEQ
+from tallyhouse.storage.history_file import LAST_SEQ
 from tallyhouse.wire.backup import (
     ExportHistory,
     ExportIds,

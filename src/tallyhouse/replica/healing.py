@@ -30,6 +30,7 @@ class ReplayNeededError(TallyhouseError):
 class Healer:
     def __init__(self, history: History, peers: Peers, on_disk: Callable[..., Awaitable[Any]]) -> None:
         self.is_stuck = False  # no replica within reach has some of the gaps
+        self.numbered_otherwise: set[str] = set()  # peers from which it must not copy
         self._history, self._peers, self._on_disk = history, peers, on_disk
         self._helper = ""  # the peer that last had something
         self._absent: set[str] = set()  # those that had no link when last asked
@@ -55,10 +56,11 @@ class Healer:
         gaps = history.gaps()[:MAX_GAPS_ASKED]
         if not gaps:
             history.damage, self.is_stuck, self._abandoned, self._replay_at = "", False, (), math.inf
+            self.numbered_otherwise.clear()
             return salvaged
-        replies, absent = [], set()
+        replies, absent, call = [], set(), await self._on_disk(history.copy_call, gaps)
         for node in sorted(self._peers.names, key=lambda node: node != self._helper):
-            reply = await self._ask(node, Copy(gaps))
+            reply = await self._ask(node, call)
             if reply is None:
                 absent.add(node)
             elif reply.held:
@@ -77,7 +79,12 @@ class Healer:
         if reply is None:
             return None
         self._gone.discard(node)
-        return reply if self._history.can_use(reply) else HistoryReply()
+        if not self._history.can_use(reply):
+            return HistoryReply()
+        self.numbered_otherwise.discard(node)
+        if reply.is_numbered_otherwise:
+            self.numbered_otherwise.add(node)
+        return reply
 
     async def _take(self, node: str, reply: HistoryReply) -> None:
         history = self._history

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import math
 import random
 import time
@@ -18,7 +19,7 @@ from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError, Unavailabl
 from tallyhouse.model.job import JobInfo
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
-from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.archive import Archive, misnumbered
 from tallyhouse.replica.confirming import Confirmer
 from tallyhouse.replica.crowding import Crowding
 from tallyhouse.replica.demand import Demand
@@ -89,6 +90,8 @@ SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and
 TOLD_DELETIONS = 32  # in one status
 RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
+log = logging.getLogger(__name__)
+
 
 class ShardApp(App):
     service: StoredShard
@@ -128,6 +131,7 @@ class ShardApp(App):
         self._demand: Demand | None = None
         self._crowding = Crowding()
         self._starvation = Starvation()
+        self._logged_alarm = ""
         self._doubts_clock = asyncio.Event()
 
     @property
@@ -147,6 +151,7 @@ class ShardApp(App):
             while True:
                 await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
                 self._survey()
+                self._log_alarm()
                 if leader := self.service.leader:
                     self._send_clock(leader)
 
@@ -260,7 +265,7 @@ class ShardApp(App):
     def describe(self, status: ReplicaStatus) -> None:
         machine = self.service.machine
         status.whole = self.archive.whole
-        status.alarm = status.alarm or self.archive.alarm or self._disk_refusal()
+        status.alarm = status.alarm or self._history_alarm() or self._disk_refusal()
         status.jobs = sum(not job.ended for job in machine.jobs.values())
         status.load = sum(job.load for job in machine.jobs.values())
         status.still_listed = dict(itertools.islice(machine.jobs.still_listed.items(), TOLD_DELETIONS))
@@ -362,6 +367,15 @@ class ShardApp(App):
                 job, self._clock()
             )
         return job.info(self.replica.group, job.restored_wait if job.held else blocked or job.restored_wait)
+
+    def _history_alarm(self) -> str:
+        return self.archive.alarm or (misnumbered("its leader's") if self.service.machine.is_astray else "")
+
+    def _log_alarm(self) -> None:
+        if (alarm := self._history_alarm()) != self._logged_alarm:
+            self._logged_alarm = alarm
+            if alarm:
+                log.error("shard %d: %s", self.replica.group, alarm)
 
     def _disk_refusal(self) -> str:
         free = self.archive.free_bytes

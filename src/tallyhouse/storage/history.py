@@ -102,6 +102,11 @@ class History:
         with self._lock:
             return spans.without(self._shed, spans.union(self._stored, self._queued))
 
+    @property
+    def has_displaced_rows(self) -> bool:
+        """Whether the file has been given two records with one number."""
+        return (file := self._file) is not None and file.has_displaced
+
     def no_evidence(self) -> HistoryReply:
         with self._lock:
             return HistoryReply(self.head, cuts=self._cuts)
@@ -117,6 +122,9 @@ class History:
             return history_work.answer(file, call, self._blank, beyond_help)
 
         return self._use(step)
+
+    def copy_call(self, gaps: Spans) -> Copy:
+        return Copy(gaps, self._use(lambda file: history_work.beside(file, gaps)))
 
     def beyond_help(self) -> Spans:
         """The gaps that neither this replica's log nor a file that it set aside can fill."""

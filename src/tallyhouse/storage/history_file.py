@@ -22,8 +22,9 @@ from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
 from tallyhouse.wire.history import DROP, Row, Spans
 
-VERSION = 2
+VERSION = 3
 PAGE_ROWS = 256
+LAST_SEQ = 2**63 - 1
 BATCH_ROWS = 240  # in one statement, since each hands the interpreter to another thread and back
 
 _CHECKPOINTS = "wal_autocheckpoint = 4096"
@@ -56,6 +57,7 @@ _FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
 _AMONG = "SELECT key, seq FROM records {} WHERE key IN (%s) ORDER BY key"
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
+_BELOW = "SELECT seq FROM records {} WHERE seq > 0 AND seq < ? ORDER BY seq DESC LIMIT ?"
 _DAMAGE = (  # any other error is trouble with the machine, and says nothing about the file
     "SQLITE_CORRUPT",
     "SQLITE_NOTADB",
@@ -106,6 +108,7 @@ class HistoryFile:
             self._wiper = opened.enter_context(contextlib.closing(Wiper(path)))
             self._db = opened.enter_context(contextlib.closing(_connect(path)))
             self.state = self._start(folder)
+            self.has_displaced = bool(self._lowest_displaced())
             self.is_unclaimed = self.state.owner != owner  # until the next commit
             if self.is_unclaimed and self.state.owner:
                 raise ForeignDataError(
@@ -129,7 +132,7 @@ class HistoryFile:
                 DiskFolder(parent).sync()
             return State(VERSION, unwiped=False)
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
-        if state.version not in (1, VERSION):
+        if state.version not in (1, 2, VERSION):
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
         if schema != _SCHEMA:
             raise Damaged("the schema has changed")
@@ -144,6 +147,7 @@ class HistoryFile:
         self._run("COMMIT")
         self._run("BEGIN")
         self.is_unclaimed = False
+        self.has_displaced = self.has_displaced and bool(self._lowest_displaced())
 
     def start_wipe(self) -> None:
         self.state.unwiped = True
@@ -207,6 +211,17 @@ class HistoryFile:
             for (seq,) in self._agreed(_SEQS, "NOT INDEXED", "INDEXED BY by_seq_again", start, stop, limit)
         ]
 
+    def seqs_below(self, stop: int, limit: int) -> list[int]:
+        return [seq for (seq,) in self._agreed(_BELOW, "NOT INDEXED", "INDEXED BY by_seq_again", stop, limit)]
+
+    def keys_at(self, seqs: list[int]) -> dict[int, bytes]:
+        """The key of each of these numbers that has a row. No checksum vouches for them."""
+        found: dict[int, bytes] = {}
+        for some in _batches(seqs):
+            query = f"SELECT seq, CAST(key AS BLOB) FROM records WHERE seq IN ({', '.join('?' * len(some))})"
+            found.update(self._run(query, *some))
+        return found
+
     def first_due(self, now: float) -> Row | None:
         """A row whose time has come, on the word of its checksum."""
         found = self._run("SELECT seq FROM records INDEXED BY by_due WHERE due <= ? LIMIT 1", now)
@@ -225,6 +240,7 @@ class HistoryFile:
 
     def merge_all(self, rows: list[Row]) -> None:
         """Merge each row. Nearly all have new keys, and those go in together."""
+        self._make_way({row.seq: row.key for row in rows if row.seq <= self.state.head})
         taken = set(self.find_all([row.key for row in rows]))
         new: list[Row] = []
         rest: list[Row] = []
@@ -234,6 +250,17 @@ class HistoryFile:
         self.put(*new)
         for row in rest:
             self._merge(row)
+
+    def _make_way(self, keys: dict[int, bytes]) -> None:
+        """A row with a newcomer's number and another key is displaced to a negative one, and not lost."""
+        for seq, key in self.keys_at(list(keys)).items():
+            if key != keys[seq] and (row := self.load(seq)).key != keys[seq]:
+                self.delete(seq)
+                self.put(replace(row, seq=self._lowest_displaced() - 1))
+                self.has_displaced = True
+
+    def _lowest_displaced(self) -> int:
+        return min(self.seqs(-LAST_SEQ, 0, 1), default=0)
 
     def _merge(self, row: Row) -> None:
         """Keep the later of this row and its key's present one. Order and repetition make no difference."""

@@ -1,11 +1,12 @@
 """The bounded steps of work on a history file: answering, copying, expiring and scrubbing."""
 
+import zlib
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from tallyhouse.storage import spans
-from tallyhouse.storage.history_file import PAGE_ROWS, Damaged, HistoryFile
+from tallyhouse.storage.history_file import LAST_SEQ, PAGE_ROWS, Damaged, HistoryFile
 from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Row, Spans
 
 MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
@@ -14,7 +15,7 @@ STEP_ROWS = 1024
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
 ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds the rows to delete
-LAST_SEQ = 2**63 - 1
+BESIDE_ROWS = 32  # on each side of a gap
 
 
 class Step:
@@ -44,6 +45,8 @@ def answer(file: HistoryFile, call: HistoryCall, blank: HistoryReply, beyond_hel
         case ListKeys():
             listed = file.keys(call.start, call.end, max(0, min(call.limit, PAGE_ROWS)))
             return replace(blank, held=held, keys=[key for key, _ in listed])
+        case Copy() if _is_numbered_otherwise(file, call.beside):
+            return replace(blank, is_numbered_otherwise=True)
         case Copy() if wanted := spans.common(call.gaps, held):
             copied, rows = copy(file, wanted, PAGE_ROWS)
             return replace(blank, held=copied, rows=rows)
@@ -51,6 +54,26 @@ def answer(file: HistoryFile, call: HistoryCall, blank: HistoryReply, beyond_hel
             missing = spans.common(call.gaps, beyond_help)
             doubts, rows = copy(file, spans.common(missing, doubted), PAGE_ROWS)
             return replace(blank, rows=rows, lacks=spans.without(missing, doubted), doubts=doubts)
+
+
+def beside(file: HistoryFile, gaps: Spans) -> dict[int, int]:
+    """For a Copy of these gaps. If two files number their rows differently, it shows at the gaps' edges."""
+    seqs = {
+        seq
+        for start, stop in {*gaps[:2], *gaps[-2:]}
+        for seq in (*file.seqs_below(start, BESIDE_ROWS), *file.seqs(stop, LAST_SEQ, BESIDE_ROWS))
+    }
+    keys = file.keys_at(sorted(seqs))
+    filed = file.find_all([key for key in keys.values() if key])
+    return {seq: zlib.crc32(key) for seq, key in keys.items() if filed.get(key) == seq}
+
+
+def _is_numbered_otherwise(file: HistoryFile, hashes: dict[int, int]) -> bool:
+    """A row may have expired or been replaced, but no other can have its number."""
+    return any(
+        zlib.crc32(key or b"") != hashes[seq] and zlib.crc32(file.load(seq).key) != hashes[seq]
+        for seq, key in file.keys_at(list(hashes)).items()
+    )
 
 
 def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:

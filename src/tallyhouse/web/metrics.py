@@ -40,7 +40,7 @@ HELP = {
     "replica_leader": "1 if this node's replica leads its group.",
     "replica_voting": "1 if it votes.",
     "replica_whole": "1 if its history has no gaps.",
-    "replica_alarm": "1 if it has trouble with its disk.",
+    "replica_alarm": "1 if it has trouble with its disk or its history.",
     "replica_applied_index": "Log entries that it has applied.",
     "shard_jobs": "Jobs that are not closed.",
     "shard_seats_per_second": "Seats that the shard's periodic jobs ask for.",

@@ -55,9 +55,10 @@ class ListKeys(msgspec.Struct, frozen=True, tag="history.list_keys"):
 
 
 class Copy(msgspec.Struct, frozen=True, tag="history.copy"):
-    """Asks for the first rows of these gaps."""
+    """Asks for the first rows of these gaps, unless the rows beside them have other numbers over there."""
 
     gaps: Spans
+    beside: dict[int, int] = {}  # a hash of each one's key, by its number
 
 
 HistoryCall = Lookup | ListKeys | Copy
@@ -78,3 +79,4 @@ class HistoryReply(msgspec.Struct, frozen=True, tag="history.reply"):
     lacks: Spans = ()
     doubts: Spans = ()
     cuts: Cuts = NO_CUTS
+    is_numbered_otherwise: bool = False  # than the one that asked to Copy
