@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from tallyhouse.client.corrections import Corrections
 from tallyhouse.client.judges import Named
+from tallyhouse.client.map_calls import WaitNotice
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Item, OnConflict, Retries
 from tallyhouse.client.trial import Trial
-from tallyhouse.client.window import Window, log, sample_of
+from tallyhouse.client.window import Window, sample_of
 from tallyhouse.errors import (
     Cancelled,
     Conflict,
@@ -55,8 +56,6 @@ FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
 LOOK_AHEAD_S = 2.0  # for more keys of an iterator whose first are new
 LEAVE_S = 5.0  # to submit the inputs in hand, once the reader has gone
-QUIET_S = 1.0  # a shorter wait is not worth a message
-REMIND_S = 60.0
 
 
 class Options(NamedTuple):
@@ -97,7 +96,7 @@ class Mapper:
         self._judges = Named(UNDECIDED, None)  # of the rounds that it is submitting
         self._rounds_before: int | None = None  # how many the job had when the run began
         self._submitted_keys: set[str] = set()  # under retry="thin", which asks each again only once
-        self._notice = _WaitNotice(name)
+        self._notice = WaitNotice(name)
         self._awaited: dict[int, list[Item]] = {}  # by round
         self._reader: asyncio.Task[None] | None = None
         self._reading_from = 0
@@ -487,25 +486,3 @@ def _was_interrupted(seal: SealRecord) -> bool:
     """
     short = [seal.panel[tag] for tag in seal.short_tags] if seal.panel and seal.fresh else []
     return bool(short) and all(tag.fresh + tag.interrupted + tag.silent >= tag.floor for tag in short)
-
-
-class _WaitNotice:
-    """Tells the user why a map is waiting, through the `tallyhouse` logger."""
-
-    def __init__(self, job: str) -> None:
-        self._job = job
-        self._since: float | None = None
-        self._told_at: float | None = None
-
-    def update(self, reason: str) -> None:
-        """With no reason, it is not waiting."""
-        now = monotonic()
-        if not reason:
-            self._since = self._told_at = None
-            return
-        if self._since is None:
-            self._since = now
-        is_news = self._told_at is None or now - self._told_at > REMIND_S
-        if is_news and now - self._since > QUIET_S:
-            self._told_at = now
-            log.warning("job %r is waiting: %s", self._job, reason)
