@@ -76,6 +76,26 @@ def test_an_input_that_others_answered_or_survived_is_not_blamed(fields):
     assert "input" not in str(explain(sealed(**fields), SPEC))
 
 
+@pytest.mark.parametrize(
+    ("fields", "told", "untold"),
+    [
+        ({"fresh": 4, "unoffered": 6}, "does not say why", "benched"),
+        (
+            {"fresh": 4, "unoffered": 6, "benched": 26},
+            "26 matching workers could take no seat",
+            "Add workers",
+        ),
+        ({"fresh": 4, "unoffered": 6, "eligible": 4}, "Add workers", "benched"),
+        ({"owed": 4, "unoffered": 6, "eligible": 4}, "whether the handler hangs", "Add workers"),
+        ({"owed": 10, "waiting": 10}, "waiting for a free slot", "Add workers"),
+        ({"fresh": 1, "owed": 9, "waiting": 9, "stuck": 29}, "past their deadlines", "Add workers"),
+    ],
+)
+def test_a_cause_is_stated_only_from_what_the_seal_records(fields, told, untold):
+    text = str(explain(sealed(**fields), SPEC))
+    assert told in text and untold not in text
+
+
 def test_the_version_is_the_seals_own_and_not_the_jobs_latest():
     text = str(explain(sealed(unoffered=10, eligible=0), SPEC))
     assert "used version '2'" in text and "at version '2'" in text and "'3'" not in text

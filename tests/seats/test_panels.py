@@ -65,6 +65,7 @@ def test_a_tag_with_no_workers_makes_the_round_short_on_time_and_is_named():
         "Tag 'y' fell short, with 0 fresh results from 1 seat and a floor of 1: 1 never offered. "
         "The round could use 0 live workers with that tag."
     )
+    assert explain(seal, spec_of()).causes[1].startswith("1 seat never offered: no live worker had tag 'y'")
     assert verify(msgspec.json.decode(msgspec.json.encode(export(seal, Sum(), None)))) == ["digest"]
     assert digest_of(msgspec.structs.replace(seal, panel=None)) != seal.digest
 

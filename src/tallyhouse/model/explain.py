@@ -1,4 +1,7 @@
-"""Accounts for every seat of a round from its seal alone, so it works long after the workers are gone."""
+"""Accounts for every seat of a round from its seal alone, so it works long after the workers are gone.
+
+It states only what the seal records, and gives advice only where the seal shows that it would help.
+"""
 
 from collections.abc import Iterator
 from textwrap import indent
@@ -7,7 +10,7 @@ from msgspec import Struct
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import SIZE_REFUSALS
-from tallyhouse.model.panel_causes import short_tag_causes
+from tallyhouse.model.panel_causes import short_tag_causes, tags_without_workers
 from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status
 from tallyhouse.text import columns, counted, printable, utc
 
@@ -122,7 +125,7 @@ def _suspect_input(seal: SealRecord) -> Iterator[str]:
     if seal.silent and (retried_in_vain or lost_everyone):
         yield (
             f"The workers that took {the_input} kept dying{tried}. Unless other rounds lost workers at the "
-            "same time, the input kills its worker: try it alone, on a handler with isolate=True."
+            "same time, the input may kill its worker: try it alone, on a handler with isolate=True."
         )
     elif seal.failed and retried_in_vain:
         yield (
@@ -146,16 +149,19 @@ def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
     if seal.waiting or seal.unknown or seal.retried or seal.retrying:
         yield running, f"still running at {deadline}, perhaps after a late start."
     else:
-        advice = "Raise the deadline, or speed up the handler."
+        hangs = "None answered, so see whether the handler hangs before you raise the deadline."
+        advice = hangs if _may_hang(seal) else "Raise the deadline, or speed up the handler."
         yield running, f"still running: the workers were slower than {deadline}, or began late. {advice}"
-    busy = "the matching workers were busy with other rounds. Add workers or slots, or raise the priority."
-    yield seal.waiting, f"still waiting for a free slot: {busy}"
-    unjudged = "a node or link lagged, the leader was new, or workers were reconnecting"
-    yield seal.unknown, f"unknown: {unjudged}, so the cluster could not judge them. See `tallyhouse status`."
+    yield seal.waiting, f"still waiting for a free slot: {_why_waiting(seal)}"
+    such_as = "as when one has just gone quiet, a link lags or the leader is new"
+    yield (
+        seal.unknown,
+        f"unknown: the cluster could not judge the workers, {such_as}. See `tallyhouse status`.",
+    )
 
 
 def _out_of_the_base(seal: SealRecord, spec: JobSpec) -> Iterator[tuple[int, str]]:
-    yield seal.silent, "lost to workers that went silent: they died, froze or were cut off."
+    yield seal.silent, "lost to workers that went silent: they left, died, froze or were cut off."
     reasons = ", ".join(f"{count:,} {reason}" for reason, count in seal.failures.items())
     too_large = any(code.reason in seal.failures for code in SIZE_REFUSALS) and seal.status != "complete"
     advice = " A round that refuses a result for its size is never complete, so return smaller values."
@@ -165,16 +171,32 @@ def _out_of_the_base(seal: SealRecord, spec: JobSpec) -> Iterator[tuple[int, str
 
 def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
     need = _need(seal, spec)
-    idle = seal.eligible - (seal.fanout - seal.unoffered - seal.silent)
     if not seal.eligible:
         return f"no live worker had {need}. Start some, or check those names."
-    if idle <= 0:
-        only = f"only {counted(seal.eligible, 'live worker')} had {need}"
-        return f"{only}, and a worker takes one seat a round. Add workers, or lower the fan-out."
-    spare = f"{idle:,} of the {counted(seal.eligible, 'live worker')} with {need}"
-    if seal.is_of_format_1:  # which had no waiting or unknown seats, and counted them here
-        return f"{spare} were busy, benched for failing, or on a gateway that was lost."
-    return f"{spare} left after the round began, or were benched for failing. See `tallyhouse status`."
+    lacks = list(tags_without_workers(seal)) if seal.panel else []
+    if not seal.panel and seal.eligible < seal.fanout:
+        lacks = [f"only {counted(seal.eligible, 'live worker')} had {need}"]
+    facts = [f"{' and '.join(lacks)}, and a worker takes one seat a round."] if lacks else []
+    if seal.benched:
+        workers = counted(seal.benched, "matching worker")
+        facts.append(f"{workers} could take no seat, being benched or draining. See `tallyhouse status`.")
+    elif lacks and not _may_hang(seal):
+        facts.append("Add workers, or lower the fan-out.")
+    began = f"{counted(seal.eligible, 'live worker')} had {need} when it began"
+    return " ".join(facts) or f"{began}, and the seal does not say why no more took part."
+
+
+def _why_waiting(seal: SealRecord) -> str:
+    if seal.stuck:
+        workers = counted(seal.stuck, "matching worker")
+        return f"{workers} had only tasks that were past their deadlines. See whether the handler hangs."
+    advice = " Add workers or slots, or raise the priority." if seal.fresh else ""
+    return f"no matching worker had one for this round.{advice}"
+
+
+def _may_hang(seal: SealRecord) -> bool:
+    """More workers are no cure if those that it had gave nothing."""
+    return seal.closed_by == "deadline" and not seal.fresh and _running(seal) > 0
 
 
 def _need(seal: SealRecord, spec: JobSpec) -> str:

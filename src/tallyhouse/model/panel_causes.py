@@ -1,5 +1,7 @@
 """Says which of a panel's tags made its round short, and what became of their seats."""
 
+from collections.abc import Iterator
+
 from tallyhouse.model.seal import SealRecord, TagSeats
 from tallyhouse.text import counted
 
@@ -9,6 +11,13 @@ _MISSING = {"owed": "still owed", "silent": "silent", "failed": "failed", "unoff
 def short_tag_causes(seal: SealRecord) -> list[str]:
     panel = seal.panel or {}
     return [_cause(tag, panel[tag]) for tag in seal.short_tags]
+
+
+def tags_without_workers(seal: SealRecord) -> Iterator[str]:
+    for tag, seats in (seal.panel or {}).items():
+        if seats.unoffered and seats.eligible < seats.seats:
+            workers = f"only {counted(seats.eligible, 'live worker')}" if seats.eligible else "no live worker"
+            yield f"{workers} had tag {tag!r}"
 
 
 def _cause(tag: str, seats: TagSeats) -> str:

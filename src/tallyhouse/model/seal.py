@@ -82,6 +82,9 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
     values_hash: bytes | None = None  # of its contributors' values, if the job keeps them
     retrying: int = 0  # the running seats whose tasks had asked to retry
     names_hash: bytes | None = None  # of its contributors' names: see `name_lines` and `name_mark`
+    # A seal of format 4 ends here.
+    benched: int = 0  # matching live workers that were benched or draining, if it lacked workers as it sealed
+    stuck: int = 0  # likewise, those whose every slot held a task past its deadline
 
     @property
     def short_tags(self) -> list[str]:
@@ -107,8 +110,10 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
 _DIGEST_AT = SealRecord.__struct_fields__.index("digest")
 _NEEDS_AT = SealRecord.__struct_fields__.index("needs") - 1  # with the digest left out
 _FORMAT_3_END = SealRecord.__struct_fields__.index("aggregate_hash") - 1  # likewise
+_FORMAT_4_END = SealRecord.__struct_fields__.index("benched") - 1
 _FORMAT_1_DEFAULTS = SealRecord.__struct_defaults__[1:]
 _FORMAT_3_DEFAULTS = _FORMAT_1_DEFAULTS[_FORMAT_3_END - _DIGEST_AT :]
+_FORMAT_4_DEFAULTS = _FORMAT_1_DEFAULTS[_FORMAT_4_END - _DIGEST_AT :]
 
 
 def reference_to(result_hash: bytes) -> bytes:
@@ -141,6 +146,8 @@ def digest_of(seal: SealRecord) -> bytes:
             stored = stored[: _NEEDS_AT if seal.needs is None else _NEEDS_AT + 1]
         elif not seal.cancelled:
             stored = stored[:-1]
+    elif stored[_FORMAT_4_END:] == _FORMAT_4_DEFAULTS:
+        stored = stored[:_FORMAT_4_END]
     return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
 
 
