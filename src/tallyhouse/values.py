@@ -8,6 +8,8 @@ values can be different bytes, and whatever compares or hashes encoded values mu
 """
 
 import base64
+import dataclasses
+import enum
 import json
 import math
 import re
@@ -166,7 +168,22 @@ def _lower(value: Any, depth: int) -> Any:
         return Ext(EXT_SCORED, _pack([_lower(value.score, depth), _lower(value.item, depth)]))
     if isinstance(value, Weighted):
         return Ext(EXT_WEIGHTED, _pack([_lower(value.array, depth), _lower(value.weight, depth)]))
+    if dataclasses.is_dataclass(type(value)):
+        return {field.name: _lower(getattr(value, field.name), depth) for field in dataclasses.fields(value)}
+    if hasattr(type(value), "model_dump"):
+        return _lower_model(value, depth + 1)
     return _lower(_builtin(value), depth)
+
+
+def _lower_model(model: Any, depth: int) -> Any:
+    """One of pydantic's. Its JSON form has text for dates and the like, but holds no bytes or arrays."""
+    try:
+        return _lower(model.model_dump(), depth)
+    except TypeError as error:
+        try:
+            return _lower(model.model_dump(mode="json"), depth)
+        except ValueError:
+            raise error from None
 
 
 def _builtin(value: object) -> object:
@@ -181,7 +198,12 @@ def _builtin(value: object) -> object:
         return bool(value)
     if isinstance(value, int | np.integer) and not isinstance(value, np.timedelta64):
         return int(value)
-    raise TypeError(f"cannot encode a {type(value).__name__}: use JSON-like data, bytes or NumPy arrays")
+    if isinstance(value, enum.Enum):
+        return value.value
+    raise TypeError(
+        f"cannot encode a {type(value).__name__}: use JSON-like data, bytes, NumPy arrays, dataclasses or "
+        "pydantic models"
+    )
 
 
 def _lower_big_int(value: int) -> Ext:

@@ -1,5 +1,11 @@
+import json
+import pickle
+import threading
+from types import SimpleNamespace
+
 from msgspec.structs import replace
 
+from tallyhouse.client.job import Seal
 from tallyhouse.client.seal import BaseSeal
 from tests.rounds.bench import Bench
 
@@ -16,3 +22,14 @@ def test_a_seal_says_what_closed_its_round():
     bench.submit()
     bench.send(1, range(10))
     assert BaseSeal(bench.seals[0], bench.spec).closed_by == "quorum"
+
+
+def test_a_seal_pickles_without_its_client_and_turns_into_a_dict():
+    bench = Bench()
+    bench.submit()
+    bench.send(1, range(10))
+    seal = Seal(bench.seals[0], SimpleNamespace(spec=bench.spec, link=threading.Lock()))
+    seal.reused = True
+    copy = pickle.loads(pickle.dumps(seal))
+    assert (copy, copy.value, copy.reused, copy.explain()) == (seal, seal.value, True, seal.explain())
+    assert json.loads(json.dumps(seal.to_dict())) == dict(copy) and dict(copy)["status"] == "complete"

@@ -111,7 +111,7 @@ def test_split():
 
 circle = []
 circle.append(circle)
-point = dataclasses.make_dataclass("Point", ["x"])(1)
+point = dataclasses.make_dataclass("Point", ["x"])({1})
 unencodable = [object(), {1}, {1: 2}, "\ud800", 2**5000, circle, point, datetime.date.min, np.array([None])]
 
 

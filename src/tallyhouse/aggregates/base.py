@@ -13,11 +13,13 @@ import sys
 from collections import Counter
 from collections.abc import Generator, Iterator, Mapping
 from dataclasses import dataclass
+from fractions import Fraction
 from functools import cached_property
 from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates._encoded import is_value
@@ -66,6 +68,11 @@ class Footprint(NamedTuple):
 class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     """The leader calls `check` and `pieces`; readers call `read`. All are pure."""
 
+    def __repr__(self) -> str:
+        given = ((name, getattr(self, name)) for name in self.__struct_fields__)
+        shown = ", ".join(f"{name}={value!r}" for name, value in given if value is not UNSET)
+        return f"{type(self).__name__}({shown})"
+
     @property
     def bounds(self) -> tuple[float, float] | None:
         """The inclusive range of FLOAT and INT rows accepted. An infinite range lets NaN in too."""
@@ -87,7 +94,7 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @cached_property
     def digest(self) -> bytes:
-        """Of its kind and parameters. Seals hold it, so a later parameter must be left out if unused."""
+        """Of its kind and parameters. Seals hold it, so a later parameter must be UNSET if unused."""
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()[:DIGEST_BYTES]
 
     @cached_property
@@ -133,9 +140,7 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @property
     def _expectation(self) -> str:
-        low, high = self.bounds or FINITE
-        limits = [f"at least {low:g}"] * (low > -LARGEST) + [f"at most {high:g}"] * (high < LARGEST)
-        return f"it must be a finite number{' of ' if limits else ''}{' and '.join(limits)}"
+        return f"it must be a finite number{within(*self.bounds or FINITE)}"
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         """The encoded result in parts, some empty. `missing` counts the seats that have no fresh result."""
@@ -184,6 +189,12 @@ class HeadStart:
         return self._aggregate.pieces(values, missing)
 
 
+def within(low: float, high: float) -> str:
+    """Bounds in words, to follow "a number"."""
+    limits = [f"at least {low:g}"] * (low > -LARGEST) + [f"at most {high:g}"] * (high < LARGEST)
+    return f" of {' and '.join(limits)}" if limits else ""
+
+
 def judge_number(value: Any, bounds: tuple[float, float] = FINITE) -> str | None:
     """Why a decoded value is not a number within bounds. It rounds as the leader's bulk check does."""
     if type(value) not in (int, float):
@@ -199,6 +210,19 @@ def finite(what: str, value: Any) -> float:
     if judge_number(value):
         raise ValueError(f"{what} must be a finite number, not {value!r:.40}")
     return float(value)
+
+
+def checked_trim(what: str, value: Any) -> float | UnsetType:
+    if value is UNSET or value is None:
+        return UNSET
+    if not 0 <= (share := finite(what, value)) < 0.5:
+        raise ValueError(f"{what} is the share to drop at each end, from 0 to under 0.5, not {value!r:.40}")
+    return share or UNSET
+
+
+def trimmed(trim: float | UnsetType | None, count: int) -> int:
+    """How many values go from each end. The share counts as its decimal digits, so 0.29 of 100 is 29."""
+    return int(Fraction(repr(trim)) * count) if trim else 0
 
 
 def whole(what: str, value: Any, most: int) -> int:

@@ -7,10 +7,22 @@ from fractions import Fraction
 
 import msgspec
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
-from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, HeadStart, Values, finite, several
+from tallyhouse.aggregates.base import (
+    FINITE,
+    LARGEST,
+    Base,
+    Footprint,
+    HeadStart,
+    Values,
+    checked_trim,
+    finite,
+    several,
+    trimmed,
+)
 from tallyhouse.aggregates.encoded import batches, list_head
 from tallyhouse.aggregates.exact import rounded, sum_floats
 from tallyhouse.values import FLOAT, INT, decode, encode
@@ -20,7 +32,7 @@ MAX_EDGES = 4097
 
 
 class StatsResult(msgspec.Struct, frozen=True):
-    """`std` divides by `count`. `quantiles` maps each requested level to its value."""
+    """`std` is that of a population. `quantiles` maps each requested level to its value."""
 
     count: int
     mean: float
@@ -89,13 +101,18 @@ class Sum(_Numeric, frozen=True, tag="sum"):
 
 
 class Stats(_Numeric, frozen=True, tag="stats"):
-    """Count, mean, standard deviation, extremes and quantiles of numbers from `lo` to `hi`."""
+    """Count, mean, standard deviation, extremes and quantiles of numbers from `lo` to `hi`.
+
+    The mean and the deviation leave out the lowest and the highest `trim` of them.
+    """
 
     lo: float | None = None
     hi: float | None = None
     quantiles: Sequence[float] = (0.5, 0.9, 0.99)
+    trim: float | UnsetType | None = UNSET
 
     def __post_init__(self) -> None:
+        force_setattr(self, "trim", checked_trim("Stats: trim", self.trim))
         for name in ("lo", "hi"):
             if getattr(self, name) is not None:
                 force_setattr(self, name, finite(f"Stats: {name}", getattr(self, name)))
@@ -116,8 +133,10 @@ class Stats(_Numeric, frozen=True, tag="stats"):
 
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
         ordered = _ordered(floats, ints)
-        mean = sum_floats(ordered) / len(ordered)
-        summary = [len(ordered), float(mean), _deviation(ordered, mean), ordered.item(0), ordered.item(-1)]
+        cut = trimmed(self.trim, len(ordered))
+        kept = ordered[cut : len(ordered) - cut]
+        mean = sum_floats(kept) / len(kept)
+        summary = [len(ordered), float(mean), _deviation(kept, mean), ordered.item(0), ordered.item(-1)]
         return encode(summary + [_quantile(ordered, level) for level in self.quantiles])
 
     def read(self, result: bytes, names: Mapping[int, str]) -> StatsResult:

@@ -6,28 +6,61 @@ from functools import cached_property
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.msgpack import Ext
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
 from tallyhouse.aggregates._encoded import floats
-from tallyhouse.aggregates.base import FINITE, LARGEST, Base, Footprint, Values, judge_number, whole
+from tallyhouse.aggregates.base import (
+    FINITE,
+    LARGEST,
+    Base,
+    Footprint,
+    Values,
+    checked_trim,
+    finite,
+    judge_number,
+    trimmed,
+    whole,
+    within,
+)
 from tallyhouse.aggregates.encoded import batches, pair, scalar
 from tallyhouse.values import EXT_ARRAY, EXT_WEIGHTED, decode, encode
 
 MAX_DIM = 262_000  # as float32, this just fits in a value
 
+_SORTED_AT_ONCE = 32_768  # numbers
 _WEIGHTED_KEYS = "array", "weight"
 _WEIGHTS = math.ulp(0.0), LARGEST
 
 
 class VectorMean(Base, frozen=True, tag="vector_mean"):
-    """The mean of vectors of length `dim`, added in float64 by origin and then seat."""
+    """The mean of vectors of length `dim`, added in float64 by origin and then seat.
+
+    A vector with a number outside `lo` to `hi` is refused. Each coordinate's mean leaves out the lowest and
+    the highest `trim` of its numbers.
+    """
 
     dim: int
+    lo: float | UnsetType | None = UNSET
+    hi: float | UnsetType | None = UNSET
+    trim: float | UnsetType | None = UNSET
 
     def __post_init__(self) -> None:
         force_setattr(self, "dim", whole("VectorMean: dim", self.dim, MAX_DIM))
+        force_setattr(self, "trim", checked_trim("VectorMean: trim", self.trim))
+        for name in ("lo", "hi"):
+            given = getattr(self, name)
+            is_given = given is not None and given is not UNSET
+            force_setattr(self, name, finite(f"VectorMean: {name}", given) if is_given else UNSET)
+        if self._range[0] > self._range[1]:
+            raise ValueError(f"VectorMean: lo ({self.lo}) is above hi ({self.hi})")
+
+    @cached_property
+    def _range(self) -> tuple[float, float]:
+        lo, hi = self.lo, self.hi
+        return lo if isinstance(lo, float) else -LARGEST, hi if isinstance(hi, float) else LARGEST
 
     @property
     def footprint(self) -> Footprint:
@@ -70,11 +103,15 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
             return "wrong_shape"
         if np.count_nonzero(np.isfinite(vector)) < self.dim:
             return "not_finite"
+        lo, hi = self._range
+        if (lo, hi) != FINITE and not lo <= float(vector.min()) <= float(vector.max()) <= hi:
+            return "out_of_range"
         return judge_number(weight, _WEIGHTS)
 
     @property
     def _expectation(self) -> str:
-        return f"it must be a list or array of {self.dim:,} finite numbers, with any weight above zero"
+        numbers = f"{self.dim:,} finite numbers{within(*self._range)}"
+        return f"it must be a list or array of {numbers}, with any weight above zero"
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         parts: list[tuple[bytes, Any]] = []
@@ -82,8 +119,11 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
             parts += map(self._parts, values.blobs[rows])
             yield b""
         vectors = [vector for vector, _ in parts]
-        # Scaling the weights by a power of two changes no digit, and keeps their total in range.
         weights = np.array([weight for _, weight in parts], np.float64)
+        if cut := trimmed(self.trim, len(parts)):
+            yield from self._trimmed_pieces(vectors, weights, cut)
+            return
+        # Scaling the weights by a power of two changes no digit, and keeps their total in range.
         with np.errstate(under="ignore"):
             weights = np.ldexp(weights, 1 - math.frexp(weights.max())[1])
             small_weights = np.ldexp(weights, -1 - len(weights).bit_length())
@@ -92,6 +132,21 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
         if overflowed.any():
             again = yield from self._mean(vectors, small_weights)
             mean[overflowed] = again.clip(*FINITE)[overflowed]
+        yield encode(mean)
+
+    def _trimmed_pieces(
+        self, vectors: list[bytes], weights: NDArray[np.float64], cut: int
+    ) -> Iterator[bytes]:
+        blocks = []
+        for rows in batches(vectors):
+            blocks.append(np.array([self._vector(blob) for blob in vectors[rows]]))
+            yield b""
+        mean, step = np.empty(self.dim), max(1, _SORTED_AT_ONCE // len(vectors))
+        for first in range(0, self.dim, step):
+            some = slice(first, first + step)
+            columns = np.concatenate([block[:, some] for block in blocks], dtype=np.float64)
+            mean[some] = _trimmed_means(columns, weights, cut)
+            yield b""
         yield encode(mean)
 
     def _mean(
@@ -107,3 +162,22 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
             yield b""
         with np.errstate(all="ignore"):
             return total / total_weight
+
+
+def _trimmed_means(
+    columns: NDArray[np.float64], weights: NDArray[np.float64], cut: int
+) -> NDArray[np.float64]:
+    """Each column's kept numbers are added in rising order. Of equal ones, the earlier row is the lower."""
+    order = np.argsort(columns, axis=0, kind="stable")[cut:-cut]
+    kept, weights = np.take_along_axis(columns, order, axis=0), weights[order]
+
+    def means(exponent: int) -> NDArray[np.float64]:
+        scaled = np.ldexp(weights, exponent - np.frexp(weights.max(axis=0))[1])
+        found: NDArray[np.float64] = (kept * scaled).cumsum(axis=0)[-1] / scaled.cumsum(axis=0)[-1]
+        return found
+
+    with np.errstate(all="ignore"):
+        mean = means(1)
+        if not np.isfinite(mean).all():
+            mean = np.where(np.isfinite(mean), mean, means(-len(kept).bit_length()).clip(*FINITE))
+    return mean

@@ -1,10 +1,14 @@
 """A sealed round as its reader sees it."""
 
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
+from msgspec.msgpack import decode, encode
+
 from tallyhouse.errors import ShortRound
 from tallyhouse.model.explain import Explanation, causes, explain
+from tallyhouse.model.export import summary
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import ClosedBy, SealRecord, Status, TagSeats
 
@@ -57,6 +61,17 @@ class BaseSeal:
         """What became of every seat. Print it, or read its fields."""
         return explain(self.record, self._spec)
 
+    def to_dict(self) -> dict[str, Any]:
+        """Builtins that JSON can hold, as HTTP gives them. A short round's `value` is None."""
+        return summary(self.record, self._spec.aggregate) | {"key": self.key}
+
+    def __iter__(self) -> Iterator[tuple[str, Any]]:
+        return iter(self.to_dict().items())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy has no client, so it lacks the members that ask the cluster."""
+        return _unpickled, (encode((self.record, self._spec)),), {"key": self.key, "reused": self.reused}
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, BaseSeal) and self.record == other.record
 
@@ -68,3 +83,7 @@ class BaseSeal:
         return (
             f"<Seal {self.job!r} round {self.round}{key} {self.status} fresh={self.fresh} late={self.late}>"
         )
+
+
+def _unpickled(data: bytes) -> BaseSeal:
+    return BaseSeal(*decode(data, type=tuple[SealRecord, JobSpec]))

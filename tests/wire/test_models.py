@@ -1,0 +1,46 @@
+"""Dataclasses and pydantic models are sent as the dicts of their fields."""
+
+import dataclasses
+import datetime
+import enum
+
+import numpy as np
+import pytest
+
+from tallyhouse.values import decode, encode
+
+pydantic = pytest.importorskip("pydantic")
+
+
+class Verdict(enum.Enum):
+    PASS = "pass"
+
+
+class Grade(pydantic.BaseModel):
+    score: float
+    verdict: Verdict = Verdict.PASS
+    extra: object = None
+
+
+@dataclasses.dataclass
+class Essay:
+    text: str
+    more: object = None
+
+
+def test_they_nest_and_keep_their_fields_order():
+    sent = encode([Essay("a", Grade(score=1, extra=b"\xff"))])
+    assert sent == encode([{"text": "a", "more": {"score": 1.0, "verdict": "pass", "extra": b"\xff"}}])
+    assert decode(encode(Essay("a", np.arange(2))))["more"].tolist() == [0, 1]
+
+
+def test_a_models_dates_become_text():
+    assert decode(encode(Grade(score=1, extra=datetime.date(2020, 1, 2))))["extra"] == "2020-01-02"
+
+
+def test_what_cannot_be_sent_is_a_type_error():
+    circular = Essay("a")
+    circular.more = circular
+    for bad in Essay, Grade, circular, Essay("a", object()), Grade(score=1, extra=object()):
+        with pytest.raises(TypeError):
+            encode(bad)
