@@ -20,6 +20,7 @@ SLOTS = 30_000  # tasks that one worker runs at once
 OPEN_ROUNDS = 256  # of a periodic job, and the least that any other may have; further inputs queue
 SUBMITTED_ROUNDS = 16_384  # the most open rounds of a job with no period,
 SUBMITTED_SEATS = 1 << 20  # and the most seats in those past OPEN_ROUNDS
+UNSEALED_ROUNDS = 1 << 22  # of one job, from its earliest open round to its latest, settled ones included
 SEALED_ROUNDS = 50_000  # of one job, that are still in memory for late work
 QUEUED_INPUTS = 10_000  # of one job
 JOB_INPUT_BYTES = 64 * MIB  # one job's standing input, queued inputs and those of its open rounds

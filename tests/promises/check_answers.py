@@ -90,7 +90,10 @@ def same_for_all(record):
             yield Finding(2, "seals differ", f"{job} {round} on {reader}", at)
     for (job, round), seal in record.seals.items():
         before = record.seals.get((job, round - 1), seal)
-        if seal.started + seal.elapsed < before.started + before.elapsed - 1e-3:
+        asked, late = _question(record, job, round), record.jobs[job].late
+        is_same = seal.key is before.key is None and asked and asked == _question(record, job, round - 1)
+        may_take_late_work = not seal.cancelled and (late == "carry" or (late == "auto" and is_same))
+        if may_take_late_work and seal.started + seal.elapsed < before.started + before.elapsed - 1e-3:
             yield Finding(2, "sealed out of order", f"{job} {round}", record.starts[job, round])
     for at, error in record.rows["error"]:
         yield Finding(7, "a client got an error", error, at)

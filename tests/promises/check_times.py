@@ -153,7 +153,7 @@ def closes_at_its_quorum(record):
             most = max(most, _votes_to_decide(record, job, record.results.keys() & fresh))
         if job.close not in ("auto", "quorum") or len(sent) < most:
             continue
-        due = max(sent[most - 1][0] + job.grace, record.sealed_at(name, round - 1) if round > 1 else 0)
+        due = max(sent[most - 1][0] + job.grace, record.held_until(name, round))
         if at > due + HOLD_S + CLOCK_S and all(_undisturbed(record, w, due, at) for _, w in sent[:most]):
             detail = f"{name} {round}: by {at - due:.3f} s"
             yield Finding(4, "open past its quorum", detail, at, record.starved(due, at, CLOCK_S))

@@ -173,6 +173,19 @@ class Record:
     def sealed_at(self, job, round):
         return self.starts[job, round] + self.seals[job, round].elapsed
 
+    def held_until(self, job, round):
+        """When the job's earlier rounds had all closed, if late work could join this one."""
+        late, seal = self.jobs[job].late, self.seals[job, round]
+        could_take = late == "carry" or (late == "auto" and seal.key is None)
+        return self._in_order_at.get((job, round - 1), 0) if could_take else 0
+
+    @cached_property
+    def _in_order_at(self):
+        times = {}
+        for job, round in sorted(self.seals):
+            times[job, round] = max(self.sealed_at(job, round), times.get((job, round - 1), 0))
+        return times
+
     @cached_property
     def holders(self):
         """By seat: the rounds that list it."""

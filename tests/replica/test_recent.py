@@ -6,7 +6,7 @@ from tallyhouse.wire.history import Record
 def test_recent_seals_are_consecutive_unexpired_and_bounded():
     recent = RecentSeals()
     recent.add([Record(n, records.seal_key(1, n), bytes([n]), 10.0 * n) for n in (1, 2, 4)])
-    assert recent.read(1, 1, 4, 100, 0.0) == [b"\1", b"\2"]
-    assert (recent.read(1, 1, 4, 0, 0.0), recent.read(1, 1, 4, 100, 10.0)) == ([b"\1"], [])
+    assert recent.read(1, [1, 2, 3, 4], 100, 0.0) == [b"\1", b"\2"]
+    assert (recent.read(1, [1, 2], 0, 0.0), recent.read(1, [1, 2], 100, 10.0)) == ([b"\1"], [])
     recent.add([Record(5, records.seal_key(1, 5), bytes(MOST_BYTES), 50.0)])
-    assert recent.read(1, 4, 4, 100, 0.0) == []
+    assert recent.read(1, [4], 100, 0.0) == []

@@ -70,7 +70,8 @@ def test_withdrawn_inputs_reach_no_worker_across_an_election():
     bench.elect()
     bench.submit(input="later")
     bench.run(5)
-    assert [seal.cancelled for seal in bench.seals] == [False, *[True] * 9, False]
+    in_order = sorted(bench.seals, key=lambda seal: seal.round)
+    assert [seal.cancelled for seal in in_order] == [False, *[True] * 9, False]
     assert [values.decode(task.offer.input) for task in workers[0].tasks] == ["withdrawn", "later"]
     assert bench.shards[1].machine.jobs.held.total == 0
 

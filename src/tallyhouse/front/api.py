@@ -29,6 +29,7 @@ from tallyhouse.wire.backup import ReadIndex, ShardRead
 from tallyhouse.wire.calls import (
     ChangeJob,
     ReadDetail,
+    ReadDetails,
     ReadPage,
     ReadSeals,
     Submit,
@@ -87,7 +88,7 @@ class Front:
             return await self.jobs.change(shard, call)
         if isinstance(call, Submit):
             return Raw(encode(await self._submits.submit(shard, call, forward.resent, caller.id)))
-        if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadPage):
+        if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadDetails | ReadPage):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
 

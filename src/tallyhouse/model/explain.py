@@ -19,6 +19,7 @@ _CLOSED: dict[ClosedBy, str] = {
     "deadline": "at its deadline",
     "decided": "once the vote was decided",
     "exhausted": "once no seat could add to it",
+    "cancelled": "when it was cancelled",
 }
 _BARS = " ▁▂▃▄▅▆▇█"
 

@@ -244,3 +244,4 @@ class JobInfo(Struct, kw_only=True):
     blocked: str  # why its rounds cannot open, or open slowly; or ""
     withdrawn: int = 0  # sealed rounds whose inputs were cancelled before they started
     recent_deadlines: list[float] = []  # of the last rounds in `recent`
+    settled: int = 0  # rounds whose answers are final, the sealed ones included

@@ -14,7 +14,7 @@ from tallyhouse.model._packing import unpack
 from tallyhouse.model.job import UNDECIDED
 
 Status = Literal["complete", "partial", "short"]
-ClosedBy = Literal["quorum", "deadline", "decided", "exhausted"]
+ClosedBy = Literal["quorum", "deadline", "decided", "exhausted", "cancelled"]
 SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
 CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial number

@@ -148,7 +148,7 @@ class Archive:
         """
         bodies: list[bytes | None] = []
         while len(bodies) < len(keys):
-            bodies += await self._get_first(keys[len(bodies) :][:PAGE_ROWS], MAX_REPLY_BYTES, must_exist)
+            bodies += await self.get_first(keys[len(bodies) :][:PAGE_ROWS], MAX_REPLY_BYTES, must_exist)
         return bodies
 
     async def scan(self, start: bytes, end: bytes, limit: int, max_bytes: int) -> list[tuple[bytes, bytes]]:
@@ -159,7 +159,7 @@ class Archive:
         found: list[tuple[bytes, bytes]] = []
         while len(found) < limit and (keys := await self._list(start, min(end, DROP))):
             keys = keys[: max(limit - len(found), 16)]
-            for key, body in zip(keys, await self._get_first(keys, max_bytes, False), strict=False):
+            for key, body in zip(keys, await self.get_first(keys, max_bytes, False), strict=False):
                 start = key + b"\0"
                 if body is None:
                     continue
@@ -169,7 +169,7 @@ class Archive:
                 found.append((key, body))
         return found
 
-    async def _get_first(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
+    async def get_first(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
         """The bodies of as many of the first keys as one reply holds, and at least one."""
         head = self._history.head
 

@@ -97,7 +97,7 @@ class Demand:
         """Of a round that has not sealed, or else of the oldest such round."""
         oldest, newest = job.sealed + 1, job.opened + len(job.queue)
         number = oldest if number is None else number
-        if not oldest <= number <= newest:
+        if job.has_settled(number) or number > newest:
             raise NotFound(f"round {number} of {job.name!r} is neither open nor queued")
         progress = self._progress(job, number, clock)
         if number > oldest:

@@ -29,7 +29,13 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Reuse
-from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of, shared_with
+from tallyhouse.rounds.replicated.jobs import (
+    another_input,
+    check_fresh,
+    input_hash_of,
+    owners_with,
+    shared_with,
+)
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, request_label
 from tallyhouse.rounds.replicated.state import Job
@@ -48,6 +54,7 @@ from tallyhouse.wire.calls import (
     Versions,
     stem_of,
 )
+from tallyhouse.wire.mesh import round_key
 
 RECOUNT_S = 0.05
 REGATHER_S = LONGEST_GRACE_S + 1  # for which a call waits here for workers, and is then sent back
@@ -80,7 +87,7 @@ class Intake:
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
         slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait
         submitted, lack = job.opened + len(job.queue), self._lack_of_workers(job, call)
-        return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown)
+        return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown, job.settled)
 
     async def find(self, call: FindKey) -> int:
         await self._commit([None])
@@ -193,7 +200,7 @@ class Intake:
         """
         leader, machine = self._leader(), self._shard.machine
         job = machine.jobs.find(job_id)
-        checked = job.sealed
+        checked = job.settled
         requests = [request_label(call.request) for call in calls if call.resent and call.key is not None]
         found = await keys.latest(machine, self._archive, job, [*map(label_of, calls), *requests])
         steps: list[Step] = []
@@ -290,15 +297,17 @@ class Intake:
     def _reuse(
         self, job: Job, call: Submit, best: Asked, rounds: list[Asked], latest: int, checked: int
     ) -> Reuse | int:
-        """Nothing is logged unless the key goes back to an earlier input, or a queued one changes."""
+        """Nothing is logged unless the key goes back to an earlier input, or an unsettled round changes."""
         input_hash = input_hash_of(call)
         goes_back = call.replace and not questions.is_foremost(input_hash, self._judges(job, call), rounds)
         queue = (
             job.queue[best.round - job.opened - 1 : best.round - job.opened]
-            if best.round > job.opened
+            if best.round > job.opened and not job.has_settled(best.round)
             else []
         )
         is_shared = any(queued.is_withdrawn or shared_with(job, queued, call) != queued for queued in queue)
+        if round_ := self._shard.machine.open.get(round_key(job.id, best.round)):
+            is_shared = owners_with(round_.asked, call) != round_.asked.owners
         if not goes_back and not is_shared:
             return best.round
         check_fresh(job, call)

@@ -26,9 +26,9 @@ SAMPLE_BYTES = 2 * limits.MIB
 
 
 async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
-    """The latest round of each label that has one. It misses no round that had sealed when it was called."""
+    """The latest round of each label that has one. It misses none that had settled when it was called."""
     numbers = {label: job.labels[label][0] for label in labels if label in job.labels}
-    unsealed = {label: _unsealed(machine, job, n) for label, n in numbers.items() if n > job.sealed}
+    unsealed = {label: _unsealed(machine, job, n) for label, n in numbers.items() if not job.has_settled(n)}
     found = {label: asked for label, asked in unsealed.items() if asked}
     wanted = [label for label in labels if label not in found and job.may_have_sealed(label)]
     bodies = await archive.get([records.label_key(job.id, label) for label in wanted]) if wanted else []
@@ -50,9 +50,9 @@ async def all_rounds(
         rounds, listed = [replace(last, status="expired") if is_expired else last], last.earlier
     else:
         rounds, listed = [], [(last.round, last.input_hash), *last.earlier]
-    unsealed = [number for number, _ in listed if job.sealed < number <= job.opened + len(job.queue)]
+    unsealed = [n for n, _ in listed if not job.has_settled(n) and n <= job.opened + len(job.queue)]
     rounds += filter(None, (_unsealed(machine, job, number) for number in unsealed))
-    sealed = [(number, input_hash) for number, input_hash in listed if number <= job.sealed]
+    sealed = [(number, input_hash) for number, input_hash in listed if job.has_settled(number)]
     wanted = [records.seal_key(job.id, number) for number, _ in sealed]
     bodies = await archive.get(
         wanted + [records.order_key(job.id, records.key_label(key))] * bool(last.earlier)

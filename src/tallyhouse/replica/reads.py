@@ -5,6 +5,7 @@ No answer rests on this replica's state alone, which may lack a deletion or be o
 
 import asyncio
 import contextlib
+import itertools
 import math
 from time import monotonic
 
@@ -21,11 +22,13 @@ from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.calls import ReadDetail, ReadPage, ReadSeals, Recall, Seals
+from tallyhouse.storage.history_file import PAGE_ROWS
+from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadPage, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT
 
 PAGE_SEALS = 1024
 PAGE_BYTES = 2 * limits.MIB
+PAGE_NAMES = 20_000
 
 
 class Reads:
@@ -54,10 +57,10 @@ class Reads:
                 future.set_result(seals or [])
 
     async def job(self, job_id: int, number: float = math.inf, since: float | None = None) -> Job:
-        """The job, shown to exist at `since` or later. A follower gives it only if that round has sealed."""
+        """The job, shown to exist at `since` or later. A follower gives it only if that round has settled."""
         if self._shard.leader:
             await self._confirmer.leads(since or monotonic())
-        elif (job := self._shard.machine.jobs.get(job_id)) and job.sealed >= number:
+        elif (job := self._shard.machine.jobs.get(job_id)) and job.has_settled(number):
             await self._confirmer.follows(job_id)
             if self._shard.machine.jobs.get(job_id) is not job:
                 raise NotLeader("this replica has just taken another state")
@@ -68,25 +71,28 @@ class Reads:
     async def seals(self, call: ReadSeals) -> Seals | Raw:
         if call.after < 0 or call.limit < 1 or not call.wait >= 0:
             raise Invalid("after and wait may not be negative, and limit must be at least 1")
+        if call.ordered and call.skip:
+            raise Invalid("a read in order can skip no round")
         arrived, seals = monotonic(), []
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(min(call.wait, limits.WAIT_S)):
                 while call.wait and self._is_to_come(call):
                     seals = await self._next(call.job)
-        job = await self.job(call.job, call.after + 1, None if self._is_to_come(call) else arrived)
-        if seals and seals[0].round == job.sealed == call.after + 1:
-            return Seals(seals, _ended(job, job.sealed))
-        if job.sealed <= call.after:
-            return Seals([], _ended(job, call.after))
-        bodies = await self._stored(
-            job, call.after + 1, min(job.sealed, call.after + min(call.limit, PAGE_SEALS))
-        )
-        return Raw(encode(([Raw(body) for body in bodies], _ended(job, call.after + len(bodies)))))
+        known = self._shard.machine.jobs.get(call.job)
+        first = ready_rounds(known, call, 1) if known else []
+        since = None if self._is_to_come(call) else arrived
+        job = await self.job(call.job, first[0] if first else math.inf, since)
+        most = min(call.limit, PAGE_SEALS)
+        numbers, is_over = ready_rounds(job, call, most + 1), _is_over(job, call)
+        if numbers == [seal.round for seal in seals] or not numbers:
+            return Seals(seals[: len(numbers)], is_over)
+        bodies = await self._stored(job, numbers[:most])
+        return Raw(encode(([Raw(body) for body in bodies], is_over and len(bodies) == len(numbers))))
 
     async def latest_short(self, job_id: int) -> int:
         """History is searched only for one that was sealed before this process began, and only once."""
         job = await self.job(job_id)
-        shorts, last = job.short, job.sealed
+        shorts, last = job.short, job.sealed + len(job.early)
         if not shorts:
             raise NotFound(f"job {job.name!r} has had no short round")
         known_shorts, number = self._shorts.get((self._shard.machine.epoch, job_id), (0, 0))
@@ -103,7 +109,7 @@ class Reads:
 
     async def detail(self, call: ReadDetail) -> Detail:
         job = await self._job_that_sealed(call)
-        await self._stored(job, call.round, call.round)
+        await self._stored(job, [call.round])
         body = await self._get(records.detail_key(job.id, call.round))
         if body is None:
             raise Expired(f"the contributors of round {call.round} of job {job.name!r} have expired")
@@ -113,6 +119,25 @@ class Reads:
         if call.names:
             detail.names = await self._names(np.unique(detail.rows()["worker"]).tolist())
         return detail
+
+    async def details(self, call: ReadDetails) -> list[Detail | None]:
+        job = await self.job(call.job, max(call.rounds))
+        for number in call.rounds:
+            _check_settled(job, number)
+        keys = [records.detail_key(job.id, number) for number in call.rounds]
+        bodies = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
+        details, workers = list[Detail | None](), list[list[int]]()
+        for body in bodies:
+            details.append(detail := None if body is None else records.detail_decoder.decode(body))
+            workers.append(detail.rows()["worker"].tolist() if detail and call.names else [])
+            if sum(map(len, workers)) > PAGE_NAMES:
+                break
+        names = await self._names(sorted(set().union(*workers)))
+        for detail, some in zip(details, workers, strict=True):
+            if detail:
+                detail.names = {worker: names[worker] for worker in some}
+                detail.values = detail.values if call.values else None
+        return details
 
     async def page(self, call: ReadPage) -> bytes:
         if not 0 <= call.page < 1 << 16:
@@ -146,7 +171,7 @@ class Reads:
         job = self._shard.machine.jobs.get(call.job)
         if job is None or job.state == "deleted":
             return False
-        return job.sealed <= call.after and not _ended(job, call.after)
+        return not ready_rounds(job, call, 1) and not _is_over(job, call)
 
     def _note_short(self, job_id: int, shorts: int, number: int) -> None:
         if len(self._shorts) > 2 * limits.JOBS:  # most have been deleted
@@ -164,8 +189,7 @@ class Reads:
 
     async def _job_that_sealed(self, call: ReadDetail | ReadPage) -> Job:
         job = await self.job(call.job, call.round)
-        if not 1 <= call.round <= job.sealed:
-            raise NotFound(f"job {job.name!r} has not sealed round {call.round}")
+        _check_settled(job, call.round)
         return job
 
     async def _next(self, job_id: int) -> list[SealRecord]:
@@ -181,19 +205,18 @@ class Reads:
             if not waiting and self._waiting.get(job_id) is waiting:
                 del self._waiting[job_id]
 
-    async def _stored(self, job: Job, first: int, last: int) -> list[bytes]:
-        """Consecutive seals from `first`, and at least that one."""
-        if bodies := self._recent.read(job.id, first, last, PAGE_BYTES, self._archive.clock()):
+    async def _stored(self, job: Job, numbers: list[int]) -> list[bytes]:
+        """The seals of the first of these rounds, and at least one."""
+        if bodies := self._recent.read(job.id, numbers, PAGE_BYTES, self._archive.clock()):
             return bodies
-        start, end = records.seal_key(job.id, first), records.seal_key(job.id, last + 1)
-        found = await self._archive.scan(start, end, last + 1 - first, PAGE_BYTES) if last > first else []
-        bodies = [body for k, (key, body) in enumerate(found) if key == records.seal_key(job.id, first + k)]
-        if bodies:
+        first, keys = numbers[0], [records.seal_key(job.id, number) for number in numbers[:PAGE_ROWS]]
+        found = await self._archive.get_first(keys, PAGE_BYTES, must_exist=False) if len(keys) > 1 else []
+        if bodies := list(filter(None, itertools.takewhile(bool, found))):
             return bodies
-        if (body := await self._get(start)) is not None:
+        if (body := await self._get(keys[0])) is not None:
             return [body]
-        kept = await self._archive.scan(start, records.seal_key(job.id, job.sealed + 1), 1, PAGE_BYTES)
-        oldest = records.seal_decoder.decode(kept[0][1]).round if kept else job.sealed + 1
+        kept = await self._archive.scan(keys[0], records.seal_key(job.id, job.sealed + 1), 1, PAGE_BYTES)
+        oldest = records.seal_decoder.decode(kept[0][1]).round if kept else max(first, job.sealed) + 1
         raise Expired(f"round {first} of job {job.name!r} has expired; the oldest round kept is {oldest}")
 
     async def _get(self, key: bytes) -> bytes | None:
@@ -209,5 +232,28 @@ class Reads:
         return {worker: name for worker, (name, _) in names.items()} | found
 
 
-def _ended(job: Job, after: int) -> bool:
-    return job.ended and after >= job.opened
+def _check_settled(job: Job, number: int) -> None:
+    if number < 1 or not job.has_settled(number):
+        raise NotFound(f"job {job.name!r} has not sealed round {number}")
+
+
+def ready_rounds(job: Job, call: ReadSeals, most: int) -> list[int]:
+    """The first rounds that the call could be given now."""
+    last = job.sealed + (0 if call.ordered else len(job.early))
+    last = last if call.until is None else min(last, call.until)
+    if not call.skip and (last <= job.sealed or call.after + most <= job.sealed):
+        return list(range(call.after + 1, min(last, call.after + most) + 1))
+    skipped = np.unpackbits(np.frombuffer(call.skip, "u1"), bitorder="little")
+    if call.after + len(skipped) + most <= job.sealed:
+        last = min(last, call.after + len(skipped) + most)
+    is_ready = np.ones(max(0, last - call.after), "u1")
+    early = job.early[max(0, call.after - job.sealed) : max(0, last - job.sealed)]
+    is_ready[len(is_ready) - len(early) :] = early
+    is_ready[: len(skipped)] &= ~skipped[: len(is_ready)]
+    numbers: list[int] = (np.flatnonzero(is_ready)[:most] + call.after + 1).tolist()
+    return numbers
+
+
+def _is_over(job: Job, call: ReadSeals) -> bool:
+    """Whether no round after the call's is still to come."""
+    return job.ended and max(call.after, job.sealed) >= job.opened

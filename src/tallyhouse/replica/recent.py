@@ -1,6 +1,7 @@
 """The last few seconds of seals, so that a reader who is a round or two behind needs no disk."""
 
 from collections import OrderedDict
+from collections.abc import Iterable
 
 from tallyhouse import limits
 from tallyhouse.rounds.replicated import records
@@ -27,10 +28,10 @@ class RecentSeals:
         self._seals.clear()
         self._bytes = 0
 
-    def read(self, job: int, first: int, last: int, max_bytes: int, clock: float) -> list[bytes]:
-        """Consecutive seals from `first`, as far as they are here and fit. The first always fits."""
+    def read(self, job: int, numbers: Iterable[int], max_bytes: int, clock: float) -> list[bytes]:
+        """These rounds' seals, as far as they are here and fit. The first always fits."""
         bodies: list[bytes] = []
-        for number in range(first, last + 1):
+        for number in numbers:
             record = self._seals.get(records.seal_key(job, number))
             if record is None or record.expires <= clock:
                 break

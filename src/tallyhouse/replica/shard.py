@@ -68,6 +68,7 @@ from tallyhouse.wire.calls import (
     ReadClock,
     ReadCount,
     ReadDetail,
+    ReadDetails,
     ReadPage,
     ReadSeals,
     ReadWaiting,
@@ -209,6 +210,8 @@ class ShardApp(App):
                 return await self._intake.versions(call)
             case ReadDetail():
                 return await self._reads.detail(call)
+            case ReadDetails():
+                return await self._reads.details(call)
             case ReadPage():
                 return await self._reads.page(call)
             case Recall():

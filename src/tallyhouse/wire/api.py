@@ -24,6 +24,7 @@ from tallyhouse.wire.calls import (
     ReadClock,
     ReadCount,
     ReadDetail,
+    ReadDetails,
     ReadPage,
     ReadSeals,
     ReplicaStatus,
@@ -52,6 +53,7 @@ Forwarded = (
     | DescribeRound
     | ReadSeals
     | ReadDetail
+    | ReadDetails
     | ReadPage
     | ReadClock
 )

@@ -110,6 +110,7 @@ class Taken(Struct, array_like=True):
     submitted: int  # the job's highest round so far
     lacks_workers: str  # how the job's live workers fall short of its floor, or ""
     slowdown: str = ""  # how its tasks' trouble holds it back
+    settled: int = 0  # rounds, the sealed ones included
 
 
 class FindKey(Insisting, kw_only=True):
@@ -175,6 +176,7 @@ class ChangeJob(JobCall, kw_only=True):
     cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys,
     until: int | None = None  # up to this round, so that a copy spares later inputs,
     owner: Owner = b""  # and only if this run alone has been given them
+    running: bool = False  # and also stop such open rounds, which then settle with what they hold
     seen: int | None = None  # from ReadCount. Stale if what it sets has been set since.
     resent: bool = False  # as in Submit
     still_listed: bool = False  # a delete that the catalog does not know of, and so might undo with a create
@@ -230,6 +232,9 @@ class ReadSeals(JobCall, kw_only=True):
     after: int
     limit: int = 256
     wait: float = 0.0  # at most limits.WAIT_S
+    ordered: bool = True  # or else it gives settled rounds too, the lowest first: see wire/cursor.py
+    skip: bytes = b""  # then a wire.bitmaps of those that are not wanted, counting from `after` + 1
+    until: int | None = None  # the last that is wanted
 
 
 class Seals(Struct, array_like=True):
@@ -238,9 +243,17 @@ class Seals(Struct, array_like=True):
 
 
 class ReadDetail(JobCall, kw_only=True):
-    """model.seal.Detail of a sealed round. A follower answers if it has the round, or else NotLeader."""
+    """model.seal.Detail of a settled round. A follower answers if it has the round, or else NotLeader."""
 
     round: int
+    names: bool = True
+    values: bool = False
+
+
+class ReadDetails(JobCall, kw_only=True):
+    """list[Detail | None]: as ReadDetail, for the first of these rounds or more. None has expired."""
+
+    rounds: Annotated[list[Annotated[int, Meta(ge=0, le=LAST_ROUND)]], Meta(min_length=1, max_length=256)]
     names: bool = True
     values: bool = False
 
@@ -357,6 +370,7 @@ ShardCall = (
     | FindShort
     | ReadSeals
     | ReadDetail
+    | ReadDetails
     | ReadPage
     | ListJobs
     | ListNames

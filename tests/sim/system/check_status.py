@@ -16,7 +16,10 @@ def honest_status(seen):
     for (job, number), reads in seen.seals.items():
         seal, sealed = reads[0][2], None
         facts = _arithmetic(seen.jobs[job], seal)
-        for people in seen.contributors.get((job, number), [])[:1]:
+        if seal.cancelled:
+            is_untouched = seal.unoffered == seal.fanout and not seen.assignments.get((job, number))
+            facts["being withdrawn"] = is_untouched and not seal.late and number in seen.jobs[job].stopped
+        for people in seen.contributors.get((job, number), [])[: not seal.cancelled]:
             sealed = (SealedPanel if seal.panel else SealedRound)(seen, evidence, fleet, seal, people)
             facts |= sealed.facts()
         for fact in [fact for fact, holds in facts.items() if not holds]:
@@ -43,6 +46,7 @@ def _arithmetic(plan, seal):
     status = "complete" if seal.fresh >= quorum else "partial" if seal.fresh >= floor else "short"
     seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
     rules = {"deadline": [], "decided": ["quorum", "decided"]}.get(plan.spec.close, ["quorum"])
+    rules += ["cancelled"] * (plan.deleted or seal.round in plan.stopped)
     return {
         "its floor, quorum and status": (seal.floor, seal.quorum, seal.status) == (floor, quorum, status),
         "its seats": sum(seats) == seal.fanout and min(seats) >= 0,

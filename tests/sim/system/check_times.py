@@ -44,6 +44,7 @@ def on_time(seen):
         seal, plan = reads[0][2], seen.jobs[job]
         yield from _read_in_time(seen, seal, reads)
         yield from _closes_when_it_can(seen, plan, seal)
+        yield from _answered_promptly(seen, seal)
         if number > 1:
             yield from _schedule(seen, plan, seen.seal(job, number - 1), seal)
     fleet = Fleet(seen, Evidence(seen))
@@ -75,6 +76,14 @@ def _read_in_time(seen, seal, reads):
             return
 
 
+def _answered_promptly(seen, seal):
+    closed_at = seen.sealed_at(seal)
+    for at, node, _ in seen.answers.get((seal.job_id, seal.round), []):
+        is_well = seen.steady_clocks and not seen.troubled(closed_at - PROMPT_S, at)
+        if is_well and at > closed_at + PROMPT_S:
+            yield f"an answer was held up: it reached node {node} at {at:.3f}; {story.of_seal(seen, seal)}"
+
+
 def _may_have_stood_still(seen, start, end):
     """When every machine was off, only wall clocks can tell for how long."""
     return {node for at, node in seen.reboots if start - DOWN_S <= at <= end} == set(seen.nodes)
@@ -95,8 +104,9 @@ def _closes_when_it_can(seen, plan, seal):
             ready = min(ready, receipts[count - 1][0] + spec.grace)
     if spec.close != "deadline" and len(final) == seal.fanout:
         ready = min(ready, max(final.values()))
-    if seal.round > 1:
-        ready = max(ready, seen.sealed_at(seen.seal(seal.job_id, seal.round - 1)))
+    ready = max(ready, seen.held_until(seal))
+    if stop := plan.stopped.get(seal.round):
+        ready = min(ready, max(stop.end, seen.started_at(seal)))
     if seen.sealed_at(seal) > ready + PROMPT_S and seen.calm(ready, ready + PROMPT_S):
         yield f"a round stayed open: it could close at {ready:.3f}; {story.of_seal(seen, seal)}"
 

@@ -11,6 +11,7 @@ from tallyhouse.front.live import count_live
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadDetail, ReadSeals, Seals, Submit
+from tallyhouse.wire.cursor import Cursor
 from tests.sim.system.seen import Span, Work
 
 RETRY_S = 0.05
@@ -61,6 +62,7 @@ class Clients:
         self.created = True
         for node in self.world.nodes:
             self._spawn(node, self._follow(node))
+        self._spawn(self._node, self._follow_in_any_order(self._node))
         await asyncio.sleep(0.0 if plan.spec.every else self.world.workload.quiet_s)
         while not self.world.closing and random.random() > 0.015:
             await asyncio.sleep(random.uniform(0, 0.7))
@@ -114,6 +116,11 @@ class Clients:
         if random.random() < 0.3:
             node = random.choice(self.world.nodes)
             self._spawn(node, self._submit_again(node, call, rounds))
+        elif key and random.random() < 0.15:
+            await asyncio.sleep(random.uniform(0, 0.3))
+            stop = self.plan.stopped[rounds[0]] = Span(self.world.clock.now)
+            await self._change(cancel=[key], running=True)
+            stop.end = self.world.clock.now
 
     async def _submit_again(self, node, call, rounds):
         await asyncio.sleep(self.random.uniform(0, 1.5))
@@ -138,6 +145,19 @@ class Clients:
                     other = self.random.choice(self.world.nodes)
                     self._spawn(other, self._read_one(other, after))
                 self._note_seal(after, seal, node.name)
+            ended = page.ended
+
+    async def _follow_in_any_order(self, node):
+        cursor, ended = Cursor(), False
+        while not ended:
+            try:
+                page = decode(await self._call(cursor.call(self.plan.id, 3, 5.0), node), type=Seals)
+            except (NotFound, Expired) as error:
+                self._note_missing(cursor.after + 1, error)
+                return
+            for seal in page.seals:
+                self.seen.answers[self.plan.id, seal.round].append((self.world.clock.now, node.name, seal))
+            cursor.take(seal.round for seal in page.seals)
             ended = page.ended
 
     async def _read_nearby(self, node, call, kind):

@@ -188,6 +188,11 @@ def waiting_seats_leave_the_base(begin_sealing, tending, open_round, labels, *mo
     return begin_sealing(tending, open_round, labels, *more)
 
 
+@bug(Tending, "_is_behind", "duplicates")
+def every_round_settles(is_behind, tending, open_round, tended):
+    return False
+
+
 @bug(SeatTable, "evidence", "failover", workload="long")
 def takeover_does_not_wait(evidence, table, outlook, *workers):
     if outlook.taking_over:

@@ -66,6 +66,7 @@ def one_seal(seen):
     for missing in seen.missing:
         yield f"a sealed round was reported missing: {missing}"
     yield from same_seals(seen)
+    yield from _settled(seen)
     yield from _results(seen)
     yield from _inputs(seen)
 
@@ -76,6 +77,25 @@ def same_seals(seen):
         seen.tally[f"seals_{seal.status}"] += 1
         if (seal.job_id, seal.round) != (job, number) or any(other != seal for *_, other in reads):
             yield f"round {job, number} was read as {[other for *_, other in reads]}"
+
+
+def _settled(seen):
+    """A reader in any order gets each round once, as its seal. One that could take late work waits."""
+    for (job, number), reads in seen.answers.items():
+        seals = [seal for *_, seal in reads + seen.seals.get((job, number), [])]
+        if len(reads) > 1 or any(other != seals[0] for other in seals):
+            yield f"round {job, number} settled and sealed as {seals}"
+    for (job, number), reads in seen.seals.items():
+        seal, plan = reads[0][2], seen.jobs[job]
+        if (job, number) not in seen.answers and not plan.deleted:
+            yield f"round {job, number} never reached the reader in any order"
+        before = seen.seal(job, max(1, number - 1))
+        if seal.started + seal.elapsed < before.started + before.elapsed - 1e-6:
+            seen.tally["settled_early"] += 1
+            asked = [seen.offers.get((job, one.round)) for one in (before, seal)]
+            is_same = seal.key is before.key is None and asked[0] and asked[0] == asked[1]
+            if seen.could_take_late_work(seal) and (plan.spec.late == "carry" or is_same):
+                yield f"round {job, number} could take late work, and closed before the one before it"
 
 
 def _results(seen):
@@ -143,7 +163,7 @@ def _is_just(seen, work, reason, at, counted):
     rivals = [other for other in counted if other[:2] == work[:2]]
     return {
         "too_old": True,  # its time is held to promise 7
-        "late_refused": spec.late == "refuse",
+        "late_refused": spec.late == "refuse" or work.origin in plan.stopped,
         "other_question": spec.late == "auto" or (spec.late == "carry" and _changed_version(seen, work)),
         "late_share": spec.late != "refuse",
         "job_closed": at > plan.ended_at,

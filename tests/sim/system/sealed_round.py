@@ -345,7 +345,7 @@ class SealedRound:
     def _waited_for_nothing(self):
         """It stayed open, though its last seats were forfeited and none could add to it."""
         seen, seal, since = self.seen, self.seal, self.at - PROMPT_S - SETTLE_S
-        if seal.round > 1 and seen.sealed_at(seen.seal(seal.job_id, seal.round - 1)) > since:
+        if seen.held_until(seal) > since:
             return False
         answered_at = [seen.outcomes.get(work, [(math.inf,)])[0][0] for work in self.answers]
         return (
@@ -359,7 +359,7 @@ class SealedRound:
     def _closed_on_an_open_vote(self):
         """It closed early, though its owed seats could have overturned the winner or made a tie."""
         waits = waits_for_winner(self.plan) or self.plan.spec.close == "decided"
-        if not waits or self.seal.closed_by in ("deadline", "exhausted") or not self.seal.owed:
+        if not waits or self.seal.closed_by not in ("quorum", "decided") or not self.seal.owed:
             return False
         if self._owes_only_forfeited_seats():
             return False

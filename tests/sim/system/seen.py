@@ -114,6 +114,7 @@ class Plan:
     rescheduled: bool = False  # its period was changed, or it was paused
     pauses: list[Span] = field(default_factory=list)
     accepted: dict[int, float] = field(default_factory=dict)  # by round: when its submit was answered
+    stopped: dict[int, Span] = field(default_factory=dict)  # by round: from its cancel to the reply
     ended_at: float = math.inf  # when a close or a delete was first asked for
     deleted: bool = False
     rounds: int | None = None  # as the reply to its close gave it
@@ -141,6 +142,7 @@ class Seen:
     last_opened: dict = field(default_factory=dict)  # by round: when a leader last proposed to open it
     sealings: dict = field(default_factory=dict)  # by the seal's digest: a Decision
     seals: dict = field(default_factory=_lists)  # by round: (time, a following reader's node, seal)
+    answers: dict = field(default_factory=_lists)  # by round: (time, node, seal) of a reader in any order
     contributors: dict = field(default_factory=_lists)  # by round: a list of Work for each read
     missing: list = field(default_factory=list)  # rounds that a node denied after they had been read
     expired: list = field(default_factory=list)  # and those that it called expired
@@ -195,6 +197,21 @@ class Seen:
         """When its leader counted its seats."""
         decision = self.sealings[seal.digest]
         return decision.at - (decision.clock - seal.started - seal.elapsed)
+
+    def could_take_late_work(self, seal):
+        """From an earlier round of its job, which it must then wait for."""
+        late, asked = self.jobs[seal.job_id].spec.late, self.offers.get((seal.job_id, seal.round))
+        if seal.cancelled or seal.closed_by == "cancelled" or late == "refuse":
+            return False
+        earlier = [self.seal(seal.job_id, number) for number in range(1, seal.round)]
+        others = [self.offers.get((seal.job_id, one.round)) for one in earlier if one.key is None]
+        has_twin = any(not asked or not other or other == asked for other in others)
+        return late == "carry" or (seal.key is None and has_twin)
+
+    def held_until(self, seal):
+        """When the last of the rounds closed that it may have had to wait for."""
+        earlier = range(1, seal.round) if self.could_take_late_work(seal) else ()
+        return max((self.sealed_at(self.seal(seal.job_id, number)) for number in earlier), default=-math.inf)
 
     def started_at(self, seal):
         """Its scheduled start, as the leader that opened it reckoned."""

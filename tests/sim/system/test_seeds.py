@@ -35,6 +35,7 @@ FINDINGS = {
     "dead_workers_seats_are_running": "its running seats",
     "attempts_have_no_limit": "too many attempts",
     "votes_close_while_they_could_turn": "its winner being safe",
+    "every_round_settles": "could take late work",
     "versions_are_mixed": "mixed versions",
     "inputs_wait_for_absent_workers": "waited for no busy slot",
     "wall_clock_is_believed": "early",

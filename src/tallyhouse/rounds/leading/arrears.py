@@ -47,7 +47,7 @@ class Arrears:
         """One slow seal is no queue, until the job's next round could close too."""
         if self._rounds.looks.now - self._put_off_since.get(job.id, math.inf) <= BEHIND_S:
             return False
-        after = self._rounds.by_key.get(round_key(job.id, job.sealed + 2))
+        after = self._rounds.by_key.get(round_key(job.id, job.next_unsettled(job.sealed + 1)))
         if after is None:
             return False
         may_close_early = after.round.spec.close != "deadline"

@@ -54,11 +54,11 @@ class Looks:
                 self._turn_at.pop(job_of(key), None)
 
     def take(self, is_overdue: Callable[[int], bool]) -> int:
-        """A job's earliest round goes ahead of its others once it is overdue, since its seal is next."""
+        """A job's earliest round goes ahead of its others once it is overdue, as others may wait for it."""
         job = next(iter(self._keys))
         keys = self._keys.pop(job)
         earliest = self._earliest.get(job, 0)
-        if earliest not in keys:  # a job's rounds seal in order, so it is usually the next
+        if earliest not in keys:  # it is usually the next
             earliest = self._earliest[job] = earliest + 1 if earliest and earliest + 1 in keys else min(keys)
         key = earliest if is_overdue(earliest) else next(iter(keys))
         del keys[key]

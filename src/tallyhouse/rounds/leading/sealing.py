@@ -160,7 +160,10 @@ def count_by_tag(open_round: OpenRound, labels: Labels, fleet: Fleet) -> dict[st
 
 def add_seal(combined: Combined, round_: Round, entry: Entry, wall_time: float) -> SealRecord:
     seal = replace(combined.seal, elapsed=entry.clock - round_.started, sealed_at=wall_time)
-    previous = next((each for each in reversed(entry.seals) if each.job_id == seal.job_id), None)
+    earlier = (
+        each for each in reversed(entry.seals) if each.job_id == seal.job_id and each.round < seal.round
+    )
+    previous = None if round_.may_settle else next(earlier, None)
     held_s = round_.held_by(previous, entry.clock) if previous else round_.held_s
     if held_s > seal.deadline:
         seal = _with_deadline(seal, held_s)
@@ -171,7 +174,7 @@ def add_seal(combined: Combined, round_: Round, entry: Entry, wall_time: float) 
 
 
 def _with_deadline(seal: SealRecord, deadline: float) -> SealRecord:
-    """Rounds seal in order, so one behind a round with a longer deadline had that much more time."""
+    """One that had to wait for a round with a longer deadline had that much more time."""
     arrivals = [0] * len(seal.arrivals)
     for place, count in enumerate(seal.arrivals):
         arrivals[int(place * seal.deadline / deadline)] += count

@@ -83,7 +83,7 @@ def destination(machine: Machine, origin: Round) -> int:
     if job.sealed == job.opened:
         return Code.JOB_CLOSED if job.ended else Code.WAIT
     target = machine.open[round_key(job.id, job.sealed + 1)]
-    if target.asked.is_withdrawn:  # it is about to seal, with nothing in it
+    if target.asked.is_withdrawn or target.stopped_with:  # it is about to seal
         return Code.AGAIN
     if not target.carries:
         return target.late_refusal

@@ -32,7 +32,7 @@ class Skip(Struct, array_like=True):
 
 class CheckedSubmit(Struct, tag=True):
     call: Submit
-    checked: int  # history had no round with its key after `replaces`, up to this one
+    checked: int  # history had no round with its key after `replaces`, when this many had settled
     opening: Open | None = None  # used if its round is the next, which saves an entry
     replaces: int = 0  # the key's latest round, if the leader found that it must be asked again
     earlier: Earlier = []  # and those of its rounds that are worth remembering
@@ -40,7 +40,7 @@ class CheckedSubmit(Struct, tag=True):
 
 
 class Reuse(Struct, tag=True):
-    """Gives a submit a round that its key has. A queued one takes on the submit's version and owner."""
+    """Gives a submit a round that its key has. It takes on the submit's owner, and if queued its version."""
 
     call: Submit  # without its input
     checked: int  # as in CheckedSubmit,

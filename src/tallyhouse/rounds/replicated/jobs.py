@@ -5,7 +5,7 @@ An entry of format 1 is applied under the limits of its time, so that its replay
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain
 
 import msgspec
@@ -15,13 +15,14 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
+from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
 from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of, cost_of_asked
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
-from tallyhouse.rounds.replicated.state import Job, Queued, Round, labels_for
+from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import BATCH_INPUTS, ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
 
@@ -36,18 +37,26 @@ class Jobs(dict[int, Job]):
         """`store` takes a record for history: its key, its body and its expiry."""
         self._store = store
         self.format = FORMAT  # of the entry that is being applied
+        self.open: dict[int, Round] = {}  # their rounds, in the order of opening
         self.held = HeldInputs()
         self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
         self.seats_held = 0  # by the rounds in memory
         self.seats: Counter[int] = Counter()  # the same, by job
         self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
         self.still_listed: dict[int, str] = {}  # names of deleted jobs that the catalog might make again
+        self.stopped: list[int] = []  # the open rounds that the last entry's cancels and deletes stopped
 
     def find(self, job_id: int) -> Job:
         job = self.get(job_id)
         if job is None or job.state == "deleted":
             raise NotFound("the job does not exist; it may have been deleted")
         return job
+
+    def open_rounds(self, job: Job, until: int | None = None) -> Iterator[Round]:
+        number, last = job.sealed + 1, job.opened if until is None else min(until, job.opened)
+        while number <= last:
+            yield self.open[round_key(job.id, number)]
+            number = job.next_unsettled(number)
 
     def create(self, call: CreateJob, clock: float) -> Job:
         if call.job in self or call.job in self.still_listed:
@@ -89,8 +98,10 @@ class Jobs(dict[int, Job]):
                 raise another_input(call, known_round)
             if (place := known_round - job.opened - 1) >= 0:
                 job.queue[place] = shared_with(job, job.queue[place], call)
+            else:
+                self._share_open(job, known_round, call)
             return known_round
-        _check_lookup(job, call, command.replaces, command.checked)
+        self._check_lookup(job, call, command.replaces, command.checked)
         self._check_call(job, call)
         last = job.opened + len(job.queue)
         if call.after not in (None, last) and not command.replaces:
@@ -111,19 +122,25 @@ class Jobs(dict[int, Job]):
     def reuse(self, command: Reuse, clock: float) -> int:
         call, label = command.call, label_of(command.call)
         job = self.find(call.job)
-        _check_lookup(job, call, command.latest, command.checked)
-        if (place := command.round - job.opened - 1) >= 0:
+        self._check_lookup(job, call, command.latest, command.checked)
+        if (place := command.round - job.opened - 1) >= 0 and not job.has_settled(command.round):
             if place >= len(job.queue) or job.queue[place].is_withdrawn:
                 raise _look_again()
             job.queue[place] = shared_with(job, job.queue[place], call)
         elif command.binds:
             raise _look_again()
+        else:
+            self._share_open(job, command.round, call)
         if command.order:
-            until = job.kept_until if max(command.order) <= job.sealed else math.inf
+            until = job.kept_until if all(map(job.has_settled, command.order)) else math.inf
             self._store(records.order_key(job.id, label), encode(command.order), until)
             job.stamps.stamp(label, call.request)
             self._remember(job, call.request, call.input_hash, command.round, clock)
         return command.round
+
+    def _share_open(self, job: Job, number: int, call: Submit) -> None:
+        if self.format > 4 and (round_ := self.open.get(round_key(job.id, number))):
+            round_.asked = replace(round_.asked, owners=owners_with(round_.asked, call))
 
     def answered(self, command: Answered) -> int:
         stamps = self.find(command.job).stamps
@@ -145,7 +162,7 @@ class Jobs(dict[int, Job]):
         """
         if job.spec.every and (count := self.unretired[job.id]) >= limits.SEALED_ROUNDS:
             return f"job {job.name!r} has {count:,} sealed rounds open to late work; shorten late_window"
-        if job.queue or job.input is None or job.opened - job.sealed + rounds <= 1:
+        if job.queue or job.input is None or job.open_count + rounds <= 1:
             return ""
         return self.held.refusal(job, rounds * cost_of(job.input))
 
@@ -156,7 +173,7 @@ class Jobs(dict[int, Job]):
             self.unopened_bytes -= len(asked.input)
             if job.closing and not job.queue:
                 job.state = "closed"
-            return _with_hash(asked)
+            return with_hash(asked)
         standing = job.input or b""
         job.input_hash = job.input_hash or hash_of_input(standing)
         self.held.add(job.id, cost_of(standing))
@@ -171,7 +188,6 @@ class Jobs(dict[int, Job]):
             self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
             self.held.add(job.id, cost_of(job.input) + sum(map(cost_of_asked, job.queue)))
         for round_ in open_rounds:
-            _with_hash(round_.asked)
             self.held.add(job_of(round_.key), cost_of_asked(round_.asked))
 
     def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
@@ -208,6 +224,10 @@ class Jobs(dict[int, Job]):
         job.spec = spec
         if call.cancel:
             self._withdraw(job, call, clock, rounds)
+        if call.cancel and call.running:
+            self._stop_chosen(job, call)
+        if call.state == "deleted" and self.format > 4:
+            self._stop(self.open_rounds(job), Code.JOB_CLOSED)
         if call.state == "closed" and job.state == "paused" and job.to_reopen:
             self._drop_inputs(job, rounds, job.to_reopen)
             job.state = "running"
@@ -236,12 +256,12 @@ class Jobs(dict[int, Job]):
         keys = None if isinstance(call.cancel, bool) else set(call.cancel)
         count = len(job.queue) if call.until is None else max(0, call.until - job.opened)
         job.was_cancelled |= self.format > 3 and job.awaits_workers and keys is None and not call.owner
-        freed = set()
+        freed, spared = set(), 0 if call.running else job.to_reopen
         for place, queued in enumerate(job.queue[:count]):
-            if place < job.to_reopen or queued.is_withdrawn or (keys is not None and queued.key not in keys):
+            if place < spared or queued.is_withdrawn or (keys is not None and queued.key not in keys):
                 continue
             if call.owner and queued.owners != (call.owner,):
-                job.queue[place] = replace(queued, owners=tuple(o for o in queued.owners if o != call.owner))
+                job.queue[place] = _disowned(queued, call.owner)
                 continue
             label = queued.label if queued.key is None else b""
             cost = cost_of(b"", label) - cost_of_asked(queued)
@@ -253,18 +273,42 @@ class Jobs(dict[int, Job]):
                     self._remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
         self._relabel(job, freed, rounds)
 
+    def _stop_chosen(self, job: Job, call: ChangeJob) -> None:
+        keys = None if isinstance(call.cancel, bool) else set(call.cancel)
+        for round_ in self.open_rounds(job, call.until):
+            if keys is not None and round_.asked.key not in keys:
+                continue
+            if call.owner and round_.asked.owners != (call.owner,):
+                round_.asked = _disowned(round_.asked, call.owner)
+            else:
+                self._stop([round_], Code.LATE_REFUSED)
+
+    def _stop(self, rounds: Iterable[Round], refusal: Code) -> None:
+        """The leader then seals each with what it holds."""
+        for round_ in rounds:
+            round_.stopped_with = refusal.value
+            self.stopped.append(round_.key)
+
+    def _check_lookup(self, job: Job, call: Submit, latest: int, checked: int) -> None:
+        """That what the leader found of the call's label still holds."""
+        retired = job.retired_place if self.format > 4 else job.retired
+        if job.labels.get(label_of(call), (0, b""))[0] > latest or retired > checked:
+            raise _look_again()
+        check_fresh(job, call)
+
     def _relabel(self, job: Job, freed: set[bytes], rounds: Mapping[int, Round]) -> None:
         """For labels that have lost a round. History answers for those that have no other in memory."""
         if not freed:
             return
-        in_memory = ((n, rounds.get(round_key(job.id, n))) for n in range(job.retired + 1, job.opened + 1))
-        opened = ((number, round_.asked) for number, round_ in in_memory if round_)
+        numbers = range(min(job.retired, job.sealed) + 1, job.opened + 1)
+        in_memory = filter(None, (rounds.get(round_key(job.id, number)) for number in numbers))
+        opened = ((r.number, r.asked) for r in in_memory if r.number > job.retired or not r.sealed)
         remaining = [
             pair for pair in chain(opened, enumerate(job.queue, job.opened + 1)) if pair[1].label in freed
         ]
         for label in freed:
             job.labels.pop(label, None)
-        job.labels |= labels_for(remaining)
+        job.labels |= job.labels_for(remaining)
 
     def _remember(self, job: Job, request: bytes, input_hash: bytes, number: int, clock: float) -> None:
         """For a repeat of a submit that its key does not lead back to."""
@@ -388,22 +432,25 @@ def check_fresh(job: Job, call: Submit) -> None:
     job.stamps.check(call.seen, (label_of(call), EVERY_INPUT), call.request)
 
 
-def _check_lookup(job: Job, call: Submit, latest: int, checked: int) -> None:
-    """That what the leader found of the call's label still holds."""
-    if job.labels.get(label_of(call), (0, b""))[0] > latest or job.retired > checked:
-        raise _look_again()
-    check_fresh(job, call)
+def _disowned(asked: Queued, owner: bytes) -> Queued:
+    return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
 
 
 def _look_again() -> Unavailable:
     return Unavailable("the key must be looked up again")
 
 
-def shared_with(job: Job, queued: Queued, call: Submit) -> Queued:
-    """A queued input, once this submit has been given its round too."""
-    owners = queued.owners
+def owners_with(asked: Queued, call: Submit) -> tuple[bytes, ...]:
+    """Once this submit has been given its round too."""
+    owners = asked.owners
     if owners and call.owner not in owners:
-        owners = (*owners, call.owner) if call.owner and len(owners) < MOST_OWNERS else ()
+        return (*owners, call.owner) if call.owner and len(owners) < MOST_OWNERS else ()
+    return owners
+
+
+def shared_with(job: Job, queued: Queued, call: Submit) -> Queued:
+    """A queued input, likewise."""
+    owners = owners_with(queued, call)
     binds = job.spec.version is None and queued.bound_version == UNDECIDED and call.version != UNDECIDED
     return replace(queued, owners=owners, version=call.version if binds else queued.version)
 
@@ -412,7 +459,7 @@ def input_hash_of(call: Submit) -> bytes:
     return call.input_hash or hash_of_input(call.input)
 
 
-def _with_hash(asked: Queued) -> Queued:
+def with_hash(asked: Queued) -> Queued:
     """An input that was stored in format 1 has none."""
     asked.input_hash = asked.input_hash or short_hash(asked.input)
     return asked

@@ -5,15 +5,17 @@ An entry carries what the leader decided: outcomes, seals, skipped starts, new r
 format, and one of an older format is applied by that format's rules.
 
     open        the round takes results, and is in `open` and `rounds`
-    sealed      its seal is in history, and it stays in `rounds` to answer resends and late work
+    settled     its seal is in history, and it stays in `rounds` to answer resends and late work
     retired     it has left memory, and its ledger in history answers any later resend
 
-A job's rounds open and seal in order. Each retires at its own time.
+A job's rounds open in order. They settle in any order that the leader chooses, and each retires at its own
+time. A round is **sealed** once it and all before it have settled, which only moves `Job.sealed`.
 """
 
 import heapq
 import math
 import zlib
+from collections import Counter
 
 from msgspec.msgpack import encode
 from msgspec.structs import astuple, replace
@@ -31,15 +33,7 @@ from tallyhouse.rounds.replicated.jobs import Jobs, fitted
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, is_filled, new_sheet
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
-from tallyhouse.rounds.replicated.state import (
-    RECENT_ROUNDS,
-    UNDECIDED,
-    Job,
-    Queued,
-    Round,
-    SeatLog,
-    labels_for,
-)
+from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, UNDECIDED, Job, Queued, Round, SeatLog
 from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
@@ -61,7 +55,7 @@ class Machine:
         self.stood_still = 0.0  # the sum of all outages
         self.jobs = Jobs(self._store)
         self.rounds: dict[int, Round] = {}
-        self.open: dict[int, Round] = {}  # in the order of opening
+        self.open = self.jobs.open
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
@@ -72,6 +66,7 @@ class Machine:
         self.cuts = NO_CUTS
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
         self._has_whole_labels = self._has_new_defaults = False
+        self._unkeyed: Counter[tuple[int, bytes]] = Counter()  # rounds in memory, by job and input's hash
 
     @property
     def epoch(self) -> int:
@@ -101,7 +96,7 @@ class Machine:
             for job in self.jobs.values():
                 job.stamps.sweep()
         self.clock, self.jobs.format = entry.clock, entry.format
-        self.settled = self.seq
+        self.settled, self.jobs.stopped = self.seq, []
         if entry.numbering:
             self.is_astray = entry.numbering != self.numbering
         if entry.term:
@@ -147,6 +142,8 @@ class Machine:
         self.jobs.seats[job_of(round_.key)] += round_.spec.fanout
         self.rounds[round_.key] = round_
         round_.version = round_.spec.version or round_.version  # which a round of format 1 lacks
+        if round_.asked.key is None:
+            self._unkeyed[job_of(round_.key), round_.asked.input_hash] += 1
         if round_.sealed:
             self.jobs.unretired[job_of(round_.key)] += 1
         else:
@@ -163,8 +160,8 @@ class Machine:
     def _mend_labels(self) -> None:
         """Before format 4, a close or a restore could drop an unsealed round's label. It changes no other."""
         for job in self.jobs.values():
-            opened = (self.open[round_key(job.id, n)].asked for n in range(job.sealed + 1, job.opened + 1))
-            job.labels = labels_for(enumerate([*opened, *job.queue], job.sealed + 1)) | job.labels
+            opened = ((round_.number, round_.asked) for round_ in self.jobs.open_rounds(job))
+            job.labels = job.labels_for([*opened, *enumerate(job.queue, job.opened + 1)]) | job.labels
         self._has_whole_labels = True
 
     def _keep_names(self, sealing: list[Round]) -> None:
@@ -175,9 +172,16 @@ class Machine:
             keep = max(spec.deadline, round_.held_s) + max(
                 for_outcomes, min(spec.contributors_kept_s, spec.keep or math.inf)
             )
+            if (early_s := self._sealed_by(round_) - self.clock) > 0:
+                keep += 2 ** math.ceil(math.log2(early_s))  # so that it seldom has to rise again
             self._store_names(self.names.keep_for(keep, self.clock))
         if any(round_.due + RETELL_S < self.clock for round_ in sealing):
             self._store_names(self.names.retell(self.clock))
+
+    def _sealed_by(self, round_: Round) -> float:
+        """For one that settles now. Its records are kept from then, so a reader in order finds them."""
+        job = self.jobs[job_of(round_.key)]
+        return max(self.clock, job.latest_due) if round_.number > job.sealed + 1 else self.clock
 
     def _log_seats(self, round_: Round, seats: SeatLog | bytes) -> None:
         round_.seats = seats
@@ -186,20 +190,18 @@ class Machine:
             round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
 
     def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool, reviews: bool) -> None:
-        if self.jobs.format > 3 and (following := self.open.get(round_key(seal.job_id, seal.round + 1))):
-            following.held_s = following.held_by(seal, self.clock)
         round_ = self.open.pop(round_key(seal.job_id, seal.round))
         job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
-        kept = None
+        sealed_by, kept = self._sealed_by(round_), None
         kept_apart = has_pages and pages.keeps_values_apart(round_, sheet)
         if kept_apart:
             kept = VALUES_APART
         elif spec.keep_values:
             kept = contributions(round_.key, sheet.accepted_runs).kept_values()
-        for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, self.clock):
+        for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, sealed_by):
             self._store(*page)
         if self.jobs.format > 3 and kept_apart and not seal.is_stored_apart and spec.aggregate.grows:
-            self._store(*pages.drop_order(round_, self.clock + spec.contributors_kept_s))
+            self._store(*pages.drop_order(round_, sealed_by + spec.contributors_kept_s))
         retire_at = max(self.clock, self._needed_until(round_, seal))
         job.retire_at = max(job.retire_at, retire_at)
         if self.jobs.format < 4:  # rounds retired in order
@@ -211,17 +213,18 @@ class Machine:
             self.retiring, (self.clock + REVIEW_S if round_.is_reviewed else retire_at, round_.key)
         )
         self.jobs.unretired[job.id] += 1
-        expires = self.clock + (spec.keep or math.inf)
+        expires = sealed_by + (spec.keep or math.inf)
         job.kept_until = max(job.kept_until, expires)
         remembered = max(retire_at, round_.expires) + records.OUTCOME_MEMORY_S
         self._store(records.seal_key(job.id, seal.round), encode(seal), expires)
         self._store(
             records.detail_key(job.id, seal.round),
             encode(Detail(contributors, kept)),
-            max(remembered, min(expires, self.clock + spec.contributors_kept_s)),
+            max(remembered, min(expires, sealed_by + spec.contributors_kept_s)),
         )
-        if label := round_.asked.label:
-            until = self.clock + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
+        label = round_.asked.label
+        if label and self._leads_its_key(job, round_):
+            until = sealed_by + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
             if self.jobs.format > 3 and round_.asked.earlier:  # whose seals may be kept for longer
                 until = max(until, job.kept_until)
             body = self._label_record(job, round_, seal, expires)
@@ -232,7 +235,8 @@ class Machine:
         sheet.seal()
         round_.errors.clear()
         round_.asked, round_.seats = Queued(b"", seal.key, label, input_hash=round_.asked.input_hash), b""
-        job.sealed = seal.round
+        self._settle(job, seal)
+        round_.place = job.settled * (self.jobs.format > 4)
         if seal.cancelled:
             job.withdrawn += self.jobs.format > 3
             return
@@ -243,6 +247,25 @@ class Machine:
         job.recent = [*job.recent[1 - RECENT_ROUNDS :], (seal.status, seal.elapsed)]
         if self.jobs.format > 3:
             job.recent_deadlines = [*job.recent_deadlines[1 - RECENT_ROUNDS :], seal.deadline]
+
+    def _leads_its_key(self, job: Job, round_: Round) -> bool:
+        """History describes a key's latest settled round, not one that settles after a later one."""
+        label, earlier = round_.asked.label, round_.asked.earlier
+        if job.early_labels.get(label, 0) > round_.number:
+            return False
+        if label in job.early_labels or not all(job.has_settled(number) for number, _ in earlier):
+            job.early_labels[label] = round_.number
+        return True
+
+    def _settle(self, job: Job, seal: SealRecord) -> None:
+        job.settle(seal.round)
+        if job.sealed < seal.round:
+            return
+        if job.sealed > seal.round and job.early_labels:
+            job.early_labels = {label: n for label, n in job.early_labels.items() if n > job.sealed}
+        following = self.open.get(round_key(job.id, job.sealed + 1))
+        if following and (self.jobs.format == 4 or (self.jobs.format > 4 and not following.may_settle)):
+            following.held_s = following.held_by(seal, self.clock)
 
     def _shelve(self, keys: list[int]) -> None:
         """A round seals by the latest deadline of its job's open rounds."""
@@ -299,6 +322,10 @@ class Machine:
         asked = self.jobs.next_input(job)
         job.opened += 1
         job.next_start, job.has_chosen_start = opening.started + (job.spec.every or 0.0), False
+        if job.has_settled(job.opened):  # before the backup that the job was restored from
+            self.jobs.release(job.id, asked)
+            job.settle(job.opened)
+            return
         bound = asked.bound_version if self.jobs.format > 3 else asked.version
         version = job.spec.version or (opening.version if bound == UNDECIDED else bound)
         if self.jobs.format == 1:
@@ -309,6 +336,9 @@ class Machine:
         spec = fitted(job.spec, asked.input) if self.jobs.format > 3 else job.spec
         round_ = Round(key, spec, asked, question, opening.started, opening.eligible, skipped)
         round_.version, round_.stood_still = version, self.stood_still
+        if self.jobs.format > 4:
+            round_.has_twin = (job.id, asked.input_hash) in self._unkeyed
+            job.latest_due = max(job.latest_due, round_.due)
         job.awaits_workers &= self.jobs.format > 3 and asked.is_withdrawn  # which needs no workers
         self.admit(round_, Image(), bytes(spec.fanout * SEAT_OUTCOME.itemsize))
         job.unreported_skips = 0
@@ -379,7 +409,11 @@ class Machine:
         latest, _ = job.labels.get(round_.asked.label, (0, b""))
         if latest == round_.number:
             del job.labels[round_.asked.label]
-        job.retired = max(job.retired, round_.number)
+        if round_.asked.key is None:
+            self._unkeyed[job.id, round_.asked.input_hash] -= 1
+            if not self._unkeyed[job.id, round_.asked.input_hash]:
+                del self._unkeyed[job.id, round_.asked.input_hash]
+        job.retired, job.retired_place = max(job.retired, round_.number), max(job.retired_place, round_.place)
 
     def _forget(self, job: Job) -> None:
         """A deleted job stays a while, so that a delayed create cannot bring it back."""

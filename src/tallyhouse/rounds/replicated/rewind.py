@@ -1,4 +1,7 @@
-"""A job as a backup holds it: as if no round after its last seal had opened, and with its inputs apart."""
+"""A job as a backup holds it: as if no round after its last seal had opened, and with its inputs apart.
+
+A settled round stays settled. It keeps its place in the queue as a withdrawn input, which opens no round.
+"""
 
 import math
 
@@ -8,18 +11,19 @@ from msgspec.structs import replace
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.stamps import Stamps
-from tallyhouse.rounds.replicated.state import Job, Queued, labels_for
+from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.history import DROP, Record
 from tallyhouse.wire.mesh import round_key
+
+_SETTLED = Queued(b"", None, b"", is_withdrawn=True)
 
 
 def unsealed(machine: Machine, job: Job) -> list[Queued]:
     """What each round after its last seal asks, in order."""
     if job.state == "deleted":
         return []
-    return [
-        machine.open[round_key(job.id, n)].asked for n in range(job.sealed + 1, job.opened + 1)
-    ] + job.queue
+    opened = (machine.open.get(round_key(job.id, n)) for n in range(job.sealed + 1, job.opened + 1))
+    return [round_.asked if round_ else _SETTLED for round_ in opened] + job.queue
 
 
 def rewound(machine: Machine, job: Job) -> Job:
@@ -27,7 +31,8 @@ def rewound(machine: Machine, job: Job) -> Job:
     had_opened = max(job.had_opened, job.opened)
     queue = [replace(asked, input=b"", owners=()) for asked in unsealed(machine, job)]
     job = replace(job, queue=queue, serials={}, stamps=Stamps(), opened=job.sealed, retired=job.sealed)
-    job.labels, job.had_opened = labels_for(enumerate(queue, job.sealed + 1)), had_opened
+    job.labels, job.had_opened = job.labels_for(enumerate(queue, job.sealed + 1)), had_opened
+    job.early_count = job.retired_place = 0
     return replace(job, state="running", closing=True) if job.ended and queue else job
 
 
@@ -37,13 +42,14 @@ def put_back(job: Job, inputs: dict[int, bytes]) -> None:
     for key, asked in enumerate(job.queue, round_key(job.id, job.sealed + 1)):
         if key not in inputs:
             break
-        asked.input = inputs[key]
+        asked.input = b"" if asked.is_withdrawn else inputs[key]
         count += 1
     if count < len(job.queue) and job.spec.every is None:
         job.closing = False  # the close came later still
-    del job.queue[count:]
+    del job.queue[count:], job.early[count:]
+    job.early_labels = {label: n for label, n in job.early_labels.items() if job.has_settled(n)}
     job.had_opened = min(job.had_opened, job.sealed + count)
-    job.labels = labels_for(enumerate(job.queue, job.sealed + 1))
+    job.labels = job.labels_for(enumerate(job.queue, job.sealed + 1))
     if job.closing and not job.queue:
         job.state = "closed"
 
@@ -62,14 +68,14 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
     if records.is_order(record.key):
         order = [n for n in records.order_decoder.decode(record.body) if n <= job.sealed + len(job.queue)]
         return replace(record, body=encode(order))
-    if 0 < (records.round_of(subject) or 0) <= job.sealed:
+    if (number := records.round_of(subject)) and job.has_settled(number):
         return record
-    return _stepped_back(record, job.sealed) if records.is_key(record.key) else None
+    return _stepped_back(record, job) if records.is_key(record.key) else None
 
 
-def _stepped_back(record: Record, sealed: int) -> Record | None:
-    """A key's record with only its rounds up to that one, whose seals then say the rest."""
+def _stepped_back(record: Record, job: Job) -> Record | None:
+    """A key's record with only its settled rounds, whose seals then say the rest."""
     listed = sorted(records.label_decoder.decode(record.body).earlier, reverse=True)
-    if not (kept := [(number, input_hash) for number, input_hash in listed if number <= sealed]):
+    if not (kept := [(number, input_hash) for number, input_hash in listed if job.has_settled(number)]):
         return None
     return replace(record, body=encode(records.Asked(*kept[0], earlier=kept[1:])))

@@ -24,6 +24,7 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.jobs import with_hash
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of
@@ -149,6 +150,8 @@ def restore(data: bytes | memoryview) -> Machine:
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
         if not at % PIECE_ROUNDS:
             cells = io.BytesIO(zstandard.decompress(body.cells[at // PIECE_ROUNDS]))
+        if not round_.sealed:
+            with_hash(round_.asked)
         machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
     machine.jobs.recount(machine.open.values())
     return machine

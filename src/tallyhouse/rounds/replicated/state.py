@@ -77,6 +77,49 @@ class Job(Struct, array_like=True):
     opened_by_epoch: tuple[tuple[int, int], ...] = ()  # `opened`, as each of the last few epochs ended
     was_cancelled: bool = False  # as a whole, while it awaited workers, so any version's will do
     has_old_default: bool = True  # before format 5, `keep_contributors` was a day if a job did not say
+    # A byte for each round after `sealed`, up to the last that has settled: 1 if it has.
+    early: bytearray = field(default_factory=bytearray)
+    early_count: int = 0  # of those, up to `opened`. A restore leaves the others in the queue, as withdrawn.
+    early_labels: dict[bytes, int] = {}  # the latest such round of each key that has an unsettled one too
+    latest_due: float = 0.0  # of its rounds' deadlines
+    retired_place: int = 0  # the highest `Round.place` that has left memory
+
+    @property
+    def settled(self) -> int:
+        """How many rounds have, the sealed ones included."""
+        return self.sealed + self.early_count
+
+    @property
+    def open_count(self) -> int:
+        return self.opened - self.settled
+
+    def has_settled(self, number: float) -> bool:
+        place = number - self.sealed - 1
+        return place < 0 or (place < len(self.early) and bool(self.early[int(place)]))
+
+    def next_unsettled(self, after: int) -> int:
+        """For a round after `sealed`."""
+        place = self.early.find(0, after - self.sealed)
+        return self.sealed + 1 + place if place >= 0 else max(after, self.sealed + len(self.early)) + 1
+
+    def settle(self, number: int) -> None:
+        """If every round before it has settled, it is sealed, with those that were waiting for it."""
+        place = number - self.sealed - 1
+        if place:
+            self.early.extend(bytes(max(0, place + 1 - len(self.early))))
+            self.early[place], self.early_count = 1, self.early_count + 1
+            return
+        count = min(self.next_unsettled(number) - 1, self.opened) - self.sealed
+        del self.early[:count]
+        self.sealed, self.early_count = self.sealed + count, self.early_count + 1 - count
+
+    def labels_for(self, rounds: Iterable[tuple[int, Queued]]) -> dict[bytes, tuple[int, bytes]]:
+        """`labels` for these rounds, each with its number, in order."""
+        return {
+            asked.label: (number, asked.input_hash)
+            for number, asked in rounds
+            if asked.label and number >= self.early_labels.get(asked.label, 0)
+        }
 
     @property
     def ended(self) -> bool:
@@ -137,7 +180,7 @@ class Job(Struct, array_like=True):
         most = limits.OPEN_ROUNDS + 1
         if self.spec.every is None:
             most = max(most, min(limits.SUBMITTED_ROUNDS, limits.SUBMITTED_SEATS // self.spec.fanout))
-        return max(0, most - (self.opened - self.sealed))
+        return max(0, min(most - self.open_count, limits.UNSEALED_ROUNDS - (self.opened - self.sealed)))
 
     @property
     def load(self) -> float:
@@ -164,6 +207,7 @@ class Job(Struct, array_like=True):
             submitted=self.opened + len(self.queue),
             opened=self.opened,
             sealed=self.sealed,
+            settled=self.settled,
             skipped=self.skipped,
             short=self.short,
             partial=self.partial,
@@ -193,7 +237,10 @@ class SeatLog(Struct, array_like=True):
 
 
 class Round(Struct, array_like=True):
-    """Kept from its opening until no late work can come from it. Its results are on its sheet."""
+    """Kept from its opening until no late work can come from it. Its results are on its sheet.
+
+    It counts as `sealed` here once its seal is logged, even if that only settles it.
+    """
 
     key: int
     spec: JobSpec  # the job's, when it opened
@@ -211,6 +258,9 @@ class Round(Struct, array_like=True):
     shelved_bytes: int = 0  # of its input, once that has moved to history
     held_s: float = 0.0  # see `held_by`
     is_reviewed: bool = False  # it comes up early for retirement, and goes then if every seat is taken
+    has_twin: bool = True  # an earlier round with no key and the same input was in memory when it opened
+    stopped_with: int = 0  # once a cancel or a delete has stopped it: the refusal for its further results
+    place: int = 0  # among its job's rounds, in the order of settling
 
     @property
     def number(self) -> int:
@@ -240,22 +290,25 @@ class Round(Struct, array_like=True):
     @property
     def carries(self) -> bool:
         """Whether its late work could join any round. A key's own rounds take none of each other's."""
-        return self.spec.late == "carry" or (self.spec.late == "auto" and self.asked.key is None)
+        late = self.spec.late
+        return not self.stopped_with and (late == "carry" or (late == "auto" and self.asked.key is None))
+
+    @property
+    def may_settle(self) -> bool:
+        """Whether no late work can join it, so that it need not wait for its job's earlier rounds."""
+        return self.asked.is_withdrawn or not self.carries or (self.spec.late == "auto" and not self.has_twin)
 
     @property
     def late_refusal(self) -> Code:
         """For a new result once it has sealed, if it does not carry or if every seat has answered."""
         if self.carries:
             return Code.SEAT_TAKEN
+        if self.stopped_with:
+            return Code(self.stopped_with)
         return Code.LATE_REFUSED if self.spec.late == "refuse" else Code.OTHER_QUESTION
 
     def errors_with(self, more: list[str]) -> list[str]:
         return list(dict.fromkeys(self.errors + more))[:ERROR_SAMPLES]
-
-
-def labels_for(rounds: Iterable[tuple[int, Queued]]) -> dict[bytes, tuple[int, bytes]]:
-    """`Job.labels` for these rounds, each with its number, in order."""
-    return {asked.label: (number, asked.input_hash) for number, asked in rounds if asked.label}
 
 
 def load_of(spec: JobSpec, extra: int = 0) -> float:

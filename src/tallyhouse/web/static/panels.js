@@ -6,6 +6,7 @@ const ROWS = 50;
 const MESSAGE_CHARS = 300;
 const CLOSED = {
   quorum: "on its quorum",
+  cancelled: "when it was cancelled",
   deadline: "at its deadline",
   decided: "once the vote was decided",
   exhausted: "once no seat could add to it",
