@@ -25,6 +25,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
+| [Settled rounds](settled-rounds.md) | A round that no late work can join has its seal logged early. Readers keep their own cursors. | Yes |
 | [The quorum rule](quorum-rule.md) | A share of the living, above a fixed floor. The quorum rises again when a suspect returns. | The formula does. [Facts about seats](facts-about-seats.md) changed which seats are in the base |
 | [Silent, or never offered](silent-or-unoffered.md) | The log kept a bit for each seat that had been offered. | No: replaced by [seats as state](seats-as-state.md) |
 | [Seats as state](seats-as-state.md) | Gateways report whole sets of seats, and one pure function derives each label. | The design does. [Facts about seats](facts-about-seats.md) replaced its evidence and its count of attempts |

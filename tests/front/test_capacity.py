@@ -125,7 +125,7 @@ def test_a_panels_seats_wait_for_their_own_tags(client, crew):
 def test_explain_names_the_round_that_holds_up_the_rest(shared, client, crew):
     gate = threading.Event()
     crew.hire(held_until(gate), count=3, slots=2)
-    job = crew.job(th.Sum(), fanout=3, quorum=1, deadline=60)
+    job = crew.job(th.Sum(), fanout=3, quorum=1, deadline=60, late="carry")  # so that no round settles
     job.submit("quick").result(20)
     for key, input in ("stuck", "slow"), ("done", "quick"):
         job.submit(input, key=key)

@@ -21,7 +21,7 @@ class Progress(Struct, kw_only=True):
     seats: dict[str, int]  # by label; they add up to the fan-out
     ahead: int = 0  # inputs before it in the queue
     cause: str = ""  # why it is queued, or how the job of an open round is slowed
-    holds_up: int = 0  # open rounds that cannot seal before it, if it is its job's oldest
+    holds_up: int = 0  # later rounds that cannot seal before it, if it is its job's oldest
     behind: "Progress | None" = None  # the job's oldest unsealed round, if that is another
 
     def __str__(self) -> str:

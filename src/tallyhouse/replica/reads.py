@@ -176,7 +176,8 @@ class Reads:
     def _note_short(self, job_id: int, shorts: int, number: int) -> None:
         if len(self._shorts) > 2 * limits.JOBS:  # most have been deleted
             self._shorts.clear()
-        self._shorts[self._shard.machine.epoch, job_id] = shorts, number
+        name = self._shard.machine.epoch, job_id
+        self._shorts[name] = shorts, max(number, self._shorts.get(name, (0, 0))[1])
 
     async def _kept_statuses(self, job_id: int, first: int, last: int) -> dict[int, str]:
         statuses: dict[int, str] = {}
