@@ -20,6 +20,7 @@ from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire.api import CountLive, Live
 from tests.worker.hosts import eventually, job_for, running, script, serving
+from tests.worker.misbehaving import misbehave
 from tests.worker.proxy import impatient_proxy
 
 pytestmark = pytest.mark.slow
@@ -33,22 +34,6 @@ def fleet(profile, count, handler, isolate=False):
     for worker in workers:
         worker.handler("h", isolate=isolate)(handler)
     return workers
-
-
-HUGE = "x" * 10_000_000
-
-
-def misbehave(task):
-    match task.input:
-        case "lock":
-            raise RuntimeError(threading.Lock())
-        case "huge":
-            raise ValueError(HUGE)
-        case "exit":
-            sys.exit(3)
-        case "unencodable":
-            return object()
-    return 1
 
 
 async def misbehave_async(task):

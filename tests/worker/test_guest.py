@@ -260,20 +260,6 @@ def test_a_handler_that_the_program_cancels_is_not_blamed(gateway):
     assert gateway.row_after_retries() == (1, wire.RELEASED, 0)
 
 
-def test_a_fork_while_another_thread_writes_does_not_hang(gateway, profile):
-    body = """
-        import select, threading
-        reads, writes = os.pipe()
-        log = open(writes, "wb")
-        threading.Thread(target=log.write, args=[bytes(1_000_000)], daemon=True).start()
-        select.select([reads], [], [])  # the thread now holds the file's lock, and waits for room
-        worker.handler("h", isolate=True)(lambda task: log.write(b"child"))
-    """
-    with script(profile, body):
-        gateway.accept()
-        assert gateway.ask(1)[1] == 5
-
-
 SPAWNING = """
 import asyncio, multiprocessing, sys, threading, tallyhouse as th
 worker = th.Worker({profile!r}, grace=1)

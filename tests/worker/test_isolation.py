@@ -1,4 +1,4 @@
-"""Isolated handlers share what was loaded, and never a connection, a file position or a random stream."""
+"""Isolated handlers get what was loaded, and never share a connection, a file position or a random stream."""
 
 import socketserver
 import threading
@@ -108,11 +108,10 @@ FILE = """
         return data.read(1)[0]
 """
 DATABASE = """
-    import sqlite3, tempfile
-    folder = tempfile.TemporaryDirectory(dir=os.path.dirname(sys.argv[1]))
+    import sqlite3
     def connect():
         global database
-        database = sqlite3.connect(f"{folder.name}/data", isolation_level=None)
+        database = sqlite3.connect(f"{sys.argv[1]}.data", isolation_level=None)
         database.execute("create table if not exists seen (number)")
     def ask(task):
         return database.execute("insert into seen values (?) returning number", [task.input]).fetchall()[0][0]
@@ -130,10 +129,9 @@ def isolated(cluster, body, where, opened):
 @pytest.mark.parametrize(
     ("body", "kind", "opened"),
     [
-        pytest.param(HTTP, HttpModel, IN_HOOK, id="http"),
-        pytest.param(HTTP, HttpModel, AT_IMPORT, id="http at import"),
+        pytest.param(HTTP, HttpModel, PER_PROCESS, id="http"),
         *(pytest.param(body, LineModel, PER_PROCESS, id=name) for name, body in TWO_WAY.items()),
-        pytest.param(FILE, LineModel, IN_HOOK, id="file"),
+        pytest.param(FILE, LineModel, PER_PROCESS, id="file"),
     ],
 )
 def test_each_item_gets_its_own_answer(cluster, client, body, kind, opened):
@@ -142,20 +140,15 @@ def test_each_item_gets_its_own_answer(cluster, client, body, kind, opened):
 
 
 @pytest.mark.parametrize("name", TWO_WAY)
-def test_a_hook_that_leaves_open_what_cannot_be_shared_is_refused_at_the_start(cluster, name):
-    with model(LineModel) as where, isolated(cluster, TWO_WAY[name], where, IN_HOOK) as process:
+@pytest.mark.parametrize("opened", [IN_HOOK, AT_IMPORT])
+def test_what_the_worker_opened_for_the_handler_is_refused_at_the_start(cluster, name, opened):
+    if name == "asyncio" and opened == AT_IMPORT:
+        opened = "asyncio.new_event_loop().run_until_complete(connect())"
+    with model(LineModel) as where, isolated(cluster, TWO_WAY[name], where, opened) as process:
         error = process.communicate(timeout=20)[1]
     assert process.returncode == 1
-    assert "Invalid: the on_start hook connect left open" in error
-    assert "@worker.on_start(per_process=True)" in error
-
-
-@pytest.mark.parametrize("name", ["socket", "pipes", "database"])
-def test_the_use_of_what_was_cut_fails_and_says_what_to_do(cluster, client, name):
-    with model(LineModel) as where, isolated(cluster, TWO_WAY[name], where, AT_IMPORT):
-        seal = job_for(client, 1, deadline=5).submit(1).result(20)
-    assert seal.status == "short"
-    assert "@worker.on_start(per_process=True)" in seal.record.errors[0]
+    assert "Invalid: the isolated handler 'h' cannot start: it uses `" in error
+    assert "per_process=True" in error
 
 
 @pytest.mark.parametrize("per_process", [None, True])
@@ -192,7 +185,15 @@ def test_no_two_tasks_draw_alike(cluster, client, per_process):
 def test_only_the_hooks_that_ask_for_it_run_again_and_a_failure_costs_one_task(gateway, profile):
     body = """
         import socket
-        ran, failures, parent = [], [OSError("the model is down")], os.getpid()
+        ran, parent = [], os.getpid()
+
+        @worker.on_start(per_process=True)
+        def connect():
+            if os.getpid() != parent and not os.path.exists(sys.argv[1] + ".up"):
+                raise OSError("the model is down")
+            ran.append("connect")
+            globals().update(b=socket.socketpair())
+
         worker.on_start(lambda: ran.append("load"))
 
         @worker.on_start(per_process=False)
@@ -200,35 +201,26 @@ def test_only_the_hooks_that_ask_for_it_run_again_and_a_failure_costs_one_task(g
             ran.append("download")
             globals().update(a=socket.socketpair())
 
-        @worker.on_start(per_process=True)
-        def connect():
-            if os.getpid() != parent and failures:
-                raise failures.pop()
-            ran.append("connect")
-            globals().update(b=socket.socketpair())
-
         worker.handler("h", isolate=True)(lambda task: ran)
     """
     with script(profile, body):
         gateway.accept()
         assert b"the model is down" in gateway.ask(1)[1]
+        profile.with_suffix(".toml.up").touch()
         for origin in 2, 3:
-            assert values.decode(gateway.ask(origin)[1]) == ["load", "download", "connect", "connect"]
+            assert values.decode(gateway.ask(origin)[1]) == ["load", "download", "connect"]
 
 
-@pytest.mark.parametrize("opened", [IN_HOOK, AT_IMPORT])
-@pytest.mark.parametrize("mode", ["w", "w+", "r+", "a+"])
-def test_no_line_of_a_shared_log_is_lost_or_repeated(cluster, client, tmp_path, mode, opened):
+def test_no_line_of_a_shared_log_is_lost_or_repeated(cluster, client, tmp_path):
     """Nothing is flushed, the hook also connects, and one task crashes its process."""
-    (tmp_path / "log").touch()
+    (tmp_path / "log").write_text("header\n")
     body = f"""
     import http.client
     def connect():
         global link, log
         link = http.client.HTTPConnection(*WHERE)
         link.connect()
-        log = open({str(tmp_path / "log")!r}, {mode!r})
-        print("header", file=log)
+        log = open({str(tmp_path / "log")!r}, "a")
     def ask(task):
         if task.input == 30:
             os._exit(1)
@@ -236,7 +228,7 @@ def test_no_line_of_a_shared_log_is_lost_or_repeated(cluster, client, tmp_path, 
         print(task.input, file=log)
         return 1
 """
-    with model(HttpModel) as where, isolated(cluster, body, where, opened):
+    with model(HttpModel) as where, isolated(cluster, body, where, PER_PROCESS):
         assert sum(seal.fresh for seal in ask_all(client)) == ITEMS - 1
     header, *lines = (tmp_path / "log").read_text().splitlines()
     assert (header, sorted(map(int, lines))) == ("header", [*range(30), *range(31, ITEMS)])
@@ -256,75 +248,6 @@ def test_a_file_that_a_handler_keeps_open_is_flushed(gateway, profile, tmp_path)
         for origin, text in enumerate(["a", "ab", "abc"], 1):
             gateway.ask(origin, text[-1])
             assert (tmp_path / "log").read_text() == text
-
-
-@pytest.mark.parametrize(
-    ("opening", "use"),
-    [
-        ("open(path, 'w+')", "file.seek(0)"),
-        ("open(path, 'w+b')", "file.read()"),
-        ("open(path, 'wb', 0)", "file.seek(1)"),
-        ("open(path, 'a+')", "file.truncate(0)"),
-        ("gzip.open(path, 'wt')", "file.write('a')"),
-    ],
-)
-def test_what_would_spoil_a_shared_file_fails_and_says_what_to_do(gateway, profile, tmp_path, opening, use):
-    body = f"""
-        import gzip
-        path = {str(tmp_path / "file")!r}
-        file = {opening}
-        worker.handler("h", isolate=True)(lambda task: {use})
-    """
-    with script(profile, body):
-        gateway.accept()
-        assert b"@worker.on_start(per_process=True)" in gateway.ask(1)[1]
-
-
-def test_a_hook_may_make_queues_and_shared_memory(gateway, profile):
-    body = """
-        import multiprocessing
-
-        @worker.on_start
-        def start():
-            global queue, total
-            queue, total = multiprocessing.SimpleQueue(), multiprocessing.Value("i")
-
-        @worker.handler("h", isolate=True)
-        def add(task):
-            total.value += 5
-            queue.put("queued")
-
-        worker.on_outcome(lambda _: print(queue.get(), total.value, flush=True))
-    """
-    with script(profile, body) as process:
-        gateway.accept()
-        gateway.ask(1)
-        assert [process.stdout.readline() for _ in range(2)][1] == "queued 5\n"
-
-
-def test_logs_queues_and_datagrams_still_reach_the_parent(gateway, profile, tmp_path):
-    body = f"""
-        import multiprocessing, socket
-        log, queue = open({str(tmp_path / "log")!r}, "wb"), multiprocessing.SimpleQueue()
-        server, sender = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
-        server.bind(("127.0.0.1", 0))
-        log.write(b"unflushed ")
-        sender.connect(server.getsockname())
-
-        @worker.handler("h", isolate=True)
-        def tell(task):
-            queue.put("queued")
-            log.write(b"child ")
-            log.flush()
-            return sender.send(b"sent")
-
-        worker.on_outcome(lambda _: print(log.flush(), queue.get(), server.recv(9), flush=True))
-    """
-    with script(profile, body) as process:
-        gateway.accept()
-        assert gateway.ask(1)[1] == 4
-        assert [process.stdout.readline() for _ in range(2)] == ["counted 1 None\n", "None queued b'sent'\n"]
-    assert (tmp_path / "log").read_text() == "unflushed child "
 
 
 def test_a_fork_that_returns_from_the_handler_does_not_answer_the_next_task(gateway, profile):

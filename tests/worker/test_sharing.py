@@ -1,56 +1,213 @@
-"""What isolated processes inherit either works, or is refused with advice. Nothing is lost in silence."""
+"""What an isolated handler uses either works, or is refused with advice. Nothing is lost in silence."""
 
+import asyncio
 import bz2
 import gzip
 import lzma
 import sys
 import zipfile
 import zlib
+from concurrent import futures
+from operator import ne
+from types import SimpleNamespace
 
 import pytest
 
+import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.wire import worker as wire
 from tests.worker.hosts import eventually, running, script
+from tests.worker.test_worker import worker_of
 
 ADVICE = "@worker.on_start(per_process=True)"
-UNSAFE = {"the terminal /dev/ptmx": "os.openpty()[0]", "a descriptor of the kind [eventfd]": "os.eventfd(9)"}
 
 
 def isolated(profile, setup, answer, **options):
     return script(profile, f"{setup}\nworker.handler('h', isolate=True)(lambda task: {answer})", **options)
 
 
-@pytest.mark.parametrize("name", UNSAFE)
-def test_a_hook_may_leave_open_only_what_is_known_to_be_safe(profile, name):
-    with isolated(profile, f"os.openpty()\nworker.on_start(lambda: {UNSAFE[name]})", "1") as process:
+UNSHAREABLE = {
+    "open(path, 'w')": "the open file",
+    "open(sys.argv[1])": "the open file",  # of which cloudpickle would send a copy
+    "gzip.open(path, 'wt')": "the open file",
+    "{'deep': [csv.writer(open(path, 'w'))]}": "cannot be pickled",
+    "pyarrow.csv.CSVWriter(pyarrow.output_stream(path), pyarrow.schema([]))": "cannot be pickled",
+    "queue.SimpleQueue()": "a queue",
+    "queue.Queue()": "a queue",
+    "asyncio.Queue()": "a queue",
+    "threading.Lock()": "a lock",
+    "futures.ThreadPoolExecutor()": "a pool",
+    "multiprocessing.Queue()": "a multiprocessing Queue",
+    "multiprocessing.Pipe()": "a multiprocessing Connection",
+    "multiprocessing.Value('i')": "a multiprocessing",
+    "multiprocessing.RawValue('i')": "a multiprocessing",
+    "numpy.memmap(path, mode='w+', shape=9)[2:]": "mapped memory",
+    "numpy.frombuffer(multiprocessing.RawArray('d', 9))": "a multiprocessing",
+}
+
+
+@pytest.mark.parametrize("made", UNSHAREABLE)
+def test_what_cannot_be_shared_is_refused_at_the_start_by_name(gateway, tmp_path, made):
+    space = {"path": str(tmp_path / "file"), "sys": SimpleNamespace(argv=["", __file__])}
+    exec("import asyncio, csv, gzip, multiprocessing, numpy, pyarrow.csv, queue, threading", space)
+    thing = eval(made, space | {"futures": futures})
+    with pytest.raises(th.Invalid, match="handler 'h' cannot start: it uses `thing`") as refusal:
+        asyncio.run(worker_of(gateway, lambda task: thing, isolate=True).serve())
+    assert UNSHAREABLE[made] in str(refusal.value) and ADVICE in str(refusal.value)
+
+
+@pytest.mark.parametrize("opening", ["os.openpty()[0]", "os.eventfd(9)", "os.pipe()[1]"])
+def test_a_hooks_bare_descriptor_is_refused_at_the_start(profile, opening):
+    setup = f"worker.on_start(lambda: globals().update(end={opening}))"
+    with isolated(profile, setup, "os.write(end, bytes(8))") as process:
         error = process.communicate(timeout=10)[1]
-    assert (process.returncode, name in error, ADVICE in error) == (1, True, True)
+    assert (process.returncode, "it uses `end`" in error, "per_process=True" in error) == (1, True, True)
 
 
-def test_a_terminal_that_was_opened_at_import_is_cut(gateway, profile):
-    with isolated(profile, "terminal, _ = os.openpty()", "os.write(terminal, b'1')"):
+def test_no_descriptor_of_the_workers_is_another_file_in_a_process(gateway, profile):
+    with isolated(profile, "ends = [os.openpty()[0] for _ in range(8)]", "os.write(ends[task.input], b'1')"):
         gateway.accept()
-        assert ADVICE in gateway.ask(1)[1].decode()
+        assert all(ADVICE in gateway.ask(at + 1, at)[1].decode() for at in range(8))
 
 
-def test_each_process_has_its_own_place_in_a_folder_and_its_own_native_draws(gateway, profile):
+def test_what_the_handler_does_not_use_is_no_matter(gateway, profile):
     setup = """
-import pathlib
-@worker.on_start
-def start():
-    global listing, noise
-    listing, noise = os.scandir(pathlib.Path(sys.argv[1]).parent), open("/dev/urandom", "rb", 0)
+import multiprocessing
+vars(os).pop("memfd_create", None)
+items, log = multiprocessing.Queue(), open(sys.argv[1] + ".log", "w")
+print("the script ran", flush=True)
 """
-    answer = (
-        "[len(list(listing)), len(noise.read(3)), ctypes.CDLL(None).rand()] if task.input else os._exit(1)"
-    )
-    with isolated(profile, setup, answer):
+    with isolated(profile, setup, "7") as process:
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 7)
+        process.terminate()
+        assert process.communicate(timeout=10)[0].count("the script ran") == 1
+
+
+def test_processes_share_no_native_generator(gateway, profile):
+    setup = """
+import sqlite3
+draw = lambda: sqlite3.connect(":memory:").execute("select random()").fetchone()[0]
+draw()
+"""
+    with isolated(profile, setup, "[draw(), ctypes.CDLL(None).rand()] if task.input else os._exit(1)"):
         gateway.accept()
         first, _, second = (gateway.ask(origin, origin % 2)[1] for origin in (1, 2, 3))
-    first, second = values.decode(first), values.decode(second)
-    assert first[:2] == second[:2] == [1, 3]
-    assert first[2] != second[2]
+    assert all(map(ne, values.decode(first), values.decode(second)))
+
+
+def test_a_scripts_classes_caches_and_closures_work(gateway, profile):
+    body = """
+        import dataclasses, enum, functools, socket, xml.dom.minidom
+        Kind = enum.Enum("Kind", "A B")
+
+        @dataclasses.dataclass
+        class Judge:
+            kind: Kind
+            @functools.cached_property
+            def name(self):
+                return self.kind.name
+
+        @functools.cache
+        def factorial(n):
+            return n * factorial(n - 1) if n else 1
+
+        def main():
+            link, judge = None, Judge(Kind.B)
+
+            @worker.on_start(per_process=True)
+            def connect():
+                nonlocal link
+                link = socket.socket()
+                worker.add_secret("not for seals")
+
+            def depth(n):
+                return n and depth(n - 1) + 1
+
+            @worker.handler("h", isolate=True)
+            def grade(task):
+                tag = xml.dom.minidom.parseString("<a/>").firstChild.tagName
+                return [judge.name, factorial(4), link.fileno() > 0, depth(3), tag, worker.slots, sys.argv[1]]
+        main()
+    """
+    with script(profile, body):
+        gateway.accept()
+        assert values.decode(gateway.ask(1)[1]) == ["B", 24, True, 3, "a", 32, str(profile)]
+
+
+def test_a_handler_may_look_up_the_scripts_names_as_it_runs(gateway, profile):
+    setup = "log, LIMIT = open(sys.argv[1]), 7\ndef score_a(): return LIMIT"
+    with isolated(profile, setup, "globals()['score_' + task.input]() + eval('len(sys.argv)')"):
+        gateway.accept()
+        assert gateway.ask(1, "a") == (values.INT, 9)
+
+
+def test_a_traceback_shows_the_scripts_lines(gateway, profile, tmp_path):
+    (tmp_path / "judge.py").write_text("""import sys, tallyhouse as th
+worker = th.Worker(sys.argv[1])
+@worker.handler("h", isolate=True)
+def grade(task):
+    return 1 / 0
+worker.run()
+""")
+    with running(sys.executable, tmp_path / "judge.py", profile):
+        gateway.accept()
+        assert b'judge.py", line 5, in grade\n    return 1 / 0' in gateway.ask(1)[1]
+
+
+def test_arrays_that_a_hook_loaded_are_shared_until_written(gateway, profile):
+    setup = """
+import numpy, psutil
+worker.on_start(lambda: globals().update(weights=numpy.ones(100 << 20, "u1")))
+"""
+    answer = "weights.put(0, 2) or [int(weights.sum()), psutil.Process().memory_full_info().uss]"
+    with isolated(profile, setup, answer):
+        gateway.accept()
+        total, own_bytes = values.decode(gateway.ask(1)[1])
+    assert total == (100 << 20) + 1 and own_bytes < 50 << 20
+
+
+def test_data_that_is_too_large_to_copy_to_every_process_is_refused(gateway):
+    model = bytes(3 << 20)
+    with pytest.raises(th.Invalid, match=r"3 MiB .* each of 1001 processes .*per_process=True"):
+        asyncio.run(worker_of(gateway, lambda task: len(model), isolate=True, slots=1000).serve())
+
+
+def test_a_managers_queue_reaches_the_worker(gateway, profile):
+    setup = """
+import multiprocessing
+items = multiprocessing.Manager().Queue()
+worker.on_outcome(lambda _: print(items.get(), flush=True) or worker.drain())
+"""
+    with isolated(profile, setup, "items.put('arrived')") as process:
+        gateway.accept()
+        gateway.ask(1)
+        assert "arrived" in process.communicate(timeout=20)[0]
+
+
+def test_records_reach_the_workers_log_whole_though_their_process_crashes(gateway, profile, tmp_path):
+    setup = f"""
+import logging
+logging.basicConfig(filename="{tmp_path}/log", filemode="w", level="INFO", format="%(who)s %(message)s")
+log = logging.LoggerAdapter(logging.getLogger("judge"), dict(who="me"))
+log.logger.addFilter(lambda record: "private" not in record.getMessage())
+log.info("loaded")
+def grade():
+    log.debug("too low"), log.info("private"), log.info("%s", "x" * 500_000)
+    try:
+        1 / 0
+    except Exception:
+        log.exception("failed")
+    os._exit(1)
+"""
+    with isolated(profile, setup, "grade()") as process:
+        gateway.accept()
+        gateway.ask(1)
+        process.terminate()
+        assert process.wait(10) == 0
+    lines = (tmp_path / "log").read_text().splitlines()
+    assert lines[:3] == ["me loaded", "me " + "x" * 500_000, "me failed"]
+    assert lines[-1].startswith("ZeroDivisionError")
 
 
 @pytest.mark.parametrize("queue", ["multiprocessing.Queue()", "queue.Queue()"])
@@ -66,40 +223,6 @@ worker.on_start(lambda: log.error("loaded") or time.sleep(0.2))
         gateway.accept()
         gateway.ask(1, "graded")
         eventually(lambda: (tmp_path / "log").read_text() == "loaded\ngraded\n")
-
-
-@pytest.mark.parametrize(
-    ("setup", "use"),
-    [
-        (
-            "q = queue.Queue(); threading.Thread(target=q.get, daemon=True).start(); time.sleep(0.2)",
-            "q.put(1)",
-        ),
-        (
-            "pool = futures.ProcessPoolExecutor(1); pool.submit(abs, 1).result()",
-            "pool.submit(abs, 1).result()",
-        ),
-    ],
-)
-def test_what_only_the_workers_threads_serve_fails_with_advice(gateway, profile, setup, use):
-    with isolated(
-        profile, f"import queue, threading\nfrom concurrent import futures\n{setup}", use
-    ) as process:
-        gateway.accept()
-        try:
-            assert ADVICE in gateway.ask(1)[1].decode()
-        finally:
-            process.terminate()
-            process.wait(10)
-
-
-def test_a_pool_of_threads_that_the_worker_has_used_still_works(gateway, profile):
-    setup = (
-        "from concurrent import futures\npool = futures.ThreadPoolExecutor(1); pool.submit(abs, 1).result()"
-    )
-    with isolated(profile, setup, "pool.submit(abs, -2).result()"):
-        gateway.accept()
-        assert gateway.ask(1)[1] == 2
 
 
 READERS = {"gzip": zlib.decompressobj(31).decompress, "bz2": bz2.decompress, "lzma": lzma.decompress}
@@ -146,9 +269,9 @@ def test_hooks_may_use_multiprocessing_with_a_fork_server(gateway, profile, tmp_
 import multiprocessing, sys, tallyhouse as th
 from concurrent.futures import ProcessPoolExecutor
 worker, made = th.Worker(sys.argv[1]), {}
-worker.on_start(lambda: made.update(lock=multiprocessing.Lock()))
 @worker.on_start(per_process=True)
 def start():
+    made["lock"] = multiprocessing.Lock()
     made["pool"] = ProcessPoolExecutor(1)
     made["pool"].submit(abs, 1).result()
 @worker.handler("h", isolate=True)
@@ -167,7 +290,7 @@ if __name__ == "__main__":
 
 
 @pytest.mark.parametrize("when", ["before the task", "during the task"])
-def test_a_secret_that_is_added_after_the_fork_is_redacted(gateway, profile, when):
+def test_a_secret_that_is_added_after_the_start_is_redacted(gateway, profile, when):
     setup = """
 import json, signal
 def add(*_):
@@ -191,95 +314,9 @@ def leak(asked):
     assert (kind, text.decode().splitlines()[-1]) == (wire.ERROR, """ValueError: {'body': '"[redacted]"'}""")
 
 
-def test_a_queue_works_if_its_thread_is_started_again_after_each_fork(gateway, profile):
-    setup = """
-import queue, threading
-records = queue.Queue()
-def upload():
-    while True:
-        os.write(1, records.get())
-        records.task_done()
-start = lambda: threading.Thread(target=upload, daemon=True).start()
-start()
-os.register_at_fork(after_in_child=start)
-time.sleep(0.2)
-"""
-    with isolated(profile, setup, "records.put(b'kept\\n') or records.join() or 7") as process:
-        gateway.accept()
-        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
-        assert process.stdout.readline() == "kept\n"
-
-
-def test_a_queue_takes_items_while_its_thread_is_still_loading(gateway, profile):
-    setup = """
-import queue, threading
-records, loaded, first = queue.Queue(), threading.Event(), os.getpid()
-def upload():
-    os.getpid() == first or loaded.wait()
-    while True:
-        os.write(1, records.get())
-        records.task_done()
-@worker.on_start(per_process=True)
-def start():
-    threading.Thread(target=upload, daemon=True).start()
-    while os.getpid() == first and not records.not_empty._waiters:
-        time.sleep(0.01)
-"""
-    answer = "records.put(b'kept\\n') or loaded.set() or records.join() or 7"
-    with isolated(profile, setup, answer) as process:
-        gateway.accept()
-        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
-        assert process.stdout.readline() == "kept\n"
-
-
-def test_a_thread_that_serves_another_queue_with_the_same_code_is_no_reader(gateway, profile):
-    setup = """
-import queue, threading
-class Sink(threading.Thread):
-    def __init__(self):
-        super().__init__(daemon=True)
-        self.queue = queue.Queue()
-        self.start()
-    def run(self):
-        while True:
-            self.queue.get()
-audit = Sink()
-while not audit.queue.not_empty._waiters:
-    time.sleep(0.01)
-worker.on_start(per_process=True)(lambda: Sink())
-"""
-    with isolated(profile, setup, "audit.queue.put(1) or 7"):
-        gateway.accept()
-        assert ADVICE in gateway.ask(1)[1].decode()
-
-
-def test_a_thread_pool_of_multiprocessing_works_within_the_process(gateway, profile):
-    setup = "from multiprocessing.pool import ThreadPool\npool = ThreadPool(2)"
-    with isolated(profile, setup, "sum(pool.map(abs, [-3, 4])) + pool.apply(os.getpid) - os.getpid()"):
-        gateway.accept()
-        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 7)] * 2
-
-
-@pytest.mark.parametrize("module", ["gzip", "zstandard"])
-def test_a_csv_writer_over_the_workers_compressed_file_is_refused(gateway, profile, tmp_path, module):
-    setup = f"""
-import csv, {module}
-log = {module}.open("{tmp_path}/log", "wt")
-rows = csv.writer(log)
-rows.writerow(["first"])
-"""
-    last = f"worker.run()\nlog.close()\nprint({module}.open('{tmp_path}/log', 'rt').read().split())"
-    with isolated(profile, setup, "rows.writerow(['lost'])", last=last) as process:
-        gateway.accept()
-        kind, text = gateway.ask(1)
-        assert kind == wire.ERROR and b"cannot share a compressed file" in text
-        process.terminate()
-        assert process.communicate(timeout=20)[0].endswith("['first']\n")
-
-
 def test_what_a_process_writes_after_its_last_task_is_kept(gateway, profile, tmp_path):
-    setup = f"import atexit\nlog = open('{tmp_path}/log', 'w')"
-    with isolated(profile, setup, "atexit.register(log.write, 'last') and 1") as process:
+    setup = f"import atexit\nopened = lambda: open('{tmp_path}/log', 'w')"
+    with isolated(profile, setup, "atexit.register(opened().write, 'last') and 1") as process:
         gateway.accept()
         assert gateway.ask(1) == (values.INT, 1)
         process.terminate()
@@ -299,10 +336,14 @@ def test_a_drain_waits_for_what_a_process_has_yet_to_write(gateway, profile, tmp
     setup = f"""
 import logging.handlers, threading
 from concurrent.futures import ThreadPoolExecutor
-file, pool, log = logging.FileHandler("{tmp_path}/log"), ThreadPoolExecutor(1), logging.getLogger("audit")
-log.addHandler(logging.handlers.MemoryHandler(100, 99, file))
+log = logging.getLogger("audit")
+log.addHandler(logging.handlers.MemoryHandler(100, 99, logging.FileHandler("{tmp_path}/log")))
 log.error("worker")
-save = lambda: time.sleep(1.2) or file.stream.write("handler\\n")
+@worker.on_start(per_process=True)
+def start():
+    global file, pool
+    file, pool = open("{tmp_path}/log", "a"), ThreadPoolExecutor(1)
+save = lambda: time.sleep(1.2) or file.write("handler\\n")
 """
     with isolated(profile, setup, LATER[kind]) as process:
         gateway.accept()
@@ -320,36 +361,3 @@ def test_a_thread_that_never_ends_does_not_stop_a_processs_exit_functions(gatewa
         process.terminate()
         output, errors = process.communicate(timeout=10)
     assert "saved" in output and "its threads are still at work" in errors
-
-
-def test_a_queue_that_one_of_the_workers_tasks_waits_on_is_refused(gateway, profile):
-    setup = """
-items, readers = asyncio.Queue(), []
-@worker.on_start
-async def start():
-    readers.append(asyncio.create_task(items.get()))
-    await asyncio.sleep(0)
-"""
-    with isolated(profile, setup, "items.put(1)"):
-        gateway.accept()
-        assert ADVICE in gateway.ask(1)[1].decode()
-
-
-def test_a_thread_with_another_queue_in_a_slot_or_a_dict_is_no_reader(gateway, profile):
-    setup = """
-import queue, threading
-class Sink:
-    __slots__ = ["queues"]
-    def __init__(self):
-        self.queues = {"a": queue.Queue()}
-        threading.Thread(target=self.run, daemon=True).start()
-    def run(self):
-        self.queues["a"].get()
-audit = Sink()
-while not audit.queues["a"].not_empty._waiters:
-    time.sleep(0.01)
-worker.on_start(per_process=True)(lambda: Sink())
-"""
-    with isolated(profile, setup, "audit.queues['a'].put(1) or 7"):
-        gateway.accept()
-        assert ADVICE in gateway.ask(1)[1].decode()

@@ -19,7 +19,7 @@ import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
-from tallyhouse.worker.inherited import instances
+from tallyhouse.worker.heap import instances
 from tallyhouse.worker.redaction import redact
 from tests.worker.hosts import eventually, running, script, serving
 from tests.worker.scripted import outcomes, tasks
@@ -173,39 +173,35 @@ worker.handler("h", isolate=True)(lambda task: os.getpid() * (task.round == 2))
 
 @pytest.mark.parametrize("then", ["ready", "drained", "killed"])
 def test_a_worker_connects_only_once_it_can_start_processes(gateway, profile, then):
-    def end(forker):
+    def end(launcher):
         with suppress(psutil.NoSuchProcess):
-            forker.kill()
+            launcher.kill()
 
     body = """
-        import signal
-        parent = os.getpid()
-        def stop_the_forker():
-            if os.getppid() == parent:
-                print(os.getpid(), flush=True)
-                os.kill(os.getpid(), signal.SIGSTOP)
-        os.register_at_fork(after_in_child=stop_the_forker)
+        stop = "import os, signal; print(os.getpid(), flush=True); os.kill(os.getpid(), signal.SIGSTOP)"
+        os.environ["PYTHONPATH"] = os.path.dirname(sys.argv[1])
+        open(os.environ["PYTHONPATH"] + "/sitecustomize.py", "w").write(stop)
         worker.handler("h", isolate=True)(lambda task: 1)
     """
     with script(profile, body) as process, ExitStack() as cleanup:
-        forker = psutil.Process(int(process.stdout.readline()))
-        cleanup.callback(end, forker)
-        eventually(lambda: forker.status() == psutil.STATUS_STOPPED)
+        launcher = psutil.Process(int(process.stdout.readline()))
+        cleanup.callback(end, launcher)
+        eventually(lambda: launcher.status() == psutil.STATUS_STOPPED)
         assert not select.select([gateway.listener], [], [], 0.5)[0]
         if then == "ready":
-            forker.resume()
+            launcher.resume()
             gateway.accept()
             assert gateway.ask(1) == (values.INT, 1)
         elif then == "drained":
             process.terminate()
             assert process.wait(10) == 0
         else:
-            forker.kill()
+            launcher.kill()
             assert process.wait(10) == 1
             assert "the process that starts its handlers has died" in process.stderr.read()
 
 
-def test_a_worker_whose_forker_dies_gives_up_its_seats_and_exits_with_the_reason(gateway, profile):
+def test_a_worker_whose_launcher_dies_gives_up_its_seats_and_exits_with_the_reason(gateway, profile):
     body = "worker.handler('h', isolate=True)(lambda task: print(os.getpid(), flush=True) or time.sleep(60))"
     with script(profile, body) as process:
         gateway.accept()
@@ -217,7 +213,7 @@ def test_a_worker_whose_forker_dies_gives_up_its_seats_and_exits_with_the_reason
     assert (process.returncode, gone(handler.pid)) == (1, True)
 
 
-def test_a_default_socket_timeout_does_not_end_the_forker(gateway, profile):
+def test_a_default_socket_timeout_does_not_end_the_launcher(gateway, profile):
     body = "import socket; socket.setdefaulttimeout(0.1)\nworker.handler('h', isolate=True)(lambda task: 1)"
     with script(profile, body):
         gateway.accept()

@@ -131,7 +131,7 @@ def test_a_slot_is_free_only_once_its_code_has_stopped(gateway, kind):
         assert (gateway.frame()[1], was_cancelled) == (2, [True])
 
 
-def test_an_isolated_handler_inherits_start_up_state_and_survives_crashes(gateway):
+def test_an_isolated_handler_gets_start_up_state_and_survives_crashes(gateway):
     loaded = []
 
     def handler(task):
@@ -241,7 +241,7 @@ def test_isolated_children_die_with_a_killed_worker(gateway, profile):
     with script(profile, "worker.handler('h', isolate=True)(lambda task: time.sleep(60))") as process:
         gateway.accept()
         gateway.send(tasks(1))
-        family = eventually(lambda: len(found := psutil.Process(process.pid).children(True)) == 2 and found)
+        family = eventually(lambda: len(found := psutil.Process(process.pid).children(True)) == 3 and found)
         process.kill()
         eventually(lambda: all(gone(child.pid) for child in family))
 

@@ -4,13 +4,16 @@ import asyncio
 import signal
 from collections.abc import Callable
 from contextlib import suppress
+from enum import Enum, auto
 from time import monotonic
 from typing import Protocol, TypeVar
 
+from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.calls import Finish
-from tallyhouse.worker.forker import Forked, Forker
 from tallyhouse.worker.hub import Hub
+from tallyhouse.worker.launcher import Main
+from tallyhouse.worker.launcher_link import LauncherLink
 from tallyhouse.worker.pipes import Pipes
 from tallyhouse.worker.results import Result, of_retry, of_text
 from tallyhouse.worker.task import Task
@@ -28,28 +31,45 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 
+class Note(Enum):
+    """What a child may say, other than a result."""
+
+    LOADED = auto()
+
+
 class Conversation(Protocol):
     """What is said to one child, and what it says back."""
 
     goes_on: bool  # whether its next reply could be told from more output for the last task
     is_costly: bool  # whether the time that `request` and `hear` take grows with their sizes
+    is_spent: bool  # whether the process is due to be renewed
 
     def request(self, task: Task) -> bytes: ...
+    def farewell(self, wait_s: float) -> bytes:
+        """The end of its input, after which it has that long to exit."""
+
     def take(self, output: bytearray) -> bytes:
         """A whole message off the front of `output`, if there is one. ValueError if it is too long."""
 
-    def hear(self, message: bytes) -> Result | None:
+    def hear(self, message: bytes) -> Result | Note | None:
         """The task's result, if this is it. ValueError if the child is out of step."""
 
 
-class Program(Forked, Protocol):
+class Program(Protocol):
     """What runs in the children."""
+
+    name: str
+    logs: int  # the descriptor that they log to
+    is_loaded_ahead: bool  # whether they say when they have loaded, and a spare is kept
+
+    def take_main(self) -> Main:
+        """What each of them calls. It is asked for once, and pickled."""
 
     def converse(self) -> Conversation: ...
     def allow(self, wait_s: float) -> float:
-        """The worker is ending, and can wait that long. Returns how long a child may take to exit."""
+        """How long a child may take to exit, if the worker can wait that long."""
 
-    def close(self) -> None: ...
+    def close(self, wait_s: float) -> None: ...
 
 
 class Child:
@@ -58,12 +78,13 @@ class Child:
     A task that it has begun is finished only once it answers or is dead, since that frees a slot.
     """
 
-    def __init__(self, family: "Children") -> None:
+    def __init__(self, family: "Children", is_spare: bool) -> None:
+        self._was_spare = is_spare
         self._family = family
         self._conversation = family.program.converse()
         self._changed = asyncio.Event()
         self._born_at = monotonic()
-        self._born_draining = family.draining()
+        self._born_draining = family.draining
         self._work: tuple[Task, Finish] | None = None
         self._is_sent = False  # the request for that work
         self._is_stopped = False  # that work is no longer wanted
@@ -72,6 +93,7 @@ class Child:
         self._last_result: Result | None = None
         self._end_at: asyncio.TimerHandle | None = None
         self._is_over = False
+        self.loaded: asyncio.Future[str] = family.hub.io.loop.create_future()  # with why not, if it has ended
 
     def give(self, task: Task, finish: Finish) -> None:
         self._work, self._is_sent, self._is_stopped = (task, finish), False, False
@@ -90,21 +112,25 @@ class Child:
         try:
             self._pipes = Pipes(self._changed.set)
         except OSError as error:
+            self._retire()
+            self._end_loading(f"its process could not be started: {error}")
             self._finish(_failure(f"could not be started: {error}"))
             return
-        number, exited = self._family.forker.spawn(self._pipes.theirs)
+        number, exited = self._family.launcher.spawn(self._pipes.theirs)
         exited.add_done_callback(lambda _: self._end_in(LAST_OUTPUT_S))
         try:
             failure = await self._converse()
             self._retire()
             self._pipes.stop_reading()
-            self._family.forker.kill(number)
+            self._family.launcher.kill(number)
             code = await asyncio.shield(exited)
             was_unread = not self._last_result and (not self._is_sent or self._pipes.is_unread())
         except OSError as error:
             failure, code, was_unread = f"could not be started: {error}", 0, False
         finally:
+            self._retire()
             self._pipes.close()
+        self._end_loading(failure.removeprefix("failed: ") or f"its process {_fate(code)}")
         if failure or self._last_result:
             self._finish(self._last_result if self._last_result and not failure else _failure(failure))
         elif self._work:
@@ -144,7 +170,9 @@ class Child:
         output = self._pipes.output
         while message := self._conversation.take(output):
             result = await self._convert(self._conversation.hear, message, len(message))
-            if result is None:
+            if isinstance(result, Note):
+                self._take_note(result)
+            if not isinstance(result, tuple):
                 continue
             if not self._is_sent:
                 raise ValueError("it replied before it was given a task")
@@ -153,12 +181,23 @@ class Child:
                 self._let_exit()
             elif not self._is_stopped:
                 self._has_answered = True
-                if await self._drops_the_rest() and not (self._end_at or self._pipes.has_ended):
-                    self._family.idle.append(self)
-                else:
+                if not await self._drops_the_rest() or self._end_at or self._pipes.has_ended:
                     self._is_over = True
+                elif self._conversation.is_spent:
+                    self._let_exit()
+                else:
+                    self._family.idle.append(self)
                 self._finish(result)  # last, since it may start the next task
                 return
+
+    def _take_note(self, note: Note) -> None:
+        """`_work` has the task that it is about, if any."""
+        if note is Note.LOADED:
+            self._end_loading("")
+
+    def _end_loading(self, failure: str) -> None:
+        if not self.loaded.done():
+            self.loaded.set_result(failure)
 
     async def _drops_the_rest(self) -> bool:
         """Whether all that came with a reply, such as a blank line or the reply again, means nothing."""
@@ -191,19 +230,21 @@ class Child:
 
     async def _explain_exit(self, code: int, was_unread: bool) -> None:
         family = self._family
-        if self._has_answered and was_unread and self._work and not self._is_stopped:
-            work, self._work = self._work, None  # it ended after its last task, and not because of this one
+        if (self._has_answered or self._was_spare) and was_unread and self._work and not self._is_stopped:
+            work, self._work = self._work, None  # it ended while idle, and not because of this task
             family.new_child().give(*work)
             return
-        if not family.draining() and not self._is_stopped:
+        if not family.draining and not self._is_stopped:
             await asyncio.sleep(SIGNAL_GAP_S if code in _TERMINATED else CRASH_GAP_S)
         may_run_again = self._work and (was_unread or not self._work[0].offer.once)
-        if may_run_again and family.draining() and (not self._born_draining or code in _TERMINATED[1:]):
+        if may_run_again and family.draining and (not self._born_draining or code in _TERMINATED[1:]):
             self._finish(of_retry(0, f"the handler's process {_fate(code)}"))
         else:
             self._finish(_failure(_fate(code)))
 
     def _let_exit(self) -> None:
+        if not self._end_at:
+            self._pipes.send(self._conversation.farewell(self._family.last_words_s))
         self._pipes.end_input()
         self._end_in(self._family.last_words_s)
 
@@ -227,39 +268,53 @@ class Child:
 
 
 class Children:
-    """Stopping a task kills its child, and a crash costs one task. The worker's slots bound their number."""
+    """Stopping a task kills its child, and a crash costs one task.
 
-    def __init__(
-        self, hub: Hub, program: Program, draining: Callable[[], bool], on_broken: Callable[[str], None]
-    ) -> None:
-        self.draining = draining
+    The worker's slots bound their number, but for one spare and those that are exiting.
+    """
+
+    def __init__(self, hub: Hub, program: Program, grace_s: float, on_broken: Callable[[str], None]) -> None:
+        self.draining = False
         self.hub = hub
         self.program = program
-        self.forker = Forker(program)
+        self.launcher = LauncherLink(program.take_main(), program.logs)
         self.idle: list[Child] = []
         self.longest_start_s = FIRST_START_S
-        self.last_words_s = LAST_WORDS_S
+        self.last_words_s = program.allow(grace_s)
         self._lives: dict[asyncio.Task[None], Child] = {}
         self._is_broken = False
         self._on_broken = on_broken
-        hub.io.post(self.forker.listen, self._break)
+        hub.io.post(self.launcher.listen, self._break)
 
     async def ready(self) -> None:
-        await self.forker.ready.wait()
+        await self.launcher.ready.wait()
+        if self.program.is_loaded_ahead and (failure := await self._new_spare().loaded):
+            raise Invalid(f"{self.program.name} cannot start: {failure}")
 
     def start(self, task: Task, finish: Finish) -> None:
         (self.idle.pop() if self.idle else self.new_child()).give(task, finish)
+        if self.program.is_loaded_ahead and not self.idle and not self.draining:
+            self._new_spare()
+
+    def drain(self) -> None:
+        self.draining = True
+        self.launcher.drain()
 
     def stop(self, task: Task) -> None:
         for child in self._lives.values():
             child.stop(task)
 
     async def close(self, wait_s: float) -> None:
+        end = monotonic() + wait_s
         await self.hub.io.run(self._end_all(wait_s))
-        self.program.close()
+        self.program.close(max(LAST_OUTPUT_S, end - monotonic()))
 
-    def new_child(self) -> Child:
-        child = Child(self)
+    def _new_spare(self) -> Child:
+        self.idle.append(spare := self.new_child(is_spare=True))
+        return spare
+
+    def new_child(self, is_spare: bool = False) -> Child:
+        child = Child(self, is_spare)
         life = self.hub.io.loop.create_task(child.live())
         self._lives[life] = child
         life.add_done_callback(self._lives.pop)
@@ -278,7 +333,7 @@ class Children:
             await asyncio.wait(self._lives, timeout=wait_s)
         for life in self._lives:
             life.cancel()
-        await self.forker.close()
+        await self.launcher.close()
 
 
 def _failure(what: str) -> Result:

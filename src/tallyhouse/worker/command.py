@@ -21,17 +21,19 @@ from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ABSTAINED, ERROR
 from tallyhouse.worker.children import LAST_WORDS_S, QUICK_BYTES
+from tallyhouse.worker.launcher import Ends, Main
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import Result, of_retry, of_text, of_value
-from tallyhouse.worker.shared_locks import Holdings
 from tallyhouse.worker.task import Task
 
+DRAIN_VARIABLE = "TALLYHOUSE_DRAIN_FD"
 LINE_BYTES = 8 * limits.VALUE_BYTES  # JSON is longer than the encoding that the limit is on
 _SHOWN_CHARS = 200
 _LOG_LINE_BYTES = 1 << 20
 _LAST_LOGS_S = 0.2
 _LONGEST_RETRY_S = 1e9
+_TASK_FIELDS = "job", "key", "round", "seat", "seed", "remaining", "draining"
 _FORMS = 'one line with {"value": ...}, {"error": "..."}, {"abstain": "..."} or {"retry": SECONDS}'
 
 
@@ -45,26 +47,20 @@ def check_command(argv: Sequence[str]) -> list[str]:
 
 
 class Command:
+    is_loaded_ahead = False
+
     def __init__(self, argv: list[str], warn: Callable[..., None]) -> None:
         self._argv = argv
+        self.name = f"the command {argv[0]!r}"
         self._task_ids = count(1)
         self._warn_once = cache(partial(warn, "the command %r %s", argv[0]))
-        reads, self._stderr = os.pipe()
-        self.descriptors: Sequence[int] = [self._stderr]
+        reads, self.logs = os.pipe()
         logs = BufferedReader(private(FileIO(reads, "r")))
         self._copier = threading.Thread(target=_copy_logs, args=[logs], name="tallyhouse-logs", daemon=True)
         self._copier.start()
 
-    def prepare(self) -> Callable[[], Holdings]:
-        """A program that is run afresh inherits no memory."""
-        return Holdings
-
-    def main(self, reads: int, writes: int, holdings: Holdings) -> None:
-        os.dup2(reads, 0)
-        os.dup2(writes, 1)
-        os.dup2(self._stderr, 2)
-        signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-        os.execvp(self._argv[0], self._argv)
+    def take_main(self) -> Main:
+        return partial(_become, self._argv)
 
     def converse(self) -> "Lines":
         return Lines(self._task_ids, self._warn_once)
@@ -72,15 +68,25 @@ class Command:
     def allow(self, wait_s: float) -> float:
         return LAST_WORDS_S
 
-    def close(self) -> None:
-        os.close(self._stderr)
+    def close(self, wait_s: float) -> None:
+        os.close(self.logs)
         self._copier.join(_LAST_LOGS_S)
+
+
+def _become(argv: list[str], ends: Ends) -> None:
+    for number, end in enumerate([ends.reads, ends.writes, ends.logs]):
+        os.dup2(end, number)
+    os.set_inheritable(ends.drained, True)
+    for number in signal.SIGPIPE, signal.SIGTERM:
+        signal.signal(number, signal.SIG_DFL)
+    os.execvpe(argv[0], argv, os.environ | {DRAIN_VARIABLE: str(ends.drained)})
 
 
 class Lines:
     """The conversation with one process."""
 
     is_costly = True
+    is_spent = False
 
     def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
         self._task_ids = task_ids
@@ -91,11 +97,14 @@ class Lines:
 
     def request(self, task: Task) -> bytes:
         self._task_id = next(self._task_ids)
-        fields = {name: getattr(task, name) for name in ("job", "key", "round", "seat", "seed", "remaining")}
+        fields = {name: getattr(task, name) for name in _TASK_FIELDS}
         asked = {"task_id": self._task_id, **fields, "input": values.to_json(task.input)}
         if len(task.offer.input) <= QUICK_BYTES:
             return json.dumps(asked).encode() + b"\n"
         return "".join(json.JSONEncoder().iterencode(asked)).encode() + b"\n"  # `dumps` holds the GIL
+
+    def farewell(self, wait_s: float) -> bytes:
+        return b""
 
     def take(self, output: bytearray) -> bytes:
         end = output.find(b"\n") + 1

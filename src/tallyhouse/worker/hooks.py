@@ -1,10 +1,11 @@
 """A worker's start-up hooks. Each runs once, and again in each isolated process only if it asks to."""
 
 import inspect
+import os
 from collections.abc import Callable
+from contextlib import suppress
 
-from tallyhouse.errors import Invalid
-from tallyhouse.worker import inherited
+from tallyhouse.worker.process import DESCRIPTORS, open_descriptors
 
 Hook = Callable[[], object]
 
@@ -14,9 +15,16 @@ async def call_hook(hook: Hook) -> None:
         await started
 
 
+def _is_pipe_or_device(number: int) -> bool:
+    with suppress(OSError):  # another thread has closed it
+        return os.readlink(f"{DESCRIPTORS}/{number}").startswith(("pipe:", "/dev/", "anon_inode:[eventfd"))
+    return False
+
+
 class StartHooks:
     def __init__(self) -> None:
         self._hooks: list[tuple[Hook, bool | None]] = []
+        self.left_open: set[int] = set()  # pipes and devices, by hooks that do not say who uses them
 
     @property
     def per_process(self) -> list[Hook]:
@@ -26,18 +34,25 @@ class StartHooks:
         self._hooks.append((hook, per_process))
 
     async def run(self, isolating: bool) -> None:
+        """All of them in order, but for those that are left to `run_per_process`."""
+        is_out_of_order = False
         for hook, per_process in self._hooks:
-            await (_call_and_check if isolating and per_process is None else call_hook)(hook)
+            if isolating and per_process:
+                is_out_of_order = True
+                continue
+            before = open_descriptors() if isolating else set()
+            try:
+                await call_hook(hook)
+            except Exception as error:
+                if is_out_of_order:
+                    error.add_note(
+                        "With isolated handlers, hooks with per_process=True run after all others."
+                    )
+                raise
+            if isolating and per_process is None:
+                self.left_open.update(filter(_is_pipe_or_device, open_descriptors() - before))
 
-
-async def _call_and_check(hook: Hook) -> None:
-    """Only its author knows whether the handlers need what it left open, and whether it can run twice."""
-    before = inherited.unshareable()
-    await call_hook(hook)
-    if left_open := {name for which, name in inherited.unshareable().items() if which not in before}:
-        raise Invalid(
-            f"the on_start hook {getattr(hook, '__name__', type(hook).__name__)} left open "
-            f"{' and '.join(sorted(left_open))}, which isolated handlers cannot share. If they use it, "
-            "open it in a hook of its own with @worker.on_start(per_process=True), which each process runs "
-            "again. If they do not, say per_process=False"
-        )
+    async def run_per_process(self) -> None:
+        """Once the isolated handlers are packed, so that they get no copy of what these make."""
+        for hook in self.per_process:
+            await call_hook(hook)

@@ -95,7 +95,6 @@ class Hub:
         self._block_logged = False
         self._thread = threading.Thread(target=self._main, name="tallyhouse-io", daemon=True)
         self._thread.start()
-        self.io.wait(asyncio.sleep(0))  # so that the loop's descriptors are not taken for a start-up hook's
 
     @classmethod
     @contextmanager

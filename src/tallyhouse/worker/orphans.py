@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 from weakref import WeakValueDictionary
 
-from tallyhouse.worker.inherited import instances
+from tallyhouse.worker.heap import instances
 from tallyhouse.worker.process import libc
 
 LOOK_S = 2.0

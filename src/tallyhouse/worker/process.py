@@ -21,7 +21,9 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from io import FileIO
-from typing import Any, TypeVar
+from typing import TypeVar
+
+from tallyhouse.errors import Invalid
 
 Descriptor = TypeVar("Descriptor", socket.socket, FileIO)
 
@@ -33,6 +35,7 @@ log = logging.getLogger("tallyhouse.worker")
 libc = ctypes.CDLL(None)
 
 _private: weakref.WeakValueDictionary[int, socket.socket | FileIO] = weakref.WeakValueDictionary()
+_is_loading = False
 _listeners: dict[Callable[[], None], float] = {}  # with the grace of each
 _CLOSING = {
     close.__code__
@@ -46,13 +49,17 @@ def private(descriptor: Descriptor) -> Descriptor:
     return descriptor
 
 
-def private_descriptors() -> list[int]:
+def _private_descriptors() -> list[int]:
     numbers = []
     for reference in _private.valuerefs():
         with suppress(ValueError):  # a closed file
             if (descriptor := reference()) is not None and (number := descriptor.fileno()) >= 0:
                 numbers.append(number)
     return numbers
+
+
+def open_descriptors() -> set[int]:
+    return {int(name) for name in os.listdir(DESCRIPTORS) if os.path.lexists(f"{DESCRIPTORS}/{name}")}
 
 
 def make_room_for_files(count: int) -> None:
@@ -63,23 +70,33 @@ def make_room_for_files(count: int) -> None:
             resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
+@contextmanager
+def no_serving() -> Iterator[None]:
+    """While an isolated process imports the program's modules."""
+    global _is_loading
+    _is_loading = True
+    try:
+        yield
+    finally:
+        _is_loading = False
+
+
 def is_imported_by_child() -> bool:
     """Whether `multiprocessing` is running the main script again, to start a child with spawn or forkserver.
 
     That child has other work, and must not become a worker. `multiprocessing` guards itself by the same flag.
     """
+    if _is_loading:
+        raise Invalid(
+            "each isolated process imports the handler's modules, and one of them starts a worker. "
+            'Call run() or serve() from a function, or under `if __name__ == "__main__":`'
+        )
     if importing := getattr(multiprocessing.current_process(), "_inheriting", False):
         log.warning(
             "a child process is running the worker's script again, and will not serve; put run() or serve(), "
             'and all else that must happen once, under `if __name__ == "__main__":`'
         )
     return importing
-
-
-def unpatched(module: str, name: str) -> Any:
-    """As it was before gevent, whose own versions wait for child processes behind the caller's back."""
-    monkey = sys.modules.get("gevent.monkey")
-    return monkey.get_original(module, name) if monkey else getattr(sys.modules[module], name)
 
 
 def flush_output() -> None:
@@ -159,7 +176,7 @@ def _disown() -> None:
         _listeners.clear()
         signal.set_wakeup_fd(-1)
     _restore_sigterm()
-    for number in private_descriptors():
+    for number in _private_descriptors():
         with open(os.devnull, "rb") as nothing:
             os.dup2(nothing.fileno(), number, inheritable=False)
     _private.clear()

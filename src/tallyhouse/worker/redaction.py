@@ -87,7 +87,7 @@ def remember_arguments(argv: Sequence[str]) -> None:
 
 
 def known_since(count: int) -> Known:
-    """What this process has learnt since it knew `count` spellings, for a fork of that time to `learn`."""
+    """What this process has learnt since it knew `count` spellings, for another process to `learn`."""
     return dict(islice(_known.copy().items(), count, None)) if len(_known) > count else {}
 
 

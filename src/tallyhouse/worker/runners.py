@@ -29,6 +29,9 @@ class Runner(Protocol):
         """Call `finish` on the hub's thread once the task's code has stopped, even if it was told to stop."""
 
     def stop(self, task: Task) -> None: ...
+    def drain(self) -> None:
+        """The worker has been told to stop."""
+
     async def close(self, wait_s: float) -> None:
         """Called on the program's loop."""
 
@@ -50,6 +53,9 @@ class Coroutines:
 
     def stop(self, task: Task) -> None:
         self._hub.app.post(self._cancel, task)
+
+    def drain(self) -> None:
+        """Its tasks see that for themselves."""
 
     async def close(self, wait_s: float) -> None:
         """Nothing is held but tasks, and the session has stopped those."""
@@ -110,6 +116,9 @@ class Threads:
     def stop(self, task: Task) -> None:
         """A thread runs on, and its result is dropped. A coroutine that it has returned is cancelled."""
         self._hub.app.post(self._cancel, task)
+
+    def drain(self) -> None:
+        """Its tasks see that for themselves."""
 
     async def close(self, wait_s: float) -> None:
         self._queue.put(None)

@@ -23,7 +23,7 @@ from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, No
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
 from tallyhouse.worker.slots import Runners, Slots
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import LocalHost, Task
 
 DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
 CLOSE_S = 0.2
@@ -48,6 +48,7 @@ class Session:
         relay: str | None,
         hello: Hello,
         runners: Runners,
+        host: LocalHost,
         report: Callable[[list[Task]], None],
     ) -> None:
         self._hub = hub
@@ -56,10 +57,11 @@ class Session:
         self._profile = load_profile(source)
         self._relay = relay
         self._runners = runners
+        self._host = host
         self._report = report
         self._dialer = Dialer(self._profile.nodes, Random(), monotonic(), relay)
         self._core = WorkerCore(hello, self._welcomed)
-        self._slots = Slots(self._loop, self._core, runners, self._follow, self._complain)
+        self._slots = Slots(self._loop, self._core, runners, host, self._follow, self._complain)
         self._transport: asyncio.Transport | None = None
         self._connection = Connection(self._receive)
         self._timer: asyncio.Handle | None = None
@@ -90,6 +92,9 @@ class Session:
         now = monotonic()
         self._leave_at = min(self._leave_at, now + grace_s)
         self._leaving.set()
+        self._host.draining = True
+        for runner in self._runners.values():
+            runner.drain()
         self._core.drain(now)
         self._follow()
 

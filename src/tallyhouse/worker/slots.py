@@ -16,7 +16,7 @@ from tallyhouse.worker.calls import INTERRUPTED
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.results import RETRY, Result, of_text, retry_parts
 from tallyhouse.worker.runners import Runner
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Host, Task
 
 LEAST_RETRY_S = 0.01  # so that `Retry(after=0)` cannot spin
 BACKOFF_S = 3.0  # the most that is added to the wait of a task that is refused again,
@@ -39,12 +39,14 @@ class Slots:
         loop: asyncio.AbstractEventLoop,
         core: WorkerCore,
         runners: Runners,
+        host: Host,
         changed: Callable[[], None],
         complain: Callable[[str, str], None],
     ) -> None:
         self._loop = loop
         self._core = core
         self._runners = {(name, None): runner for (name, _), runner in runners.items()} | runners
+        self._host = host
         self._changed = changed  # called when the core may have more to send
         self._complain = complain
         self._running: dict[Task, Runner] = {}
@@ -88,6 +90,7 @@ class Slots:
             self._waiting[task] = None
         else:
             self._running[task] = runner
+            task.host = self._host
             runner.start(task, self._finish)
 
     def _finish(self, task: Task, result: Result, stopped: bool = True) -> None:

@@ -3,7 +3,7 @@
 import math
 import struct
 import time
-from typing import Any, Literal
+from typing import Any, Literal, Protocol
 
 import xxhash
 from msgspec import Struct
@@ -38,6 +38,19 @@ class Retry(Exception):
         super().__init__(reason)
 
 
+class Host(Protocol):
+    """The way from a handler back to its worker, which may be in another process."""
+
+    @property
+    def draining(self) -> bool: ...
+
+
+class LocalHost:
+    """For handlers in the worker's own process."""
+
+    draining = False
+
+
 class Task(Struct, gc=False, eq=False):
     """One seat of one round. Handlers use the properties; the attributes are the library's.
 
@@ -53,6 +66,7 @@ class Task(Struct, gc=False, eq=False):
     outcome: int = 0  # a model.outcome number, once there is one
     note: Any = None  # free for the core's host
     _input: Any = _UNDECODED
+    host: Host = LocalHost()  # set when it starts
 
     @property
     def input(self) -> Any:
@@ -103,6 +117,11 @@ class Task(Struct, gc=False, eq=False):
     def cancelled(self) -> bool:
         """Whether the result is no longer wanted. A thread cannot be interrupted, but it can poll this."""
         return self.outcome != 0 and not self.row
+
+    @property
+    def draining(self) -> bool:
+        """Whether the worker has been told to stop. The task then has what is left of the grace."""
+        return self.host.draining
 
     def __repr__(self) -> str:
         return f"Task(job={self.job!r}, round={self.round}, seat={self.seat})"

@@ -26,12 +26,12 @@ from tallyhouse.worker.children import Children, Program
 from tallyhouse.worker.command import Command, check_command
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.isolated import Isolated
+from tallyhouse.worker.isolation.program import Isolated, Lifetime
 from tallyhouse.worker.process import is_imported_by_child, log, make_room_for_files, on_sigterm
 from tallyhouse.worker.runners import Coroutines, Runner, Threads, current_task
 from tallyhouse.worker.session import Session
 from tallyhouse.worker.slots import Runners
-from tallyhouse.worker.task import Outcome, Task
+from tallyhouse.worker.task import LocalHost, Outcome, Task
 
 GRACE_S = 8.0  # under the 10 s after which Docker kills; Kubernetes waits 30 s
 EXIT_S = 1.0  # the end of the grace, kept for giving up seats and closing
@@ -89,22 +89,40 @@ class Worker:
         self._serving: Callable[[], Coroutine[Any, Any, None] | None] = lambda: None
         self._hub: Hub | None = None  # while serving
         self._session: Session | None = None  # once the start-up hooks are done
-        self._draining = False
+        self._host = LocalHost()
         self._grace_ends = inf
         self._broken: str | None = None  # why it can do no more work
 
-    def handler(self, name: str, version: str | None = None, *, isolate: bool = False) -> Callable[[H], H]:
+    def __getstate__(self) -> dict[str, object]:
+        """An isolated handler that names its worker gets only the settings and `add_secret`."""
+        settings = {name: value for name, value in vars(self).items() if not name.startswith("_")}
+        return settings | {"_host": LocalHost(), "_grace_ends": inf, "_hub": None, "_session": None}
+
+    def handler(
+        self,
+        name: str,
+        version: str | None = None,
+        *,
+        isolate: bool = False,
+        max_tasks: int | None = None,
+        max_memory: int | None = None,
+    ) -> Callable[[H], H]:
         """Register an async function, which runs on the event loop, or a plain one, which runs on threads.
 
-        With `isolate`, either kind runs in forked processes, where it may hold the GIL, crash or be killed.
+        With `isolate`, either kind runs in other processes, where it may hold the GIL, crash or be killed.
+        Each is renewed after `max_tasks` tasks, or after a task that leaves it over `max_memory` bytes.
         """
         _checked('the name in @worker.handler("name")', name)
+        lifetime = Lifetime(max_tasks, max_memory)
+        if not isolate and lifetime != Lifetime():
+            raise Invalid("max_tasks and max_memory renew a handler's process, so they need isolate=True")
 
         def register(function: H) -> H:
+            def isolated(hub: Hub) -> Isolated:
+                return Isolated(name, function, self._start_hooks, lifetime, self.slots, hub.warn)
+
             if isolate:
-                self._register_program(
-                    name, version, lambda _: Isolated(function, self._start_hooks.per_process)
-                )
+                self._register_program(name, version, isolated)
                 self._isolating = True
             elif is_async(function):
                 self._register(name, version, partial(Coroutines, handler=function))
@@ -127,10 +145,10 @@ class Worker:
     def on_start(
         self, hook: Callable[[], object] | None = None, *, per_process: bool | None = None
     ) -> object:
-        """Run `hook`, async or plain, before the worker connects and before isolated handlers are forked.
+        """Run `hook`, async or plain, before the worker connects. Isolated handlers get a copy of its work.
 
-        With `per_process=True`, each isolated process runs it again. A hook that leaves open what those
-        processes cannot share, such as a connection, must say True or False, or the worker does not start.
+        With `per_process=True`, each isolated process runs it for itself. That is the place for what
+        cannot be copied, such as a connection or a model on a GPU.
         """
         if hook is None:
             return partial(self.on_start, per_process=per_process)
@@ -183,7 +201,7 @@ class Worker:
             )
         with on_sigterm(self.drain, self.grace), Hub.shared() as hub:
             self._loop, self._hub, self._broken = hub.app.loop, hub, None
-            self._grace_ends = monotonic() + self.grace if self._draining else inf
+            self._grace_ends = monotonic() + self.grace if self._host.draining else inf
             async with AsyncExitStack() as cleanup:
                 cleanup.callback(self._forget)
                 cleanup.push_async_callback(self._wait_for_hooks, hub)
@@ -193,25 +211,28 @@ class Worker:
 
     async def _work(self, hub: Hub, cleanup: AsyncExitStack) -> None:
         offshoots.watch(hub.app.loop)
+        runners: Runners = {}
+        cleanup.push_async_callback(self._close, runners)
         starting = _in_start_hook.set(True)
         try:
             await self._start_hooks.run(self._isolating)
+            redaction.remember_environment()
+            make_room_for_files(FILES_PER_SLOT * self.slots)
+            for key, build in self._handlers.items():
+                runners[key] = build(hub)
+            if self._isolating:
+                await self._start_hooks.run_per_process()
+                redaction.remember_environment()
         finally:
             _in_start_hook.reset(starting)
-        redaction.remember_environment()
-        make_room_for_files(FILES_PER_SLOT * self.slots)
-        runners: Runners = {}
-        cleanup.push_async_callback(self._close, runners)
-        for key, build in self._handlers.items():
-            runners[key] = build(hub)
         report = partial(self._report, hub)
-        self._session = Session(hub, self._profile, self.relay, self._hello(), runners, report)
-        if not self._draining and not self._broken:
+        self._session = Session(hub, self._profile, self.relay, self._hello(), runners, self._host, report)
+        if not self._host.draining and not self._broken:
             await _see_through(hub, self._session)
 
     def drain(self) -> None:
         """Take no more tasks, finish those in hand, and then let `serve` return. Any thread may call it."""
-        self._draining = True
+        self._host.draining = True
         self._grace_ends = min(self._grace_ends, monotonic() + self.grace)
         hub, session = self._hub, self._session
         if hub and session:
@@ -237,9 +258,7 @@ class Worker:
         self._handlers[name, version] = build
 
     def _register_program(self, name: str, version: str | None, build: Callable[[Hub], Program]) -> None:
-        self._register(
-            name, version, lambda hub: Children(hub, build(hub), lambda: self._draining, self._break)
-        )
+        self._register(name, version, lambda hub: Children(hub, build(hub), self.grace, self._break))
 
     def _break(self, why: str) -> None:
         """On the hub's thread. A worker that cannot work gives up its seats, and leaves the live count."""
@@ -276,7 +295,7 @@ class Worker:
 
     def _forget(self) -> None:
         self._loop = self._hub = self._session = None
-        self._draining = False
+        self._host = LocalHost()
 
     def _report(self, hub: Hub, tasks: list[Task]) -> None:
         if self._outcome_hooks:

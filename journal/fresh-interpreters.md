@@ -1,0 +1,51 @@
+# Isolated handlers start in a fresh interpreter
+
+**The problem.** Isolated handlers were [forks of the worker](isolated-state.md), and about 25 searches of the heap mended or refused what a fork
+cannot share. No search sees native state. Eight complete rounds got one draw from SQLite's generator, and their queued items and written
+rows were lost with no error. That design had eight known issues, and needed `os.memfd_create`, which conda-forge's Python lacks.
+
+**The rule now.** A process inherits nothing. It is sent a copy of what the handler uses, and what cannot be copied is refused at the start.
+
+## How a process starts
+
+| Option | Outcome |
+| --- | --- |
+| Run the script again, as `multiprocessing` does | Not built. It breaks notebooks, closures and unguarded scripts, and empties logs. |
+| Execute a new interpreter for each process | Not built. The library's imports alone take 0.2 s and 46 MB, so a first burst on 32 slots would cost 6 s of CPU. |
+| Execute one for each handler, which imports only the library, and fork that | Chosen. It never opens the parcel, so it has none of the program's state to search. It also ends process groups when the worker dies. |
+
+## What cloudpickle alone gets wrong
+
+Each of these is silent or common, and has a test in `tests/worker/test_sharing.py`.
+
+| It | So |
+| --- | --- |
+| copies a readable file, an `asyncio.Queue`, a pipe's number, shared `ctypes` memory and a memory map | These are refused, with the variable's name. |
+| gives each closure cells of its own, so a hook's `nonlocal link` never reaches the handler | Functions are reduced here, and keep their cells and their module. Classes are still cloudpickle's work. |
+| cannot send a script's `functools.cache` function | It is wrapped again. |
+| renames each file `<dynamic-code>`, which takes the lines out of tracebacks | Code goes by `marshal`. |
+| sends only the globals that code names | A handler that calls `globals`, `eval` or `exec` also gets the script's other small variables. An old test hung on this. |
+| copies a bare descriptor as a number, which in the new process was one of the library's own pipes | The worker's numbers are blocked there, and one that a hook left open is refused. The first build missed this. |
+| would copy a model to every process | Arrays go out of band, and the launcher's forks share them. Other data is refused past 2 GiB in all. |
+| would meet the connection that a `per_process` hook made in the worker | The worker runs those hooks last, after the parcel is made. |
+
+## Imported modules
+
+A fresh import has none of what the script or a hook set later. A rubric that a hook had filled would be empty, and the grades wrong with no error.
+
+- *Send the program's modules by value.* Not built. A whole package would go through class pickling, and "put it in a module" would no longer cure anything.
+- *Run every hook in every process.* It [emptied logs](isolated-state.md) once before, and does nothing for what the script sets.
+- *Import, and then put back the worker's values.* Chosen. Only variables that the handler can reach are carried. A value that pickles alike is left as the import
+  made it, so a sentinel in a default argument keeps its identity. An audit hook refuses an import that would empty or delete a file, before it does.
+
+**What it cannot see** is set-up inside an installed library, made by a call. The manual and the upgrade steps say to move that into a `per_process` hook.
+
+## Logs
+
+Handlers hold files and locks, so they cannot be copied, and making them again would empty a log opened with `"w"`. Records go to the worker's handlers instead.
+They have a socket of their own, not the results' pipe: what is in it outlives a killed process, a full one makes the sender wait, and a handler's own forks can use it.
+
+## Renewal and drains
+
+`max_tasks` and `max_memory` have no default, since a process may rightly hold a large model. A worker tells its processes of a drain by closing one pipe.
+A line on standard input was rejected, since existing commands would take it for a task.

@@ -1,0 +1,82 @@
+"""How a handler's process imports the program's own modules, without undoing what has happened since."""
+
+import marshal
+import os
+import sys
+from collections.abc import Collection, Mapping
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from importlib.util import spec_from_file_location
+from pathlib import Path
+from traceback import walk_stack
+from types import CodeType, ModuleType
+from typing import Any
+
+from tallyhouse.errors import Invalid
+
+Sources = dict[str, tuple[str, bytes]]  # by module: its path, and its compiled code
+
+_DESTROYING = {"os.remove", "os.truncate", "shutil.rmtree"}
+
+
+def sources_of(modules: Mapping[str, ModuleType]) -> Sources:
+    """As they are now, so that a later edit cannot give one worker's processes different code."""
+    paths = {name: str(module.__file__) for name, module in modules.items()}
+    return {
+        name: (path, marshal.dumps(compile(Path(path).read_bytes(), path, "exec", dont_inherit=True)))
+        for name, path in paths.items()
+        if os.path.isfile(path)
+    }
+
+
+class Finder:
+    """For `sys.meta_path`."""
+
+    def __init__(self, sources: Sources) -> None:
+        self._sources = sources
+
+    def find_spec(self, fullname: str, path: object, target: object = None) -> ModuleSpec | None:
+        if fullname not in self._sources:
+            return None
+        file, code = self._sources[fullname]
+
+        class Loader(SourceFileLoader):
+            def get_code(self, fullname: str) -> CodeType:
+                compiled: CodeType = marshal.loads(code)
+                return compiled
+
+        return spec_from_file_location(fullname, file, loader=Loader(fullname, file))
+
+
+class Guard:
+    """An audit hook. It stops the import of one of `modules` before that empties or deletes a file."""
+
+    def __init__(self, modules: Collection[str]) -> None:
+        self._modules = modules
+        self._made: set[str] = set()  # by those imports, in this process
+        self.refusal: Invalid | None = None  # kept, since the module may catch it
+
+    def hear(self, event: str, args: tuple[Any, ...]) -> None:
+        if event == "open":
+            if args[2] & (os.O_TRUNC | os.O_CREAT):
+                self._check(args[0], destroys=bool(args[2] & os.O_TRUNC))
+        elif event in _DESTROYING or event == "os.mkdir":
+            self._check(args[0], destroys=event in _DESTROYING)
+
+    def _check(self, target: Any, destroys: bool) -> None:
+        bodies = (frame for frame, _ in walk_stack(sys._getframe()) if frame.f_code.co_name == "<module>")
+        module = next((frame.f_globals.get("__name__") for frame in bodies), None)
+        if isinstance(target, int) or module not in self._modules:
+            return
+        path = os.path.abspath(os.fsdecode(target))
+        if not os.path.exists(path):
+            self._made.add(path)
+        elif destroys and path not in self._made and _holds_data(path):
+            self.refusal = Invalid(
+                f"each isolated process imports {module} again, which would empty or delete {path}. "
+                'Open a log with "a", or do this in an @worker.on_start hook, which runs once'
+            )
+            raise self.refusal
+
+
+def _holds_data(path: str) -> bool:
+    return os.path.isfile(path) or os.path.isdir(path)

@@ -1,0 +1,40 @@
+"""What a worker and an isolated process say to each other. Each message is msgpack, after its length."""
+
+import msgspec
+from msgspec import Struct
+
+from tallyhouse.wire.worker import Offer
+from tallyhouse.worker.results import Result
+
+LENGTH_BYTES = 4
+
+
+class Run(Struct, tag=True, array_like=True):
+    ticket: bytes
+    offer: Offer
+    starts: float
+    secrets: str  # as JSON: those that the process has yet to learn
+
+
+class Leave(Struct, tag=True, array_like=True):
+    wait_s: float  # for its threads
+
+
+class Loaded(Struct, tag=True, array_like=True):
+    """A process's first message."""
+
+    error: str = ""
+
+
+class Done(Struct, tag=True, array_like=True):
+    result: Result
+    resident_bytes: int
+
+
+decode_request = msgspec.msgpack.Decoder(Run | Leave).decode
+decode_reply = msgspec.msgpack.Decoder(Loaded | Done).decode
+
+
+def encode(message: Struct) -> bytes:
+    body = msgspec.msgpack.encode(message)
+    return len(body).to_bytes(LENGTH_BYTES, "little") + body

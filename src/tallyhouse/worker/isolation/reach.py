@@ -1,0 +1,113 @@
+"""Which of the program's modules a handler can reach, and which of their variables."""
+
+import asyncio
+import gc
+import logging
+import sys
+import threading
+from collections.abc import Iterable, Sequence
+from types import FrameType, FunctionType, ModuleType
+from typing import Any
+
+from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is_imported, operands
+
+PLAIN = (str, bytes, int, float, bool, type(None))
+_NO_IDENTITY = (*PLAIN, tuple, frozenset, type, FunctionType, ModuleType, logging.Logger)
+_LOOKUPS = {"eval", "exec", "globals"}
+_DEAD_ENDS = (*PLAIN, logging.Logger, FrameType, threading.Thread, asyncio.AbstractEventLoop)
+
+
+def is_library(module: str) -> bool:
+    """Whether it is neither Python's nor Tallyhouse's."""
+    return module.partition(".")[0] not in {*sys.stdlib_module_names, "tallyhouse"}
+
+
+def own_modules(functions: Sequence[object]) -> dict[str, ModuleType]:
+    """Those that are not installed, and the packages of these functions, in the order of their imports."""
+    packages = {str(getattr(each, "__module__", "")).partition(".")[0] for each in functions}
+    own = {}
+    for name, module in sys.modules.copy().items():
+        if issubclass(type(module), ModuleType) and is_library(name):
+            space = object.__getattribute__(module, "__dict__")  # a lazy module is left asleep
+            path = str(space.get("__file__"))
+            is_installed = "/site-packages/" in path or "/dist-packages/" in path
+            is_ours = not is_installed or name.partition(".")[0] in packages
+            if is_ours and path.endswith(".py") and space.get("__name__") == name and is_imported(name):
+                own[name] = module
+    return own
+
+
+def places_in(variables: Iterable[tuple[Place, object]]) -> dict[int, Place]:
+    """The first place of each object whose identity may matter, by id."""
+    places: dict[int, Place] = {}
+    for place, value in variables:
+        if not issubclass(type(value), _NO_IDENTITY) and not place[1].startswith("__"):
+            places.setdefault(id(value), place)
+    return places
+
+
+class Reach:
+    """It errs on the side of more: a name that any reached code uses counts in every reached module."""
+
+    def __init__(self, roots: Sequence[object], own: dict[str, ModuleType]) -> None:
+        self.modules: dict[str, ModuleType] = {}
+        self.names: set[str] = set()
+        self.places: dict[int, Place] = {}
+        self.numbers: dict[str, int] = {}  # global variables that might be descriptors
+        self.looks_up_names = False  # whether code of the script's may use any of its variables
+        self._own = own
+        self._all_places = places_in(
+            ((name, key), value) for name, module in own.items() for key, value in vars(module).copy().items()
+        )
+        seen: dict[int, object] = {}
+        found = list(roots)
+        while found:
+            while found:
+                if type(each := found.pop()) not in PLAIN and id(each) not in seen:
+                    seen[id(each)] = each
+                    found += self._beyond(each)
+            found = [each for each in self._attributes() if type(each) not in PLAIN and id(each) not in seen]
+
+    def _attributes(self) -> Iterable[object]:
+        for name, module in self.modules.items():
+            for key in self.names.intersection(space := vars(module).copy()):
+                if name in self._own or space[key] is sys.modules.get(f"{name}.{key}"):
+                    yield space[key]
+
+    def _beyond(self, value: Any) -> Iterable[object]:
+        kind = type(value)
+        if place := self._all_places.get(id(value)):
+            self.places[id(value)] = place
+            self.modules[place[0]] = self._own[place[0]]
+            self.names.add(place[1])
+        if issubclass(kind, ModuleType):
+            if is_imported(name := vars(value).get("__name__")) and sys.modules[name] is value:
+                self.modules[name] = value
+            return ()
+        if kind is FunctionType:
+            parts = value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)
+            is_ours = self._is_ours(value.__globals__.get("__name__"))
+            return (*parts, *self._used_by(value)) if is_ours else parts
+        if issubclass(kind, type):
+            parts = self._own.get(value.__module__), value.__bases__, dict(vars(value)), kind
+            return parts if self._is_ours(value.__module__) else ()
+        if issubclass(kind, _DEAD_ENDS) or str(kind.__module__).startswith("tallyhouse."):
+            return ()
+        return kind, *gc.get_referents(value)
+
+    def _is_ours(self, module: str | None) -> bool:
+        return module in self._own or not is_imported(module)
+
+    def _used_by(self, function: FunctionType) -> Iterable[object]:
+        space = function.__globals__
+        for code in codes_in(function.__code__):
+            self.names.update(code.co_names, [each for each in code.co_consts if isinstance(each, str)])
+        if space is vars(sys.modules["__main__"]):
+            self.looks_up_names |= not _LOOKUPS.isdisjoint(operands(function.__code__, "LOAD_GLOBAL"))
+        yield self._own.get(space.get("__name__", ""))
+        used = globals_of(function)
+        self.numbers.update({name: value for name, value in used.items() if type(value) is int})
+        yield from used.values()
+        for name in operands(function.__code__, "IMPORT_NAME"):
+            yield self._own.get(name)
+            yield self._own.get(f"{space.get('__package__')}.{name}".rstrip("."))

@@ -1,0 +1,109 @@
+"""An isolated process imports the program's modules again. That undoes nothing, and loses nothing."""
+
+import sys
+import textwrap
+
+import pytest
+
+from tallyhouse import values
+from tests.worker.hosts import eventually, running
+
+JUDGE = "import logging, os, sys, tallyhouse as th\nworker = th.Worker(sys.argv[1])\n"
+
+
+def program(profile, main="import judge\njudge.worker.run()", **modules):
+    modules["judge"] = JUDGE + textwrap.dedent(modules["judge"])
+    for name, source in {"main": main, **modules}.items():
+        profile.with_name(f"{name}.py").write_text(
+            textwrap.dedent(source).replace("HOME", str(profile.parent))
+        )
+    return running(sys.executable, profile.with_name("main.py"), profile)
+
+
+def test_what_the_program_and_its_hooks_set_in_modules_is_there(gateway, profile):
+    helper = """
+        import threading
+        class Unset: ...
+        class Config:
+            scale = 1
+        class Client:
+            def __init__(self):
+                self.lock, self.model = threading.Lock(), "default"
+        UNSET, RUBRIC, threshold, client, own = Unset(), {}, 0, Client(), []
+        def report(given=UNSET, rubric=RUBRIC):
+            import lazy
+            return [given is UNSET, rubric, threshold, Config.scale, client.model, own, lazy.value]
+    """
+    judge = """
+        import helper, pytest
+        model = None
+        @worker.on_start
+        def load():
+            global model
+            model = "loaded"
+            helper.RUBRIC["a"] = 1
+        @worker.handler("h", isolate=True)
+        def grade(task):
+            return [model, pytest.setting, *helper.report()]
+    """
+    main = """
+        import helper, judge, lazy, pytest
+        from helper import own
+        helper.threshold, helper.Config.scale, helper.client.model = 5, 6, "big"
+        lazy.value, pytest.setting = 7, 8
+        judge.worker.on_start(lambda: own.append("once"), per_process=True)
+        judge.worker.run()
+    """
+    with program(profile, main, judge=judge, helper=helper, lazy="value = 0"):
+        gateway.accept()
+        assert values.decode(gateway.ask(1)[1]) == ["loaded", 8, True, {"a": 1}, 5, 6, "big", ["once"], 7]
+
+
+@pytest.mark.parametrize(
+    ("setup", "said"),
+    [
+        ("thing = open('HOME/log', 'w'); print('kept', file=thing, flush=True)", "would empty or delete"),
+        (
+            "thing = logging.FileHandler('HOME/log', 'w'); thing.stream.write('kept\\n')",
+            "would empty or delete",
+        ),
+        (
+            "thing = None; worker.on_start(lambda: globals().update(thing=open('HOME/log', 'a')))",
+            "`judge.thing`",
+        ),
+        ("thing = open('HOME/log', 'r+')", "`judge.thing`"),
+        ("import queue; thing = {'a': queue.SimpleQueue()}", "`judge.thing.a`, which holds a queue"),
+        ("import multiprocessing; thing = multiprocessing.Lock()", "multiprocessing.Manager()"),
+        ("thing = 1; worker.handler('g', isolate=True)(lambda task: 1); worker.run()", "starts a worker"),
+        (
+            "thing = os.getsid(0) == os.getpid() and os._exit(3)",
+            "code 3",
+        ),
+    ],
+)
+def test_an_import_that_would_lose_something_is_refused_at_the_start(profile, setup, said):
+    profile.with_name("log").write_text("kept\n")
+    with program(profile, judge=f"{setup}\nworker.handler('h', isolate=True)(lambda task: thing)") as process:
+        error = process.communicate(timeout=20)[1]
+    assert process.returncode == 1
+    assert "cannot start" in error and said in error
+    assert profile.with_name("log").read_text() == "kept\n"
+
+
+def test_a_modules_logs_get_each_line_once_and_an_edit_changes_no_process(gateway, profile):
+    judge = """
+        import tempfile
+        tempfile.TemporaryDirectory().cleanup()
+        rows, log = open("HOME/rows", "a"), logging.getLogger("judge")
+        log.addHandler(logging.FileHandler("HOME/log"))
+        @worker.handler("h", isolate=True)
+        def grade(task):
+            log.error(task.round), print(task.round, file=rows)
+            return 1 if task.input else os._exit(1)
+    """
+    with program(profile, judge=judge):
+        gateway.accept()
+        profile.with_name("judge.py").write_text("raise SystemExit")
+        assert [gateway.ask(origin, origin % 2)[1] for origin in range(1, 6)][::2] == [1, 1, 1]
+        eventually(lambda: profile.with_name("log").read_text().split() == list("12345"))
+    assert profile.with_name("rows").read_text().split() == list("135")
