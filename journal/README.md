@@ -56,9 +56,10 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
-| [The worker library](worker-library.md) | Connections have a thread of their own, and a small process forks isolated handlers. | Yes |
+| [The worker library](worker-library.md) | Connections have a thread of their own, and a small process starts isolated handlers. | Yes |
 | [A worker as a guest](worker-as-guest.md) | A slot is free only when its code has stopped, and a drain ends on time. | Yes |
-| [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | Yes. Its first choice, to run some hooks again, was taken out |
+| [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | No. Forking gave way to fresh interpreters |
+| [Fresh interpreters](fresh-interpreters.md) | An isolated process inherits nothing. It is sent a copy of what its handler uses, and what cannot be copied is refused at the start. | Yes |
 | [A command's replies](command-replies.md) | A process is kept for another task only if its reply repeats the task's id. | Yes |
 | [When a worker sends](holding-results.md) | Results that cannot decide a round wait to share a frame. Sending at once was built, and cost more. | Yes |
 | [Credentials in errors](credentials-in-errors.md) | The worker and the leader redact known values and known shapes. | Yes |
