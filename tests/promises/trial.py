@@ -86,7 +86,7 @@ def queue_jobs():
         "throttled-cancelled": throttled | {"driver": "withdraw"},
         "rated": queued | {"driver": "flood", "rate": 25},
         "rated-cancelled": queued | {"driver": "withdraw", "rate": 50},
-        "piled": queued | {"driver": "pile_up", "fanout": 2, "deadline": 40}
+        "piled": queued | {"driver": "pile_up", "fanout": 2, "deadline": 40, "late": "carry"}
         | {"input": question("q", bulk=900_000)},
         "bystander": queued | {"every": 0.5, "deadline": 6, "fanout": 30},
     }  # fmt: skip
