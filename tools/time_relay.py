@@ -32,11 +32,17 @@ worker.run()
 
 def percent_of_a_core(groups: list[list[subprocess.Popen]], seconds: float) -> list[float]:
     def used_s() -> list[float]:
-        return [sum(_cpu_s(process.pid) for process in group) for group in groups]
+        return [
+            sum(_cpu_s(each.pid) for process in group for each in _family(process.pid)) for group in groups
+        ]
 
     before = used_s()
     time.sleep(seconds)
     return [100 * (after - first) / seconds for first, after in zip(before, used_s(), strict=True)]
+
+
+def _family(pid: int) -> list[psutil.Process]:
+    return [parent := psutil.Process(pid), *parent.children()]
 
 
 def _cpu_s(pid: int) -> float:
@@ -76,7 +82,7 @@ def measure(cluster: LocalCluster, where: str, count: int, seconds: float) -> No
             time.sleep(EVERY_S / JOBS)
         time.sleep(4)
         busy = percent_of_a_core([workers, relays], seconds)
-        memory = sum(psutil.Process(relay.pid).memory_info().rss for relay in relays) / 1e6
+        memory = sum(each.memory_full_info().pss for relay in relays for each in _family(relay.pid)) / 1e6
     for load, (by_workers, by_relay) in ("idle", idle), ("busy", busy):
         path = f"relayed ({memory:.0f} MB)" if where else "direct"
         both = by_workers + by_relay

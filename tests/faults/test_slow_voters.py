@@ -92,7 +92,7 @@ def test_a_complete_panel_has_every_judge_of_a_busy_fleet(tmp_path, has_relay):
         where = str(tmp_path / "socket") if has_relay else ""
         if has_relay:
             relay = stack.enter_context(RelayProcess(cluster.profile("worker"), where, tmp_path / "log"))
-            faults += [lambda _: freeze([relay.process.pid], 4)] * 2
+            faults += [lambda _: freeze(relay.pids, 4)] * 2
         stack.callback(crew.dismiss)
         crew.hire(lambda task, number: asyncio.sleep(random.uniform(0.05, 0.4), 1), 12, slots=2, relay=where)
         job = crew.job(th.Sum(), fanout=12, quorum=1, deadline=30)

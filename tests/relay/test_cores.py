@@ -380,13 +380,18 @@ def test_a_revoked_token_ends_the_link():
     assert not any(node.gateway.roster.hellos for node in machine.nodes.values())
 
 
-def test_workers_are_kept_through_a_short_cut_and_let_go_in_a_long_one():
+def test_workers_and_their_results_are_kept_through_a_long_outage():
     machine = Machine()
+    tasks = machine.ask(1, 4)
     for node in machine.nodes.values():
         node.stalled = True
-    machine.run(9)
+    machine.finish(tasks)
+    machine.run(25)
     assert not any(worker.hangup for worker in machine.workers.values()) and len(machine.workers) == 4
-    machine.until(lambda: not machine.workers, 4)
+    for node in machine.nodes.values():
+        node.stalled = False
+    assert machine.until(lambda: any(node.rows for node in machine.nodes.values())) < 3
+    assert machine.relay.workers.counters["joined"] == 4
 
 
 def test_the_worker_that_holds_most_goes_when_the_relay_holds_too_much(monkeypatch):

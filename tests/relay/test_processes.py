@@ -1,13 +1,17 @@
 """Real relays between real workers and a real three-node cluster."""
 
 import asyncio
+import os
+import signal
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 from contextlib import closing
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
@@ -18,7 +22,7 @@ from tallyhouse.config.profile import Profile, load_profile, write_profile
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.relay.links import Link
-from tallyhouse.relay.server import RelayServer
+from tallyhouse.relay.server import RelayServer, listen_for_workers
 from tallyhouse.wire.frames import HEADER, Splitter, frame
 from tallyhouse.wire.worker import HELLO, NUMBERS, REJECT, Hello
 from tallyhouse.worker.dialer import Dial
@@ -128,6 +132,26 @@ def test_workers_dial_the_nodes_while_it_is_down_and_then_return(client, relay, 
     eventually(lambda: client.live().count == WORKERS)
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_serving_process_that_dies_or_freezes_is_replaced_and_gets_its_workers_back(
+    client, relay, fleet, fault
+):
+    _, first = relay.pids
+    round_through(lambda: os.kill(first, fault), client, fleet)
+    eventually(lambda: relay.metric("live_workers") == WORKERS, 30)
+    assert relay.metric("replaced_total") == 1 and first not in relay.pids
+
+
+def test_a_stall_of_the_whole_machine_replaces_nothing_and_no_process_outlives_the_parent(relay):
+    pids = relay.pids
+    relay.freeze()
+    time.sleep(2)
+    relay.thaw()
+    assert relay.metric("replaced_total") == 0 and relay.pids == pids
+    relay.kill()
+    eventually(lambda: not psutil.pid_exists(pids[1]) or psutil.Process(pids[1]).status() == "zombie")
+
+
 def test_sigterm_sends_its_workers_to_the_nodes_with_their_tasks(client, relay, fleet):
     def stop():
         relay.process.terminate()
@@ -201,7 +225,8 @@ def test_a_relay_that_cannot_serve_safely_ends_and_says_why(cluster, relay, tmp_
 
 def test_a_token_is_not_sent_in_the_clear_to_a_machine_that_only_a_node_names(path):
     async def dial_elsewhere():
-        server = RelayServer(Profile(cluster="c", token="t", nodes={"a": "127.0.0.1:1"}), str(path))
+        profile = Profile(cluster="c", token="t", nodes={"a": "127.0.0.1:1"})
+        server = RelayServer(profile, listen_for_workers(str(path)))
         elsewhere = Link(Dial("b", "127.1", 1, 0, 1), 0, [])  # this machine, but not by its looks
         with closing(server), pytest.raises(th.Unavailable, match="does not set `tls`"):
             await server.open_link(elsewhere, asyncio.Protocol())

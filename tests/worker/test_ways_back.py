@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from tallyhouse.errors import Unavailable
-from tallyhouse.timers import CONNECT_S, GATEWAY_SILENT_S, GREETING_S, RECONNECT_S
+from tallyhouse.timers import GATEWAY_SILENT_S, GREETING_S, RECONNECT_S
 from tallyhouse.wire.worker import Welcome
 from tallyhouse.worker.dialer import MOVE_PAUSE_S, PROBE, RELAY, Broken, Dialer, Lost, Moved, NoWelcome
 
@@ -49,7 +49,7 @@ class Trip:
         dial = self.dialer.dial
         fault = self.faults[dial.node]
         self.now = (
-            max(self.now, dial.at) + {"frozen": dial.patience_s, "off": CONNECT_S, "refusing": 0}[fault]
+            max(self.now, dial.at) + {"frozen": dial.patience_s, "off": dial.connect_s, "refusing": 0}[fault]
         )
         self.dials.append((dial.node, fault, round(self.now, 2)))
         self.dialer.failed(NoWelcome() if fault == "frozen" else Unavailable(), self.now)
@@ -159,6 +159,34 @@ def test_a_move_to_a_node_that_refuses_costs_no_pause(size):
         target = trip.random.choice(sorted(trip.nodes.keys() - {trip.dialer.dial.node}))
         trip.faults[target] = "refusing"
         trip.assert_back_in_time(Moved([target]), trip.now, MOVE_PAUSE_S + GREETING_S)
+
+
+@clusters
+def test_a_long_outage_is_dialled_about_once_a_second(size):
+    trip = Trip(0, size, None)
+    trip.work_on_a_node()
+    trip.faults |= dict.fromkeys(trip.nodes, "refusing")
+    trip.dialer.failed(Lost(), began := trip.now)
+    while trip.now < began + 110:
+        trip.fail_one_dial()
+    assert sum(at > began + 10 for *_, at in trip.dials) < 125
+
+
+@clusters
+@pytest.mark.parametrize("round_trip_s", [0.5, 0.8])
+def test_a_distant_worker_joins_and_then_rejoins_at_its_first_try(size, round_trip_s):
+    trip = Trip(0, size, None)
+    dialer, failures = trip.dialer, []
+    for _ in range(2):
+        failures.append(0)
+        while dialer.dial.connect_s < round_trip_s:
+            failures[-1] += 1
+            assert failures[-1] <= size
+            dialer.failed(Unavailable(), trip.now)
+        assert dialer.reached(dialer.dial, round_trip_s) > 2 * round_trip_s
+        trip.welcome()
+        dialer.failed(Lost(), trip.now)
+    assert failures[1] == 0
 
 
 def with_removed_nodes(seed):

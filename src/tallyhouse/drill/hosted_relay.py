@@ -7,14 +7,14 @@ from functools import partial
 from tallyhouse.config.profile import Profile
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.relay.links import Link
-from tallyhouse.relay.server import RelayServer
+from tallyhouse.relay.server import RelayServer, listen_for_workers
 
 
 class HostedRelay(RelayServer):
     """Make it inside a running loop. `close` kills it."""
 
     def __init__(self, profile: Profile, listen: str) -> None:
-        super().__init__(profile, listen)
+        super().__init__(profile, listen_for_workers(listen))
         self._frozen = self._cut = False
         self._reachable = asyncio.Event()
         self._reachable.set()

@@ -38,7 +38,7 @@ def fork_process(config: NodeConfig, name: str, main: Main) -> int:
     status = 1
     try:
         log_as(config.name, name)
-        _tie_to(parent, name)
+        tie_to(parent, name)
         _tune()
         uvloop.run(_run(config, main))
         status = 0
@@ -54,7 +54,8 @@ def _first(error: BaseException) -> BaseException:
     return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
 
 
-def _tie_to(parent: int, name: str) -> None:
+def tie_to(parent: int, name: str) -> None:
+    """Name this process, and have it die with its parent."""
     libc = ctypes.CDLL(None)
     libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     libc.prctl(_PR_SET_NAME, f"{TITLE}{name}".encode())

@@ -36,7 +36,6 @@ DRIFT = 0.01  # how much faster than a gateway's this clock may run
 LEAD_S = 0.002, TICK_S / 2  # the least and most by which a look is early, for the relay's own lateness
 UPKEEP_S = 1.0
 STALL_S = 0.1  # woken this late, the relay doubts itself before it doubts a gateway
-ADRIFT_S = 10.0  # with no link, after which the workers are left to try for themselves
 DRAIN_S = 2.0  # over which a stopping relay sends its workers to the nodes, to spread their handshakes
 DRAIN_LEAST_PER_S = 100
 
@@ -58,7 +57,7 @@ class Relay:
         self.listening = False
         self.draining = False
         self._carrier: Link | None = None  # the link that the workers were last joined to
-        self._linked = self._looked = self._kept = now
+        self._looked = self._kept = now
         self._tasked = -math.inf
         self._tick = math.nan  # a moment at which results would be just in time for a tick
         self._gather_s = self._lateness_s = 0.0
@@ -157,13 +156,7 @@ class Relay:
             self._carrier, self._tick = active, math.nan
             workers.relink(active is not None, now)
         workers.is_linked = active is not None and now < active.heard + active.within + STALL_S
-        if active:
-            self._linked = now
         workers.shut = "the relay is shutting down" if self.draining else ""
-        if now - self._linked > ADRIFT_S:
-            workers.shut = "the relay reaches no node"
-            for number in list(workers.hellos):
-                workers.reject(number, errors.Unavailable(workers.shut))
 
     def _send_some_away(self, now: float) -> None:
         self._drain_owed += self._drain_per_s * (now - self._looked)

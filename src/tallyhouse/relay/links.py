@@ -18,7 +18,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError, Unavailable
-from tallyhouse.timers import CONNECT_S, GATEWAY_SILENT_S
+from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.relay import IDLE_PULSE_S, LINK, PING, LinkHello
 from tallyhouse.wire.worker import Welcome
@@ -166,7 +166,7 @@ class Links:
             self._redial(NoWelcome(), now)
         else:
             self.standby = Link(
-                dial, now + CONNECT_S + dial.patience_s, [self._hello], hedge_at=now + HEDGE_S
+                dial, now + dial.connect_s + dial.patience_s, [self._hello], hedge_at=now + HEDGE_S
             )
             self.to_open.append(self.standby)
 

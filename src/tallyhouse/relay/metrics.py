@@ -1,6 +1,7 @@
 """A relay's Prometheus metrics and health checks."""
 
 import asyncio
+import socket
 from collections.abc import Iterator
 
 import numpy as np
@@ -15,6 +16,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.view import endpoint
 from tallyhouse.relay.core import Relay
 from tallyhouse.web.connection import Connection, Connections
+from tallyhouse.wire.sockets import listen_tcp
 
 PREFIX = "tallyhouse_relay_"
 HEALTH_PATHS = "/healthz", "/readyz"
@@ -23,8 +25,8 @@ LINK_EVENTS = "lost", "moved"
 
 
 class RelayCollector(Collector):
-    def __init__(self, relay: Relay) -> None:
-        self._workers, self._links = relay.workers, relay.links
+    def __init__(self, relay: Relay, replaced: int) -> None:
+        self._workers, self._links, self._replaced = relay.workers, relay.links, replaced
 
     def collect(self) -> Iterator[Metric]:
         workers, links = self._workers, self._links
@@ -38,6 +40,9 @@ class RelayCollector(Collector):
         ):
             yield GaugeMetricFamily(PREFIX + name, text, float(value))
         yield CounterMetricFamily(PREFIX + "rows", "Rows that workers sent.", workers.counters["rows"])
+        yield CounterMetricFamily(
+            PREFIX + "replaced", "Serving processes that died or froze.", self._replaced
+        )
         for name, text, events, counters in (
             ("worker_events", "Workers that came and went.", WORKER_EVENTS, workers.counters),
             ("link_events", "Active links that were given up.", LINK_EVENTS, links.counters),
@@ -48,11 +53,18 @@ class RelayCollector(Collector):
             yield family
 
 
-async def serve_metrics(relay: Relay, where: str) -> asyncio.Server:
-    """No caller shows a token, so each has a stranger's limits: see web/connection.py."""
+def listen_for_scrapes(where: str) -> socket.socket:
     check_address("--metrics", where, 65535)
+    try:
+        return listen_tcp(endpoint(where, 0), shared=False)
+    except OSError as error:
+        raise Invalid(f"cannot serve metrics on {where}: {error.strerror}") from None
+
+
+async def serve_metrics(relay: Relay, listener: socket.socket, replaced: int) -> asyncio.Server:
+    """No caller shows a token, so each has a stranger's limits: see web/connection.py."""
     registry = CollectorRegistry()
-    registry.register(RelayCollector(relay))
+    registry.register(RelayCollector(relay, replaced))
     ProcessCollector(registry=registry)
 
     async def answer(request: web.BaseRequest) -> web.Response:
@@ -67,9 +79,5 @@ async def serve_metrics(relay: Relay, where: str) -> asyncio.Server:
         return response
 
     server, connections = web.Server(answer), Connections()
-    try:
-        return await asyncio.get_running_loop().create_server(
-            lambda: Connection(server, connections), *endpoint(where, 0)
-        )
-    except OSError as error:
-        raise Invalid(f"cannot serve metrics on {where}: {error.strerror}") from None
+    loop = asyncio.get_running_loop()
+    return await loop.create_server(lambda: Connection(server, connections), sock=listener)

@@ -65,25 +65,18 @@ class LinkSocket(asyncio.Protocol):
 
 
 class RelayServer:
-    """Listens from the moment it is made, and serves from `start` until `close`."""
+    """Serves on a socket from `listen_for_workers`, from `start` until `close`."""
 
     def __init__(
-        self, source: ProfileSource, listen: str, tls: Callable[[], ssl.SSLContext] | None = None
+        self, source: ProfileSource, listener: socket.socket, tls: Callable[[], ssl.SSLContext] | None = None
     ) -> None:
-        if relay_uses_tls(listen) != (tls is not None):
-            raise Invalid(
-                f"{listen} is on this machine only, and workers will not use TLS there; leave out --cert"
-                if tls
-                else f"workers would send their tokens to {listen} in the clear; listen on a Unix socket "
-                "or a loopback address, or give --cert and --key"
-            )
         profile = load_profile(source)
         hello = LinkHello(protocol=RELAY_PROTOCOL, token=profile.token, name=socket.gethostname())
         self.core = Relay(profile.nodes, hello, Random(), monotonic())
         self.stopping = asyncio.Event()  # also set when the cluster has refused this relay for good
         self._source, self._profile = source, profile
         self._loop = asyncio.get_running_loop()
-        self._listener = _listen(listen)
+        self._listener = listener
         workers = self.core.workers
         self._sockets = Sockets(
             self._listener, tls or (lambda: None), workers.numbers, workers.connect, self._worker_closed
@@ -226,7 +219,14 @@ class RelayServer:
         self.core.workers.closed(number, monotonic())
 
 
-def _listen(where: str) -> socket.socket:
+def listen_for_workers(where: str, has_tls: bool = False) -> socket.socket:
+    if relay_uses_tls(where) != has_tls:
+        raise Invalid(
+            f"{where} is on this machine only, and workers will not use TLS there; leave out --cert"
+            if has_tls
+            else f"workers would send their tokens to {where} in the clear; listen on a Unix socket "
+            "or a loopback address, or give --cert and --key"
+        )
     host, port = relay_endpoint(where)
     try:
         return listen_tcp((host, port), shared=False) if port else _listen_unix(host)

@@ -59,6 +59,13 @@ def listen_tcp(where: tuple[str, int], shared: bool) -> socket.socket:
     return listener
 
 
+def _is_closed(sock: socket.socket) -> bool:
+    """A hello that waited in a frozen relay's queue would displace its worker's newer connection."""
+    poller = select.poll()
+    poller.register(sock, select.POLLHUP)
+    return bool(poller.poll(0))
+
+
 class Backlog:
     """What a socket has yet to take: first `ready`, which is fit for the wire, and then `waiting`."""
 
@@ -281,7 +288,7 @@ class Sockets:
                 if sock.fileno() >= self._most:
                     self._turn_away(sock, "it is near its limit on open files; raise that", now)
                     continue
-                if tls and self._is_abandoned(sock):
+                if self._is_abandoned(sock) if tls else _is_closed(sock):
                     sock.close()
                     continue
             except OSError:

@@ -14,7 +14,10 @@ class TcpInfo(NamedTuple):
 
 
 def tcp_info(transport: asyncio.BaseTransport) -> TcpInfo:
-    if transport.is_closing() or not hasattr(socket, "TCP_INFO"):  # a driver or worker may not be on Linux
+    return TcpInfo() if transport.is_closing() else info_of(transport.get_extra_info("socket"))
+
+
+def info_of(sock: socket.socket) -> TcpInfo:
+    if not hasattr(socket, "TCP_INFO"):  # a driver or worker may not be on Linux
         return TcpInfo()
-    sock = transport.get_extra_info("socket")
     return TcpInfo(*_TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))

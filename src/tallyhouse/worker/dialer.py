@@ -7,7 +7,8 @@ The nodes are tried in a random order that is then kept, so a frozen one costs i
 A connection that only broke is made again to the same node, the one node that was seen to be serving.
 A node that the profile lists and the cluster no longer does is a **spare**. One is dialled only now and then,
 while every other node is failing, in case the cluster has moved back to it.
-timers.py has the budget that the whole way back must fit.
+timers.py has the budget that the whole way back must fit. In a long outage, pauses take all that it leaves.
+A worker that is far from the nodes waits longer for them, and so may not be back in that time.
 """
 
 from collections.abc import Mapping
@@ -21,8 +22,10 @@ from tallyhouse.config.addresses import relay_endpoint
 from tallyhouse.errors import Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.view import WORKER_PORT, endpoint, still_listed
 from tallyhouse.timers import (
+    CONNECT_S,
     FIRST_PATIENCE_S,
     FIRST_PAUSE_S,
+    GREETING_S,
     LONGEST_GRACE_S,
     MOST_BAD_NODES,
     MOST_PATIENCE_S,
@@ -39,6 +42,8 @@ RELAY_CALM_S = 30.0  # unless it served for this long in between
 RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
 
 SPARE_PAUSE_S = 2 * LONGEST_GRACE_S  # of failures, before each try of a spare
+LONG_OUTAGE_S = 2 * LONGEST_GRACE_S
+CONNECT_TRIPS, WELCOME_TRIPS = 1.5, 3  # round trips that are allowed for TCP, and for TLS and the Welcome
 
 RELAY = "(relay)"  # in place of a node's name
 PROBE = frame(BEAT)  # a relay that is serving answers with the same bytes
@@ -73,20 +78,22 @@ class Dial(Struct, frozen=True):
     port: int  # 0 when `host` is the path of a Unix socket
     at: float  # not before
     patience_s: float  # from the TCP connection to the Welcome
+    connect_s: float = CONNECT_S  # for TCP alone
 
 
 class Dialer:
     """`dial` is the attempt to make, or the one in use."""
 
     __slots__ = (
-        "_failures", "_former", "_is_welcomed", "_nodes", "_patience_s", "_random", "_refusers", "_relay_at",
-        "_relay_has_failed", "_relay_pause_s", "_returning", "_spare_at", "_spares", "_tried", "avoid",
-        "dial", "probe_at", "profile", "relay",
+        "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes", "_patience_s", "_random",
+        "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
+        "_spare_at", "_spares", "_tried", "avoid", "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
 
     dial: Dial
     _patience_s: float
     _spare_at: float
+    _failing_since: float
 
     def __init__(
         self, profile: Mapping[str, str], random: Random, now: float, relay: str | None = None
@@ -105,8 +112,15 @@ class Dialer:
         self._returning = False  # the relay has passed a probe, and given no Welcome since
         self._is_welcomed = False  # on the attempt in use
         self._tried: list[str] = []  # the nodes that have failed, in the order in which they last did
+        self._round_trip_s = 0.0  # to the last node that was reached
         self._forgive()
         self.dial = self.relay or self._plan([], now)
+
+    def reached(self, dial: Dial, round_trip_s: float) -> float:
+        """TCP has connected, and the kernel has timed it. Returns how long to wait for the Welcome."""
+        if dial.node != RELAY:
+            self._round_trip_s = round_trip_s
+        return max(dial.patience_s, WELCOME_TRIPS * round_trip_s)
 
     def welcomed(self, welcome: Welcome) -> None:
         self._nodes, self._former, self._is_welcomed = welcome.nodes, welcome.former, True
@@ -135,6 +149,7 @@ class Dialer:
         """
         self.probe_at = inf
         was_welcomed, self._is_welcomed = self._is_welcomed, False
+        self._failing_since = min(self._failing_since, now)
         self._spare_at = min(self._spare_at, now + SPARE_PAUSE_S)
         if self.dial.node in self._spares:  # its address may have passed to anyone, so it has no say
             return self._plan([], now)
@@ -156,6 +171,8 @@ class Dialer:
             return self._dial_spare(spares[0], now)
         steps = 1 if self.dial.node == RELAY else self._failures
         pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * steps, MOST_PAUSE_S, self._patience_s))
+        if self.dial.node != RELAY and now > self._failing_since + LONG_OUTAGE_S:
+            pause_s = self._longest_pause_s * self._random.uniform(0.8, 1)
         return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
 
     def is_refused(self, node: str, why: TallyhouseError) -> bool:
@@ -174,6 +191,13 @@ class Dialer:
     def _bad_nodes(self) -> int:
         """How many may be frozen while the cluster serves."""
         return min(MOST_BAD_NODES, max(1, (len(self._addresses) - 1) // 2))
+
+    @property
+    def _longest_pause_s(self) -> float:
+        """A way back has the rest of one pause, and then a pause or a wait for each bad node."""
+        room_s = LONGEST_GRACE_S - GREETING_S - (RELAY_PATIENCE_S if self.relay else 0)
+        waits_s = self._bad_nodes * max(self._patience_s, FIRST_PATIENCE_S)
+        return min(room_s / (self._bad_nodes + 1), room_s - waits_s)
 
     def _blame_node(self, why: TallyhouseError) -> None:
         node, count = self.dial.node, len(self._addresses)
@@ -214,7 +238,7 @@ class Dialer:
         self._relay_at = now + self._relay_pause_s * self._random.uniform(0.5, 1.5)
 
     def _forgive(self) -> None:
-        self._failures, self._spare_at = 0, inf
+        self._failures, self._spare_at, self._failing_since = 0, inf, inf
         self._patience_s = FIRST_PATIENCE_S
         self._refusers: set[str] = set()
 
@@ -224,5 +248,9 @@ class Dialer:
         usual = nodes.keys() - {self.avoid} or set(nodes)
         names = [name for name in wanted if name in nodes] or sorted(usual.difference(self._tried))
         node = self._random.choice(names) if names else next(name for name in self._tried if name in usual)
-        self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s)
+        # Once every node has failed, they may all be too far away. A new worker has no seat to hurry back to.
+        longer_s = MOST_PAUSE_S if self._nodes else FIRST_PATIENCE_S
+        connect_s = CONNECT_S if self._failures < len(nodes) else longer_s
+        connect_s = max(connect_s, CONNECT_TRIPS * self._round_trip_s)
+        self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s, connect_s)
         return self.dial

@@ -2,8 +2,7 @@
 
 import asyncio
 
-from tallyhouse.relay.server import RelayServer
-from tallyhouse.timers import CONNECT_S
+from tallyhouse.relay.server import RelayServer, listen_for_workers
 from tallyhouse.worker.dialer import Moved
 from tests.sim.system.node import Machine
 
@@ -13,11 +12,11 @@ LOOK_S = 0.02
 
 class Server(RelayServer):
     def __init__(self, relay):
-        super().__init__(relay.profile, relay.address)
+        super().__init__(relay.profile, listen_for_workers(relay.address))
         self._relay, self._carrier = relay, None
 
     async def open_link(self, link, protocol):
-        async with asyncio.timeout(CONNECT_S):
+        async with asyncio.timeout(link.dial.connect_s):
             end, _ = await self._loop.create_connection(lambda: protocol, link.dial.host, link.dial.port)
         end.splits = end.peer.splits = True
         return end

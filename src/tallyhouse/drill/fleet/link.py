@@ -8,7 +8,6 @@ from time import monotonic
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.site import Site
-from tallyhouse.timers import CONNECT_S
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, NoWelcome
@@ -133,7 +132,7 @@ class Link:
         if attempt == self._attempt and not (self.line or self.cut or self.frozen or self.dead):
             self.line = Line(self.dialer.dial.host, self.dialer.dial.port, self.number)
             self.watch()
-            self.loop.at(now + CONNECT_S, self._check_connected, attempt)
+            self.loop.at(now + self.dialer.dial.connect_s, self._check_connected, attempt)
 
     def _check_connected(self, attempt: int, now: float) -> None:
         if attempt == self._attempt and self.line and not self.line.connected and not self.frozen:
