@@ -4,9 +4,8 @@ kind: DaemonSet
 metadata:
   name: tallyhouse-relay
 spec:
-  minReadySeconds: 10  # for one batch's workers to return before the next batch's dial the nodes
-  updateStrategy:
-    rollingUpdate: {maxUnavailable: 5%}
+  updateStrategy:  # the new relay starts beside the old one, which then passes its workers on
+    rollingUpdate: {maxSurge: 10%, maxUnavailable: 0}
   selector:
     matchLabels: {app.kubernetes.io/name: tallyhouse-relay}
   template:
@@ -39,6 +38,7 @@ spec:
             - relay
             - --profile=/etc/tallyhouse/worker.toml
             - --listen=/run/tallyhouse-relay/relay.sock
+            - --take-over
             - --metrics=[$(POD_IP)]:7003
           env:
             - name: POD_IP  # of either family

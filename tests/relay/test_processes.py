@@ -160,6 +160,20 @@ def test_sigterm_sends_its_workers_to_the_nodes_with_their_tasks(client, relay, 
     round_through(stop, client, fleet)
 
 
+def test_a_relay_that_takes_over_gets_the_workers_and_the_nodes_get_none(
+    cluster, client, relay, fleet, tmp_path
+):
+    with RelayProcess(cluster.profile("worker"), relay.where, tmp_path / "new.log", "--take-over") as new:
+        assert relay.metric("live_workers") == WORKERS
+
+        def stop():
+            relay.process.terminate()
+            assert relay.process.wait(20) == 0
+
+        round_through(stop, client, fleet)
+        assert new.metric("rows_total") >= 2 * WORKERS  # each brought its seat, and then its result
+
+
 def test_a_node_that_shuts_down_hands_the_relay_on(cluster, client, relay, fleet):
     round_through(lambda: cluster.terminate(relay.node), client, fleet)
     assert relay.metric("worker_events_total", event="joined") == WORKERS

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import ssl
 import threading
@@ -13,6 +14,7 @@ import pytest
 from tallyhouse.config import certs, tls
 from tallyhouse.wire import sockets as module
 from tallyhouse.wire.numbers import Numbers
+from tallyhouse.wire.relay import ALPN
 from tallyhouse.wire.spans import Spans
 
 
@@ -242,3 +244,34 @@ def test_a_peer_that_reads_nothing_is_reachable_for_as_long_as_its_kernel_takes_
     port.until(lambda: not port.sockets.is_unreachable(slot))
     port.sockets.write(Spans.of([(slot, bytes(20_000_000))]))
     port.until(lambda: port.sockets.is_unreachable(slot))
+
+
+@only_tls
+def test_a_relays_handshake_begins_before_those_of_workers_that_came_first(port):
+    clients = [port.dial() for _ in range(6)]
+    port.clients += clients
+    relay_tls = ssl.create_default_context()
+    relay_tls.set_alpn_protocols([ALPN])
+    for client in clients:
+        first_record = ssl.MemoryBIO()
+        context = relay_tls if client is clients[-1] else port.client_tls
+        with contextlib.suppress(ssl.SSLWantReadError):
+            context.wrap_bio(ssl.MemoryBIO(), first_record, server_hostname="a").do_handshake()
+        client.sendall(first_record.read())
+    port.until(lambda: port.sockets._shaking)
+    assert port.sockets._shaking[1].sock.getpeername() == clients[-1].getsockname()
+    port.sockets.close_all()
+
+
+def test_a_hello_whose_worker_has_given_up_on_a_relay_is_not_read(tmp_path):
+    opened, path = [], f"\0{tmp_path.name}-{os.getpid()}"
+    listener = socket.create_server(path, family=socket.AF_UNIX)
+    sockets = module.Sockets(listener, lambda: None, Numbers(4), lambda *new: opened.append(new), print)
+    with socket.socket(socket.AF_UNIX) as gone, socket.socket(socket.AF_UNIX) as waiting:
+        for client in gone, waiting:
+            client.connect(path)
+            client.sendall(b"gone" if client is gone else b"waiting")
+        gone.close()
+        reads = [data for _ in range(3) for _, data in sockets.poll(0.0)]
+    sockets.close_all()
+    assert (len(opened), reads) == (1, [b"waiting"])

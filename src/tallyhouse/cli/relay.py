@@ -29,7 +29,19 @@ FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 @click.option("--cert", type=FILE, help="The certificate that workers will check, in PEM.")
 @click.option("--key", type=FILE, help="Its private key, in PEM.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve Prometheus metrics there.")
-def relay(profile: str | None, listen: str, cert: Path | None, key: Path | None, metrics: str | None) -> None:
+@click.option(
+    "--take-over",
+    is_flag=True,
+    help="Take the socket from a relay that is running. On SIGTERM that one passes its workers to this one.",
+)
+def relay(
+    profile: str | None,
+    listen: str,
+    cert: Path | None,
+    key: Path | None,
+    metrics: str | None,
+    take_over: bool,
+) -> None:
     """Serve this machine's workers over one link to the cluster, until SIGTERM.
 
     Tell the workers of it with TALLYHOUSE_RELAY=WHERE. They dial the nodes themselves while it is down.
@@ -42,5 +54,5 @@ def relay(profile: str | None, listen: str, cert: Path | None, key: Path | None,
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     log_as(socket.gethostname(), "relay")
-    listener = listen_for_workers(listen, has_tls=tls is not None)
-    Parent(profile, listener, tls, listen_for_scrapes(metrics) if metrics else None).run()
+    scrapes = listen_for_scrapes(metrics) if metrics else None
+    Parent(profile, listen_for_workers(listen, tls is not None, take_over), tls, scrapes).run()

@@ -45,8 +45,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         """Leaves out the token, which would otherwise end up in tracebacks and logs."""
         return f"Profile(cluster={self.cluster!r}, nodes={self.nodes!r})"
 
-    def tls(self) -> ssl.SSLContext | None:
-        return client_context(self.ca) if uses_tls(self.force_tls, self.nodes.values()) else None
+    def tls(self, alpn: str | None = None) -> ssl.SSLContext | None:
+        return client_context(self.ca, alpn) if uses_tls(self.force_tls, self.nodes.values()) else None
 
     def choose_relay(self, given: str | os.PathLike[str] | None) -> str | None:
         """The relay given, else that of TALLYHOUSE_RELAY, else this profile's. An empty name means none."""

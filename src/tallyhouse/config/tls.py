@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 
 @lru_cache(maxsize=16)  # thousands of workers may share a process
-def client_context(ca: str | None) -> ssl.SSLContext:
+def client_context(ca: str | None, alpn: str | None = None) -> ssl.SSLContext:
     """Trusts only that PEM text or, given None, the system's authorities.
 
     A cluster's private CA signs nothing but its nodes, so the chain proves enough and nodes can move.
@@ -29,6 +29,8 @@ def client_context(ca: str | None) -> ssl.SSLContext:
     context = ssl.create_default_context() if ca is None else _trusting_only(ca)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     context.set_ecdh_curve(KEY_EXCHANGE)
+    if alpn:
+        context.set_alpn_protocols([alpn])
     subjects = [str(cert["subject"]) for cert in context.get_ca_certs()]
     context.check_hostname = not subjects or not all(PRIVATE_CA in subject for subject in subjects)
     return context

@@ -29,7 +29,7 @@ from tallyhouse.node.garbage import collect_steadily
 from tallyhouse.node.process import tie_to
 from tallyhouse.relay.core import DRAIN_S
 from tallyhouse.relay.metrics import serve_metrics
-from tallyhouse.relay.server import RelayServer
+from tallyhouse.relay.server import RelayServer, is_served
 
 LOOK_S = 0.1
 # Looks in a row that find the same turn overdue. A stall of the whole machine counts as one.
@@ -76,6 +76,8 @@ class Parent:
     ) -> None:
         self._source, self._listener, self._tls, self._metrics = source, listener, tls, metrics
         self._child, self._slate = Child(), Slate()
+        self._path: str = listener.getsockname() if listener.family == socket.AF_UNIX else ""
+        self._inode = os.stat(self._path).st_ino if self._path else 0
         self._replaced = 0
         self._due_at, self._overdue_looks = math.nan, 0
 
@@ -127,11 +129,17 @@ class Parent:
         with closing(metrics) if metrics else nullcontext():
             server.start()
             await server.stopping.wait()
-            server.drain()
+            server.drain(self._has_successor())
             await linger(lambda: server.core.workers.hellos, 2 * DRAIN_S)
             server.close()
         if refusal := server.core.links.refusal:
             raise refusal
+
+    def _has_successor(self) -> bool:
+        """Whether another relay has taken over the socket's path, and still listens there."""
+        with suppress(OSError):
+            return bool(self._path and os.stat(self._path).st_ino != self._inode and is_served(self._path))
+        return False
 
     def _wait(self) -> None:
         """Until the next look, unless the child ends first."""

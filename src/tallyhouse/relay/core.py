@@ -55,7 +55,7 @@ class Relay:
         self.links = Links(nodes, hello, rng, now)
         self.wake_at = now
         self.listening = False
-        self.draining = False
+        self.draining = self._has_successor = False
         self._carrier: Link | None = None  # the link that the workers were last joined to
         self._looked = self._kept = now
         self._tasked = -math.inf
@@ -83,9 +83,9 @@ class Relay:
         self.links.fail(link, why, now)
         self._plan(now)
 
-    def drain(self) -> None:
-        """Send the workers to the nodes. It is over when `workers.hellos` is empty."""
-        self.draining = True
+    def drain(self, has_successor: bool = False) -> None:
+        """Send the workers to the nodes, or to the next relay. It is over when `workers.hellos` is empty."""
+        self.draining, self._has_successor = True, has_successor
         self._drain_per_s = max(DRAIN_LEAST_PER_S, len(self.workers.hellos) / DRAIN_S)
 
     def step(self, reads: Spans | None, now: float, backlogged: Sequence[int] = ()) -> None:
@@ -161,7 +161,7 @@ class Relay:
     def _send_some_away(self, now: float) -> None:
         self._drain_owed += self._drain_per_s * (now - self._looked)
         for number in list(self.workers.hellos)[: int(self._drain_owed)]:
-            self.workers.move(number)
+            self.workers.move(number, self._has_successor)
         self._drain_owed %= 1
 
     def _report(self, current: bool, backlogged: Sequence[int], now: float) -> None:

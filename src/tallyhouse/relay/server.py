@@ -19,7 +19,7 @@ from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
-from tallyhouse.wire.relay import RELAY_PROTOCOL, LinkHello
+from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.sockets import Sockets, listen_tcp
 from tallyhouse.worker.dialer import Moved
 from tallyhouse.worker.session import connect
@@ -97,9 +97,9 @@ class RelayServer:
         self._loop.add_reader(self._listener, self._knocked)
         self.step()
 
-    def drain(self) -> None:
+    def drain(self, has_successor: bool = False) -> None:
         self._stop_listening()
-        self.core.drain()
+        self.core.drain(has_successor)
         self.step()
 
     def close(self) -> None:
@@ -125,7 +125,7 @@ class RelayServer:
     async def open_link(self, link: Link, protocol: asyncio.Protocol) -> asyncio.Transport:
         if not self._profile.may_dial(f"[{link.dial.host}]:{link.dial.port}"):
             raise Unavailable(f"{link.dial.host} is another machine, and the profile does not set `tls`")
-        sock, tls = await connect(self._loop, link.dial), self._profile.tls()
+        sock, tls = await connect(self._loop, link.dial), self._profile.tls(ALPN)
         transport, _ = await self._loop.create_connection(
             lambda: protocol, sock=sock, ssl=tls, server_hostname=link.dial.host if tls else None
         )
@@ -219,7 +219,7 @@ class RelayServer:
         self.core.workers.closed(number, monotonic())
 
 
-def listen_for_workers(where: str, has_tls: bool = False) -> socket.socket:
+def listen_for_workers(where: str, has_tls: bool = False, take_over: bool = False) -> socket.socket:
     if relay_uses_tls(where) != has_tls:
         raise Invalid(
             f"{where} is on this machine only, and workers will not use TLS there; leave out --cert"
@@ -228,17 +228,27 @@ def listen_for_workers(where: str, has_tls: bool = False) -> socket.socket:
             "or a loopback address, or give --cert and --key"
         )
     host, port = relay_endpoint(where)
+    if port and take_over:
+        raise Invalid("--take-over needs a Unix socket")
     try:
-        return listen_tcp((host, port), shared=False) if port else _listen_unix(host)
+        return listen_tcp((host, port), shared=False) if port else _listen_unix(host, take_over)
     except OSError as error:
         raise Invalid(f"cannot listen on {where}: {os.strerror(error.errno or 0)}") from None
 
 
-def _listen_unix(path: str) -> socket.socket:
+def _listen_unix(path: str, take_over: bool) -> socket.socket:
     """Any user may connect, as to a port, since each must show its own token. The folder says who may not."""
     with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as caller:
-        if caller.connect_ex(path) == errno.ECONNREFUSED and stat.S_ISSOCK(os.lstat(path).st_mode):
-            os.unlink(path)  # a relay that has ended left it
+        failure = caller.connect_ex(path)
+        is_unwanted = failure == errno.ECONNREFUSED or (take_over and failure in (0, errno.EAGAIN))
+        if is_unwanted and stat.S_ISSOCK(os.lstat(path).st_mode):
+            os.unlink(path)  # a relay that has ended left it, or one that is about to
     listener = socket.create_server(path, family=socket.AF_UNIX, backlog=4096)
     os.chmod(path, 0o666)
     return listener
+
+
+def is_served(path: str) -> bool:
+    """Whether some relay listens on this Unix socket."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as caller:
+        return caller.connect_ex(path) == 0

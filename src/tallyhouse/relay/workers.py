@@ -121,10 +121,10 @@ class Workers:
         self.counters["rejected"] += 1
         self._dismiss(number, frame(wire.REJECT, encode(reject)))
 
-    def move(self, number: int) -> None:
-        """Send a worker to the nodes."""
+    def move(self, number: int, to_successor: bool) -> None:
+        """Send a worker to the nodes. One whose connection merely ends dials this relay's address again."""
         self.counters["moved"] += 1
-        self._dismiss(number, frame(wire.MOVE, encode([])))
+        self._dismiss(number, frame(wire.BEAT) if to_successor else frame(wire.MOVE, encode([])))
 
     def receive(self, reads: Spans, now: float) -> None:
         """All that had arrived by `now`, with each connection at most once. Also judges who is live."""

@@ -17,6 +17,7 @@ import struct
 from msgspec import Struct
 
 RELAY_PROTOCOL = 2
+ALPN = "tallyhouse-relay"  # offered in TLS, so that a crowded node can begin its handshake first
 
 # From a relay.
 LINK = 32  # LinkHello. It is answered as a worker's HELLO is, and MOVE and REJECT mean the same too.

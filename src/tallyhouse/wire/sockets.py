@@ -23,11 +23,13 @@ from time import monotonic
 from tallyhouse import limits
 from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S
 from tallyhouse.wire import _bulk
-from tallyhouse.wire.encryption import Encryption, Handshake
+from tallyhouse.wire.encryption import HANDSHAKE_READ_BYTES, Encryption, Handshake
 from tallyhouse.wire.numbers import Numbers
+from tallyhouse.wire.relay import ALPN
 from tallyhouse.wire.spans import SPAN, Spans
 
-ACCEPTS = 128  # in one poll
+ACCEPTS = 256  # in one poll
+QUEUE = 4096  # connections that are accepted, and wait for their handshakes to begin
 # Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
 HANDSHAKE_BUDGET_S = 0.003, 0.015
 HANDSHAKE_S = 5.0
@@ -66,6 +68,14 @@ def _is_closed(sock: socket.socket) -> bool:
     return bool(poller.poll(0))
 
 
+def _is_from_relay(sock: socket.socket) -> bool:
+    """By its first TLS record. Anyone may claim that, and gains only a place in the queue."""
+    try:
+        return ALPN.encode() in sock.recv(HANDSHAKE_READ_BYTES, socket.MSG_PEEK)
+    except OSError:
+        return False
+
+
 class Backlog:
     """What a socket has yet to take: first `ready`, which is fit for the wire, and then `waiting`."""
 
@@ -101,6 +111,7 @@ class Sockets:
         self._bell: select.epoll | None = None
         self._watcher: Callable[[], object] | None = None
         self._open: dict[int, socket.socket] = {}
+        self._newcomers: deque[socket.socket] = deque()
         self._shaking: dict[int, Handshake] = {}
         self._backlogs: dict[int, Backlog] = {}
         self._encryption = Encryption(numbers.limit) if tls() else None
@@ -113,7 +124,7 @@ class Sockets:
 
     @property
     def busy(self) -> bool:
-        return bool(self._backlogs)
+        return bool(self._backlogs or self._newcomers)
 
     @property
     def backlogged(self) -> list[int]:
@@ -191,7 +202,7 @@ class Sockets:
 
     def close_all(self) -> None:
         self.stop_listening()
-        for sock in (*self._open.values(), *(each.sock for each in self._shaking.values())):
+        for sock in (*self._open.values(), *self._newcomers, *(each.sock for each in self._shaking.values())):
             sock.close()
         if self._bell:
             asyncio.get_running_loop().remove_reader(self._bell)
@@ -260,40 +271,47 @@ class Sockets:
             self._modes[connection] = _bulk.DIRECT
 
     def _admit(self, ready: list[int], now: float) -> None:
-        """Handshakes that have begun go first, and the rest of a crowd waits in the kernel's queue."""
+        """Handshakes that have begun go first, then relays, each of which stands for many workers."""
         least_s, most_s = HANDSHAKE_BUDGET_S
         ends = monotonic() + min(max(least_s, (now - self._polled) / 2), most_s)
         self._polled = now
-        if LISTENER not in ready:
-            self._emptied = now
-        for connection in sorted(ready, key=lambda connection: connection not in self._shaking):
-            if connection not in self._shaking:
-                self._accept(now, ends)
-            elif monotonic() < ends:
+        for connection in ready:
+            if connection in self._shaking and monotonic() < ends:
                 self._shake(connection, now)
+        is_emptied = LISTENER not in ready or self._accept(now)
+        if self._newcomers:
+            self._begin(now, ends)
+        if is_emptied and not self._newcomers:
+            self._emptied = now
         while self._shaking:
             connection, oldest = next(iter(self._shaking.items()))
             if now - oldest.began <= HANDSHAKE_S:
                 break
             self._discard(connection, self._shaking.pop(connection).sock)
 
-    def _accept(self, now: float, ends: float) -> None:
-        tls = self._tls()
-        for _ in range(min(ACCEPTS, HANDSHAKES - len(self._shaking))):
-            if tls and monotonic() >= ends:
-                return
+    def _accept(self, now: float) -> bool:
+        """Returns whether the kernel's queue is empty."""
+        for _ in range(min(ACCEPTS, QUEUE - len(self._newcomers))):
             try:
                 sock, _ = self._listener.accept()
                 sock.setblocking(False)
-                if sock.fileno() >= self._most:
-                    self._turn_away(sock, "it is near its limit on open files; raise that", now)
-                    continue
-                if self._is_abandoned(sock) if tls else _is_closed(sock):
-                    sock.close()
-                    continue
             except OSError:
-                self._emptied = now
-                return
+                return True
+            if sock.fileno() >= self._most:
+                self._turn_away(sock, "it is near its limit on open files; raise that", now)
+            elif self._encryption and _is_from_relay(sock):
+                self._newcomers.appendleft(sock)
+            else:
+                self._newcomers.append(sock)
+        return False
+
+    def _begin(self, now: float, ends: float) -> None:
+        tls = self._tls()
+        while self._newcomers and len(self._shaking) < HANDSHAKES and not (tls and monotonic() >= ends):
+            sock = self._newcomers.popleft()
+            if self._is_abandoned(sock) if tls else _is_closed(sock):
+                sock.close()
+                continue
             if not (connection := self._numbers.take()):
                 self._turn_away(sock, "it has as many connections as it can take", now)
                 continue
