@@ -16,7 +16,7 @@ from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import load_node
 from tallyhouse.node.ports import free_block
 from tallyhouse.relay.core import Relay
-from tallyhouse.relay.metrics import serve_metrics
+from tallyhouse.relay.metrics import listen_for_scrapes, serve_metrics
 from tallyhouse.web import connection, server
 from tallyhouse.web.stalls import Stalls
 from tallyhouse.wire import link, preamble
@@ -81,7 +81,7 @@ def test_a_relays_metrics_port_keeps_few_unfinished_requests(monkeypatch):
 
     async def main(address):
         relay = Relay({"a": "127.0.0.1:7000"}, LINK_HELLO, Random(0), 0.0)
-        with contextlib.closing(await serve_metrics(relay, address)) as listener:
+        with contextlib.closing(await serve_metrics(relay, listen_for_scrapes(address), 0)) as listener:
             await assert_only_the_newest_stay(listener.sockets[0].getsockname(), b"GET /metrics HTTP/1.1\r\n")
 
     with contextlib.closing(free_block()) as block:
@@ -91,7 +91,7 @@ def test_a_relays_metrics_port_keeps_few_unfinished_requests(monkeypatch):
 def test_bad_http_is_not_kept():
     async def main(address):
         relay = Relay({"a": "127.0.0.1:7000"}, LINK_HELLO, Random(0), 0.0)
-        with contextlib.closing(await serve_metrics(relay, address)) as listener:
+        with contextlib.closing(await serve_metrics(relay, listen_for_scrapes(address), 0)) as listener:
             before = tracemalloc.get_traced_memory()[0]
             for _ in range(10):
                 caller = socket.create_connection(listener.sockets[0].getsockname(), WAIT_S)

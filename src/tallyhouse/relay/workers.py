@@ -121,7 +121,7 @@ class Workers:
         self.counters["rejected"] += 1
         self._dismiss(number, frame(wire.REJECT, encode(reject)))
 
-    def move(self, number: int, to_successor: bool) -> None:
+    def move(self, number: int, to_successor: bool = False) -> None:
         """Send a worker to the nodes. One whose connection merely ends dials this relay's address again."""
         self.counters["moved"] += 1
         self._dismiss(number, frame(wire.BEAT) if to_successor else frame(wire.MOVE, encode([])))

@@ -14,9 +14,9 @@ from typing import Any
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.timers import BEAT_S, CONNECT_S, MOST_RESENDS
+from tallyhouse.timers import BEAT_S, MOST_RESENDS
 from tallyhouse.wire.names import resolve
-from tallyhouse.wire.tcp import tcp_info
+from tallyhouse.wire.tcp import info_of, tcp_info
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
@@ -198,9 +198,10 @@ class Session:
     async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
         tls = self._tls_for(dial)
         sock = await connect(self._loop, dial)
-        give_up_at = monotonic() + dial.patience_s
+        patience_s = self._dialer.reached(dial, info_of(sock).round_trip_us / 1e6 if dial.port else 0.0)
+        give_up_at = monotonic() + patience_s
         try:
-            async with asyncio.timeout(dial.patience_s):
+            async with asyncio.timeout(patience_s):
                 transport, _ = await self._loop.create_connection(
                     lambda: connection, sock=sock, ssl=tls, server_hostname=dial.host if tls else None
                 )
@@ -303,7 +304,7 @@ async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.so
                 sock = unless_connected.enter_context(private(socket.socket(family, kind)))
                 sock.setblocking(False)
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                await _connect_in_time(loop, sock, address)
+                await _connect_in_time(loop, sock, address, dial.connect_s)
                 unless_connected.pop_all()
                 return sock
         except OSError as error:
@@ -311,10 +312,12 @@ async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.so
     raise failure
 
 
-async def _connect_in_time(loop: asyncio.AbstractEventLoop, sock: socket.socket, address: Any) -> None:
+async def _connect_in_time(
+    loop: asyncio.AbstractEventLoop, sock: socket.socket, address: Any, wait_s: float
+) -> None:
     """A loop that has stalled runs its timers first, so the kernel has the last word."""
     try:
-        async with asyncio.timeout(CONNECT_S):
+        async with asyncio.timeout(wait_s):
             await loop.sock_connect(sock, address)
     except TimeoutError as timeout:
         try:

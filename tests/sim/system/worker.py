@@ -6,7 +6,6 @@ from functools import partial
 
 from tallyhouse import values
 from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.timers import CONNECT_S
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.worker import results
@@ -173,7 +172,7 @@ class Worker(Machine):
                 end.attach(protocol) if end else protocol.connection_lost(None)
 
         self.process.network.connect(self.process, dial.host, dial.port, lambda: bool(done), connected)
-        self.process.call_later(CONNECT_S, connected, None)
+        self.process.call_later(dial.connect_s, connected, None)
 
     def _probe(self):
         relay = self._dialer.relay
