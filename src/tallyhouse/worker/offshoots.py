@@ -13,6 +13,7 @@ import traceback
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -27,12 +28,24 @@ class Awaiters(NamedTuple):
     lineage: tuple[asyncio.Task[Any], ...]
 
 
-ThreadCalls = dict[Future[None], Awaiters]  # each is here until its thread returns
+class ThreadCalls(dict[Future[None], Awaiters]):
+    """One handler's. Each is here until its thread returns."""
+
+    has_failed = False  # a call or a task of the handler's, at which `gather` stops waiting for the rest
+
+
+@dataclass
+class Wait:
+    """A future has been given to `gather`, `wait` or `shield`."""
+
+    by: asyncio.Task[Any] | None
+    is_given_up: bool = False
+
 
 thread_calls: ContextVar[ThreadCalls | None] = ContextVar("thread_calls", default=None)  # in a handler
 # In a task that a handler has started: that task, and those through which it was started.
 _lineage: ContextVar[tuple[asyncio.Task[Any], ...]] = ContextVar("lineage", default=())
-_WAITS = "_tallyhouse_waits"  # on a future: the callbacks that `gather`, `wait` or `shield` gave it, by task
+_WAITS = "_tallyhouse_waits"  # on a future: each `Wait` for it, by callback
 # The loop's methods that take a callback, and its place among their arguments.
 _SCHEDULERS = {"call_soon": 0, "call_soon_threadsafe": 0, "call_later": 1, "call_at": 1}
 _SCHEDULERS |= {"add_reader": 1, "add_writer": 1}
@@ -54,7 +67,10 @@ def left_running(calls: ThreadCalls) -> list[Future[None]]:
     return [
         call
         for call, (future, caller, lineage) in calls.copy().items()
-        if not any(map(_is_in_background, lineage if caller and not caller.done() else (*lineage, future)))
+        if not any(
+            _is_in_background(each, calls.has_failed)
+            for each in (lineage if caller and not caller.done() else (*lineage, future))
+        )
     ]
 
 
@@ -77,56 +93,58 @@ def is_from_callback(error: BaseException) -> bool:
 
 
 def _create_task(plain: Callable[..., Any], coro: Any, **options: Any) -> Any:
-    if thread_calls.get() is None or not asyncio.iscoroutine(coro):
+    if (calls := thread_calls.get()) is None or not asyncio.iscoroutine(coro):
         return plain(coro, **options)
-    task = plain(_without_exit(coro), **options)
+    task = plain(_without_exit(coro, calls), **options)
     task.add_done_callback(lambda _: coro.close())  # it may be cancelled before it starts
     _note_waits(task)
     return task
 
 
 def _note_waits(future: asyncio.Future[Any]) -> None:
-    """Note if `gather`, `wait` or `shield` is given it. A plain `await` ends only with what it awaits."""
-    plain, waits = future.add_done_callback, list[tuple[Callable[..., object], asyncio.Task[Any] | None]]()
+    """By its public methods. A plain `await` needs no note, since it ends only with what it awaits."""
+    add, remove, waits = future.add_done_callback, future.remove_done_callback, dict[object, Wait]()
 
     def add_done_callback(callback: Callable[..., object], **options: Any) -> None:
         if getattr(callback, "__module__", None) == asyncio.gather.__module__:
-            waits.append((callback, asyncio.current_task(future.get_loop())))
-        plain(callback, **options)
+            waits[callback] = Wait(asyncio.current_task(future.get_loop()))
+        add(callback, **options)
 
-    def forget(_: object) -> None:  # both refer to the future
-        delattr(future, "add_done_callback")
-        delattr(future, _WAITS)
+    def remove_done_callback(callback: Callable[..., object]) -> int:
+        if callback in waits:
+            waits[callback].is_given_up = True
+        return remove(callback)
 
-    future.add_done_callback = add_done_callback  # type: ignore[method-assign]
-    setattr(future, _WAITS, waits)
-    plain(forget)
+    def forget(_: object) -> None:  # they refer to the future
+        for name in notes:
+            delattr(future, name)
+
+    notes = {
+        "add_done_callback": add_done_callback,
+        "remove_done_callback": remove_done_callback,
+        _WAITS: waits,
+    }
+    for name, note in notes.items():
+        setattr(future, name, note)
+    add(forget)
 
 
-def _is_in_background(future: asyncio.Future[Any]) -> bool:
+def _is_in_background(future: asyncio.Future[Any], has_failed: bool) -> bool:
     is_ending = future.done() or (isinstance(future, asyncio.Task) and future.cancelling())
-    waits = getattr(future, _WAITS, ())
-    return not is_ending and not any(_was_awaited(each) and not _is_left_alone(who) for each, who in waits)
+    waits = list(getattr(future, _WAITS, {}).values())
+    return not is_ending and not any(_is_the_handlers(each, has_failed) for each in waits)
 
 
-def _is_left_alone(task: asyncio.Task[Any] | None) -> bool:
+def _is_the_handlers(wait: Wait, has_failed: bool) -> bool:
+    """No task can end while it waits. If one has, and nothing cut this wait short, it was never awaited."""
+    if wait.by and not wait.by.done():
+        return not _is_left_alone(wait.by)
+    return has_failed or wait.is_given_up
+
+
+def _is_left_alone(task: asyncio.Task[Any]) -> bool:
     """Whether a handler started it, and it runs on with no wait for it. Its waits are not the handler's."""
-    return bool(task and getattr(task, _WAITS, None) == [] and not task.done() and not task.cancelling())
-
-
-def _was_awaited(callback: Any) -> bool:
-    """Whether a future's callback stands for a wait. `gather` and `shield` only pass the result on."""
-    if isinstance(getattr(callback, "__self__", None), asyncio.Task):
-        return True
-    callback = getattr(callback, "func", callback)
-    if getattr(callback, "__module__", None) != asyncio.gather.__module__:
-        return False
-    cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
-    if callback.__name__ == "_outer_done_callback":  # `shield` gives it to its own future
-        return False
-    if "outer" not in cells or (outer := cells["outer"].cell_contents) is None or outer.done():
-        return True
-    return any(_was_awaited(each) for each, _ in outer._callbacks or ())
+    return getattr(task, _WAITS, None) == {} and not task.cancelling()
 
 
 def _schedule(plain: Callable[..., Any], place: int, *args: Any, **options: Any) -> Any:
@@ -152,14 +170,15 @@ def _call_without_exit(callback: Callable[..., object], *args: object) -> None:
         raise RuntimeError(f"a callback of a handler's raised {error!r}") from error
 
 
-async def _without_exit(coroutine: Coroutine[Any, Any, Any]) -> Any:
+async def _without_exit(coroutine: Coroutine[Any, Any, Any], calls: ThreadCalls) -> Any:
     _lineage.set(
         tuple(task for task in (*_lineage.get(), asyncio.current_task()) if task and not task.done())
     )
     try:
         return await coroutine
-    except (SystemExit, KeyboardInterrupt) as error:
-        if is_the_programs(error):
+    except BaseException as error:
+        calls.has_failed = True
+        if not isinstance(error, SystemExit | KeyboardInterrupt) or is_the_programs(error):
             raise
         raise RuntimeError(f"a task that the handler started raised {error!r}") from error
 
@@ -175,6 +194,9 @@ def _run_in_executor(plain: Callable[..., Any], executor: Any, func: Callable[..
             return None
         try:
             return func(*args)
+        except BaseException:
+            calls.has_failed = True
+            raise
         finally:
             running.set_result(None)
 

@@ -61,7 +61,7 @@ class Coroutines:
         """Nothing is held but tasks, and the session has stopped those."""
 
     def _spawn(self, task: Task, finish: Finish) -> None:
-        calls: ThreadCalls = {}
+        calls = ThreadCalls()
         self._running[task] = running = self._hub.app.loop.create_task(self._run(task, calls))
         running.add_done_callback(partial(self._returned, task, finish, calls))
 
@@ -139,7 +139,7 @@ class Threads:
     def _main(self) -> None:
         while item := self._queue.get():
             task, finish = item
-            calls: ThreadCalls = {}
+            calls = ThreadCalls()
             result = (
                 INTERRUPTED
                 if task.cancelled
