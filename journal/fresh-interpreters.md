@@ -38,7 +38,10 @@ A fresh import has none of what the script or a hook set later. A rubric that a 
 - *Import, and then put back the worker's values.* Chosen. Only variables that the handler can reach are carried. A value that pickles alike is left as the import
   made it, so a sentinel in a default argument keeps its identity. An audit hook refuses an import that would empty or delete a file, before it does.
 
-**What it cannot see** is set-up inside an installed library, made by a call. The manual and the upgrade steps say to move that into a `per_process` hook.
+The first build replaced a changed object, so a module that had imported it by name kept the stale one. It also missed a client that a hook had replaced with another.
+Objects are now refilled in place, and a variable that cannot be pickled is refused if any function of its module, or the script, assigns it.
+
+**What it cannot see** is set-up inside an installed library, made by a call, or a change inside one of its objects that cannot be pickled. The manual and the upgrade steps say to move that into a `per_process` hook.
 
 ## Logs
 

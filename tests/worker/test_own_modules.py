@@ -59,9 +59,54 @@ def test_what_the_program_and_its_hooks_set_in_modules_is_there(gateway, profile
         assert values.decode(gateway.ask(1)[1]) == ["loaded", 8, True, {"a": 1}, 5, 6, "big", ["once"], 7]
 
 
+def test_a_changed_object_is_one_object_wherever_it_was_imported(gateway, profile):
+    helper = """
+        import collections, dataclasses
+        @dataclasses.dataclass(slots=True)
+        class Settings:
+            model: str = "small"
+        settings, counts = Settings(), collections.Counter()
+        def counter(total=0, settings=settings):
+            def add(more=0):
+                nonlocal total
+                total += more
+                return [total, settings.model]
+            return add
+        add = counter()
+    """
+    judge = """
+        import helper
+        from helper import add, counts, settings
+        @worker.on_start
+        def load():
+            settings.model, counts["a"], _ = "big", 2, add(3)
+        @worker.handler("h", isolate=True)
+        def grade(task):
+            return [*add(), counts["a"], counts is helper.counts, settings is helper.settings]
+    """
+    with program(profile, judge=judge, helper=helper):
+        gateway.accept()
+        assert values.decode(gateway.ask(1)[1]) == [3, "big", 2, True, True]
+
+
+@pytest.mark.parametrize("change", ["judge.configure()", "judge.client = threading.Lock()"])
+def test_a_client_that_the_program_has_replaced_is_refused(profile, change):
+    judge = (
+        "import threading\nclient = threading.Lock()\nworker.handler('h', isolate=True)(lambda task: client)"
+    )
+    if "configure" in change:
+        judge += "\ndef configure():\n    global client\n    client = threading.Lock()"
+    with program(profile, f"import judge, threading\n{change}\njudge.worker.run()", judge=judge) as process:
+        assert "it uses `judge.client`" in process.communicate(timeout=20)[1]
+
+
 @pytest.mark.parametrize(
     ("setup", "said"),
     [
+        (
+            "import socket; thing = []; worker.on_start(lambda: thing.append(socket.socket()))",
+            "`judge.thing`",
+        ),
         ("thing = open('HOME/log', 'w'); print('kept', file=thing, flush=True)", "would empty or delete"),
         (
             "thing = logging.FileHandler('HOME/log', 'w'); thing.stream.write('kept\\n')",

@@ -36,6 +36,7 @@ UNSHAREABLE = {
     "queue.Queue()": "a queue",
     "asyncio.Queue()": "a queue",
     "threading.Lock()": "a lock",
+    "msgspec.defstruct('Grade', ['score'])": "the msgspec class Grade",
     "futures.ThreadPoolExecutor()": "a pool",
     "multiprocessing.Queue()": "a multiprocessing Queue",
     "multiprocessing.Pipe()": "a multiprocessing Connection",
@@ -49,7 +50,7 @@ UNSHAREABLE = {
 @pytest.mark.parametrize("made", UNSHAREABLE)
 def test_what_cannot_be_shared_is_refused_at_the_start_by_name(gateway, tmp_path, made):
     space = {"path": str(tmp_path / "file"), "sys": SimpleNamespace(argv=["", __file__])}
-    exec("import asyncio, csv, gzip, multiprocessing, numpy, pyarrow.csv, queue, threading", space)
+    exec("import asyncio, csv, gzip, msgspec, multiprocessing, numpy, pyarrow.csv, queue, threading", space)
     thing = eval(made, space | {"futures": futures})
     with pytest.raises(th.Invalid, match="handler 'h' cannot start: it uses `thing`") as refusal:
         asyncio.run(worker_of(gateway, lambda task: thing, isolate=True).serve())

@@ -3,15 +3,19 @@
 import marshal
 import os
 import sys
+import threading
 from collections.abc import Collection, Mapping
+from dis import get_instructions
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import spec_from_file_location
+from itertools import pairwise
 from pathlib import Path
 from traceback import walk_stack
 from types import CodeType, ModuleType
 from typing import Any
 
 from tallyhouse.errors import Invalid
+from tallyhouse.worker.isolation.pickling import Place, codes_in, operands
 
 Sources = dict[str, tuple[str, bytes]]  # by module: its path, and its compiled code
 
@@ -26,6 +30,25 @@ def sources_of(modules: Mapping[str, ModuleType]) -> Sources:
         for name, path in paths.items()
         if os.path.isfile(path)
     }
+
+
+def rebound_variables(sources: Sources) -> set[Place]:
+    """Those that a module's functions assign, or that the script assigns as `module.name = ...`."""
+    found = set()
+    for module, (_, compiled) in sources.items():
+        functions = [each for each in marshal.loads(compiled).co_consts if isinstance(each, CodeType)]
+        found |= {(module, name) for each in functions for name in operands(each, "STORE_GLOBAL")}
+    script, main = (
+        vars(sys.modules["__main__"]),
+        sys._current_frames().get(threading.main_thread().ident or 0),
+    )
+    running = [frame.f_code for frame, _ in (walk_stack(main) if main else ()) if frame.f_globals is script]
+    for code in (each for outer in running for each in codes_in(outer)):
+        for load, store in pairwise(get_instructions(code)):
+            is_named = store.opname == "STORE_ATTR" and load.opname in ("LOAD_NAME", "LOAD_GLOBAL")
+            if is_named and type(target := script.get(load.argval)) is ModuleType:
+                found.add((target.__name__, store.argval))
+    return found
 
 
 class Finder:

@@ -39,9 +39,8 @@ class ToWorker:
     def __init__(self, ends: Ends) -> None:
         self._drained = ends.drained
         self._sending = threading.Lock()
-        self._replies = BufferedWriter(private(FileIO(os.dup(ends.writes), "w")))
-        # The worker kills this process once that pipe closes, so one copy is left for the kernel to close.
-        self._last_open = private(FileIO(ends.writes, "w", closefd=False))
+        # The worker kills this process once that pipe closes, so it is left for the kernel to close.
+        self._replies = BufferedWriter(private(FileIO(ends.writes, "w", closefd=False)))
 
     @property
     def draining(self) -> bool:
@@ -61,7 +60,7 @@ class Process:
         ignore_sigterm()  # a service manager may send it to every process; the worker decides when this ends
         redaction.learn(self._secrets)
         self._worker = ToWorker(ends)
-        self._requests = BufferedReader(private(FileIO(ends.reads, "r")))
+        self._requests = BufferedReader(private(FileIO(ends.reads, "r", closefd=False)))
         self._runner = asyncio.Runner()
         self._files = OpenFiles()
         atexit.register(self._close_files)  # first, so that it runs after the handler's own
@@ -141,6 +140,7 @@ class Process:
         atexit.register(exiting.acquire, blocking=False)
         with suppress(RuntimeError):  # the container allows no more threads
             threading.Thread(target=end_without_threads, daemon=True).start()
+        self._runner.close()
 
     def _save(self) -> None:
         try:

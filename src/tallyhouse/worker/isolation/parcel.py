@@ -5,12 +5,13 @@ import locale
 import multiprocessing
 import socket
 import sys
+import warnings
 from contextlib import suppress
 from importlib import import_module
 from importlib.machinery import ModuleSpec
 from pickle import PickleBuffer
 from types import ModuleType
-from typing import Any
+from typing import Any, cast
 
 import cloudpickle
 
@@ -27,7 +28,8 @@ _SMALL_BYTES = 1 << 20
 
 _OWN_CURE = (
     "Make it in the handler, or in a hook with @worker.on_start(per_process=True), so that each process has "
-    'its own. For one log, open it there with "a", or use `logging`'
+    'its own. For one log, open it there with "a", or use `logging`. If it is a class or a '
+    "function, define it in a module that can be imported"
 )
 _SHARED_CURE = (
     "Return what the handler would put there, or share it through a multiprocessing.Manager(). If each "
@@ -52,18 +54,18 @@ class Parcel:
         spare = _small_variables(script) if reach.looks_up_names else {}
         if spare:
             reach = Reach([handler, *hooks, *spare.values()], own)
+        self._modules = [name for name in sys.modules.copy() if name in reach.modules]
+        self._sources = imports.sources_of({name: own[name] for name in self._modules if name in own})
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name
         try:
             self._functions = pickling.dump((handler, list(hooks), spare), reach.places)
-            self._variables = Capture(reach, own).variables()
+            self._variables = Capture(reach, own, imports.rebound_variables(self._sources)).variables()
         except Unsendable as error:
             raise _refusal(error) from None
         finally:
             cloudpickle.unregister_pickle_by_value(script)
         _check_size(sum(map(_share_arrays, [self._functions, *self._variables.values()])), processes)
         self._own = set(own)
-        self._modules = [name for name in sys.modules.copy() if name in reach.modules]
-        self._sources = imports.sources_of({name: own[name] for name in self._modules if name in own})
         self._places = list(reach.places.values())
         self._script: dict[str, object] = {
             name: vars(script)[name] for name in ("__file__", "__package__") if name in vars(script)
@@ -85,7 +87,7 @@ class Parcel:
         try:
             for name in self._modules:
                 import_module(name)
-            restore = Restore(self._variables, self._places)
+            self._restore = restore = Restore(self._variables, self._places)
             restore.all()
             handler, hooks, spare = pickling.load(self._functions, restore.find)
         except Unsendable as error:
@@ -138,6 +140,7 @@ def _settings() -> list[tuple[Any, ...]]:
         (sys.setrecursionlimit, sys.getrecursionlimit()),
         (sys.set_int_max_str_digits, sys.get_int_max_str_digits()),
         (socket.setdefaulttimeout, socket.getdefaulttimeout()),
+        (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
         (decimal.setcontext, decimal.getcontext()),
         (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
     ]
@@ -145,6 +148,11 @@ def _settings() -> list[tuple[Any, ...]]:
 
 def _set_argv(argv: list[str]) -> None:
     sys.argv = argv
+
+
+def _set_warnings(filters: list[Any]) -> None:
+    warnings.resetwarnings()
+    cast(list[Any], warnings.filters).extend(filters)
 
 
 def _set_authkey(key: bytes) -> None:

@@ -28,6 +28,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
+from msgspec import Struct
 
 Place = tuple[str, str]  # a module, and a name in it
 
@@ -48,15 +49,16 @@ _ATTRIBUTES = "__defaults__", "__kwdefaults__", "__dict__", "__doc__", "__module
 class Pickled(NamedTuple):
     data: bytes
     buffers: list[Any]  # of arrays, which all processes share until one writes to them
+    references: set[Place]
 
 
 class Unsendable(Exception):
     """`is_shared` if it is there to be shared, so that a process could not do with one of its own."""
 
-    def __init__(self, what: str, is_shared: bool = False) -> None:
+    def __init__(self, what: str, is_shared: bool = False, variable: str | None = None) -> None:
         super().__init__(what)
         self.what, self.is_shared = what, is_shared
-        self.variable: str | None = None  # that holds it
+        self.variable = variable  # that holds it
 
 
 def dump(value: object, places: Mapping[int, Place]) -> Pickled:
@@ -80,6 +82,11 @@ def load(pickled: Pickled, find: Callable[[Place], object]) -> Any:
             return find(place)
 
     return Unpickler(io.BytesIO(pickled.data), buffers=pickled.buffers).load()
+
+
+def module_of(code: object) -> str:
+    """A class that was made on the fly may have none."""
+    return str(getattr(code, "__module__", None))
 
 
 def is_imported(module: str | None) -> bool:
@@ -121,6 +128,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._file, self._buffers = io.BytesIO(), list[Any]()
         super().__init__(self._file, 5, lambda buffer: self._buffers.append(buffer.raw()))
         self._places = places
+        self._references: set[Place] = set()
         self._follows_functions = follows_functions
         self._namespaces: dict[int, dict[str, object]] = {}  # that are no module's, by the original's id
         self._last: object = None
@@ -133,10 +141,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise
         except Exception as error:
             raise Unsendable(f"a {type(self._last).__name__} that cannot be pickled ({error})") from None
-        return Pickled(self._file.getvalue(), self._buffers)
+        return Pickled(self._file.getvalue(), self._buffers, self._references)
 
     def persistent_id(self, value: object) -> Place | None:
-        return self._places.get(id(value))
+        if place := self._places.get(id(value)):
+            self._references.add(place)
+        return place
 
     def reducer_override(self, value: Any) -> Any:
         self._last, kind = value, type(value)
@@ -181,9 +191,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 def _refuse_the_unshareable(value: Any) -> None:
     kind = type(value)
-    package, _, module = str(kind.__module__).partition(".")
+    package, _, module = module_of(kind).partition(".")
     if package == "multiprocessing" and module in _SHARED_BY_FORKS:
         raise Unsendable(f"a multiprocessing {kind.__name__}", is_shared=True)
+    if kind is type(Struct) and not _is_found_by_name(value):  # its copy would have no fields
+        raise Unsendable(f"the msgspec class {value.__name__}")
     if issubclass(kind, io.IOBase) and kind not in (io.StringIO, io.BytesIO):
         overwrites = getattr(value, "mode", "") in ("r+", "rb+", "r+b")
         name = getattr(value, "name", None)
@@ -198,7 +210,7 @@ def _refuse_the_unshareable(value: Any) -> None:
 
 
 def _is_found_by_name(function: Any) -> bool:
-    if not is_imported(function.__module__):
+    if not is_imported(module_of(function)):
         return False
     found: object = sys.modules[function.__module__]
     for name in function.__qualname__.split("."):

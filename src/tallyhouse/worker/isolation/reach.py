@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
-from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is_imported, operands
+from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is_imported, module_of, operands
 
 PLAIN = (str, bytes, int, float, bool, type(None))
 _NO_IDENTITY = (*PLAIN, tuple, frozenset, type, FunctionType, ModuleType, logging.Logger)
@@ -24,7 +24,7 @@ def is_library(module: str) -> bool:
 
 def own_modules(functions: Sequence[object]) -> dict[str, ModuleType]:
     """Those that are not installed, and the packages of these functions, in the order of their imports."""
-    packages = {str(getattr(each, "__module__", "")).partition(".")[0] for each in functions}
+    packages = {module_of(each).partition(".")[0] for each in functions}
     own = {}
     for name, module in sys.modules.copy().items():
         if issubclass(type(module), ModuleType) and is_library(name):
@@ -89,9 +89,9 @@ class Reach:
             is_ours = self._is_ours(value.__globals__.get("__name__"))
             return (*parts, *self._used_by(value)) if is_ours else parts
         if issubclass(kind, type):
-            parts = self._own.get(value.__module__), value.__bases__, dict(vars(value)), kind
-            return parts if self._is_ours(value.__module__) else ()
-        if issubclass(kind, _DEAD_ENDS) or str(kind.__module__).startswith("tallyhouse."):
+            parts = self._own.get(module_of(value)), value.__bases__, dict(vars(value)), kind
+            return parts if self._is_ours(module_of(value)) else ()
+        if issubclass(kind, _DEAD_ENDS) or module_of(kind).startswith("tallyhouse."):
             return ()
         return kind, *gc.get_referents(value)
 
