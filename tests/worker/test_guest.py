@@ -73,12 +73,13 @@ def test_a_thread_that_an_async_handler_left_keeps_its_slot(gateway, profile, tm
 
 STUCK = """
     from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+    from multiprocessing import get_context  # only a fork has the functions of a `-c` script
     def stuck():
         print(os.getpid(), flush=True)
         time.sleep(60)
 """
 THREADS = "pool = ThreadPoolExecutor(); worker.handler('h')(lambda task: pool.submit(stuck).result())"
-PROCESSES = THREADS.replace("ThreadPoolExecutor()", "ProcessPoolExecutor(1)")
+PROCESSES = THREADS.replace("ThreadPoolExecutor()", "ProcessPoolExecutor(1, get_context('fork'))")
 TO_THREAD = "worker.handler('h')(lambda task: asyncio.to_thread(stuck))"
 
 
