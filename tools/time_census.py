@@ -13,7 +13,7 @@ from msgspec.msgpack import Decoder, encode
 
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.wire.api import CountLive
-from tallyhouse.wire.census import CENSUS_S, QUIET, LiveWorkers, RollChange
+from tallyhouse.wire.census import CENSUS_S, QUIET, LiveWorkers, RollChange, TeamCensus
 
 GATEWAYS, SECONDS, LIFETIME_S, QUIET_SHARE = 4, 6, 600, 0.002
 SIZES = (3, 40_000), (12, 40_000), (48, 40_000), (12, 400_000), (24, 1_000_000), (48, 1_000_000)
@@ -37,14 +37,15 @@ class Gateway:
         left, joined = self.roll[: died + late], np.concatenate((new_ids(died), self.quiet, self.arriving))
         self.roll, self.quiet = np.concatenate((self.roll[len(left) :], joined)), left[died:]
         self.arriving, size = new_ids(0), len(self.roll) + late
+        zones = {f"zone-{zone}": (size // 4, 0) for zone in range(4)}
         census = LiveWorkers(
             stamp=now,
             direct_roll=RollChange(joined.tobytes(), left.tobytes(), 0.3),
             quiet=np.array([(worker, 0.4) for worker in self.quiet], QUIET).tobytes(),
             siblings=GATEWAYS,
-            zones={f"zone-{zone}": (size // 4, 0) for zone in range(4)},
-            pools=[([("work", None)], [], size)],
-            slots=[(32 * size, size)],
+            teams={
+                "": TeamCensus(zones=zones, pools=[([("work", None)], [], size)], slots=[(32 * size, size)])
+            },
             counters={"joined": 1e4, "lost": 1e3, "moved": 1e2, "tasks": 1e7},
         )
         return encode(census)

@@ -21,6 +21,10 @@ class Unauthorized(TallyhouseError):
     """The token is wrong, revoked, or lacks the role."""
 
 
+class Forbidden(Unauthorized):
+    """The token is good, but does not allow that team or priority."""
+
+
 class Unavailable(TallyhouseError):
     """No answer can be had just now. The same call is safe to repeat."""
 

@@ -17,7 +17,7 @@ from tallyhouse.liveness.listing import KindRoll
 from tallyhouse.liveness.slots import add_slots_and_relays
 from tallyhouse.wire.api import CountLive, Live, WorkerGroup
 from tallyhouse.wire.calls import Waiting
-from tallyhouse.wire.census import LiveWorkers
+from tallyhouse.wire.census import LiveWorkers, TeamCensus
 from tests.client.conftest import client, crew, shared  # noqa: F401
 from tests.web.api import JOB, ROUND, Api, until
 from tests.web.test_monitoring import scrape
@@ -202,10 +202,11 @@ def test_a_status_lists_only_the_pools_in_most_need():
 def test_workers_that_have_left_a_frozen_node_do_not_count_twice():
     def gateway(ids):
         pools, size = [([("h", None)], ["own-tag"], len(ids))], len(ids)
-        return LiveWorkers(stamp=0.0, pools=pools, slots=[(4 * size, size)], relayed=size, relays=size // 10)
+        teams = {"": TeamCensus(pools=pools, slots=[(4 * size, size)])}
+        return LiveWorkers(stamp=0.0, teams=teams, relayed=size, relays=size // 10)
 
     live, frozen, other = Live(count=30, age=0), gateway(range(10)), gateway(range(30))
-    groups = [(frozenset([KindRoll((("h", None),), ("own-tag",))]), 30)]
+    groups = [(frozenset([KindRoll((("h", None),), ("own-tag",), "")]), 30)]
     add_slots_and_relays(live, [frozen, other], groups, CountLive(detail=True, group_by=()))
     assert live.groups == [WorkerGroup(frozenset("h"), frozenset(), 30, 120, 30)]
     assert (live.relayed, live.relays) == (30, 3)

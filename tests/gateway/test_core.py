@@ -270,5 +270,5 @@ def test_a_zone_with_no_workers_left_makes_room_for_a_new_one():
     for number in range(2 * ZONES):
         bench.join(2, zone=f"zone-{number}")
         bench.run(0.05)
-        assert bench.gateway.census(bench.now).zones == {"kept": (1, 0), f"zone-{number}": (1, 0)}
+        assert bench.gateway.census(bench.now).teams[""].zones == {"kept": (1, 0), f"zone-{number}": (1, 0)}
         bench.gateway.connections.close(2)

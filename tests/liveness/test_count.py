@@ -9,7 +9,7 @@ from tallyhouse.errors import ProtocolError
 from tallyhouse.front.live import OLDEST_S
 from tallyhouse.liveness.count import Count, LiveCount, best
 from tallyhouse.wire.api import CountLive, Live
-from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, KindChange, LiveWorkers, RollChange
+from tallyhouse.wire.census import MOVER, QUIET, UNHEARD_S, KindChange, LiveWorkers, RollChange, TeamCensus
 
 A, B = ("a", 0), ("b", 0)
 
@@ -22,10 +22,11 @@ def census(ids, pools=(), heard_s=0.3, quiet=(), movers=(), **fields):
     """With its roll whole. `heard_s` is the age of the oldest frame on that. Ids fill pools in order."""
     listed = iter([*ids, *(worker for worker, *_ in (*quiet, *movers))])
     kinds = [KindChange(tuple(pool[0]), tuple(pool[1]), packed(islice(listed, pool[2]))) for pool in pools]
-    fields = {"stamp": 0.0, "age": 0.02} | fields
+    own = {name: fields.pop(name) for name in ("zones", "benched", "slots") if name in fields}
+    fields = {"stamp": 0.0, "age": 0.02, "teams": {"": TeamCensus(pools=list(pools), **own)}} | fields
     quiet, movers = np.array(list(quiet), QUIET).tobytes(), np.array(list(movers), MOVER).tobytes()
     roll = RollChange(packed(ids), b"", heard_s)
-    return LiveWorkers(direct_roll=roll, quiet=quiet, movers=movers, pools=list(pools), kinds=kinds, **fields)
+    return LiveWorkers(direct_roll=roll, quiet=quiet, movers=movers, kinds=kinds, **fields)
 
 
 class Replica:

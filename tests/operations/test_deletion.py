@@ -69,7 +69,7 @@ def test_a_deleted_job_leaves_every_disk_and_that_of_a_node_that_was_away(tmp_pa
             client.wait_for_workers(2, timeout=20)
             doomed, seals = fill(client)
         eventually(lambda: {"history.sqlite-wal", "log-0000000000000001"} <= {path.name for path in on("c")})
-        standing = job_of(client, "confidential", 2, every=60, input="confidential standing", paused=True)
+        standing = job_of(client, "standing", 2, every=60, input="confidential standing", paused=True)
         eventually(lambda: any("group-0" in path.parts for path in on("c")))
         cluster.kill("c")
         doomed.delete()

@@ -159,12 +159,12 @@ class Bench:
         self._homes[job] = self.shards[shard]
         self._homes[job].leader.command(CreateJob(job=job, name=f"j{job}", spec=spec, input=standing), id)
 
-    def hire(self, nodes, work_s=None, value=1, version=None, wrap_core=None, **fields):
+    def hire(self, nodes, work_s=None, value=1, version=None, wrap_core=None, token="", **fields):
         """One worker on each of these nodes, which may repeat."""
         hired = []
         for node in nodes:
             name = f"w{len(self.workers) + 1}"
-            hello = Hello(protocol=PROTOCOL, token="", name=name, handlers=[("h", version)], **fields)
+            hello = Hello(protocol=PROTOCOL, token=token, name=name, handlers=[("h", version)], **fields)
             hired.append(Worker(self, name, work_s, value, hello))
             if wrap_core:
                 hired[-1].core = wrap_core(hired[-1].core)

@@ -226,7 +226,7 @@ def test_failures_among_good_results_bench_nobody_though_their_rounds_seal_toget
         flaky.value = FAIL if number % 2 else 1
         bench.submit()
     bench.run(3)
-    assert len(bench.seals) == 12 and not bench.nodes["a"].gateway.census(bench.now).benched
+    assert len(bench.seals) == 12 and not bench.nodes["a"].gateway.census(bench.now).teams[""].benched
 
 
 def test_a_wide_round_goes_to_few_gateways_of_each_node_and_all_get_their_share():

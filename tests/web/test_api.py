@@ -50,7 +50,7 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     api("GET", "/v1/capacity", expect=400, tags=[str(n) for n in range(limits.TAGS + 1)])
     assert len(api("GET", "/v1/status")["nodes"]) == 3
     assert name in [each["name"] for each in api("GET", "/v1/jobs")]
-    for path in "/v1/overview", "/metrics", "/healthz", "/readyz":
+    for path in "/v1/audit", "/v1/overview", "/metrics", "/healthz", "/readyz":
         api("GET", path)
 
     changed = api("PATCH", JOB, {"spec": {"deadline": 3}, "state": "paused"}, job=name)

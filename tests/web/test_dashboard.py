@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tallyhouse as th
-from tallyhouse.model.histogram import add_to
+from tallyhouse.model.seal_totals import add_to
 from tests.web.api import Api, until
 from tests.web.browser import CHROMIUM, open_tab
 
@@ -310,7 +310,10 @@ def trend_of(tab, ages):
         seconds = {}
         for took in ([0.03] * 280 + [0.2] * 2 + [3]) * age:
             add_to(seconds, took)
-        replica = {"group": 1, "counters": {}, "seal_seconds": seconds, "seal_shares": seconds}
+        replica = {
+            "group": 1,
+            "seals": {"": {"short": 0, "partial": 0, "seconds": seconds, "shares": seconds}},
+        }
         status = {"live": {"count": 23}, "nodes": [{"name": "a", "replicas": [replica]}]}
         overviews.append({"time": time, "status": status, "jobs": []})
     return tab.run(TREND % json.dumps(overviews))

@@ -133,7 +133,9 @@ def test_a_reader_that_never_reads_is_cut_off_with_a_reason(api, crew, monkeypat
 
 def test_many_viewers_cost_the_leaders_one_listing(api, monkeypatch):
     jobs, listings = api.site.front.jobs, []
-    monkeypatch.setattr(jobs, "all", lambda real=jobs.all: listings.append(time.monotonic()) or real())
+    monkeypatch.setattr(
+        jobs, "all", lambda viewer, real=jobs.all: listings.append(time.monotonic()) or real(viewer)
+    )
     began = time.monotonic()
     for _ in range(50):
         assert api.open("GET", "/v1/overview").status == 200

@@ -81,7 +81,8 @@ def _prefixed(prefixes: str, rest: str, holds: Callable[[str], bool] = looks_ran
 
 
 _KEYS = (
-    _prefixed("th1.", r"[\w-]+\.\w+\.[\w-]+\.[0-9a-f]+", bool),  # a Tallyhouse token
+    _prefixed("th1.", r"[\w-]+\.\w+\.[\w-]+\.[0-9a-f]+", bool),  # a Tallyhouse token,
+    _prefixed("th2.", r"[\w-]+\.\w+\.[\w-]+\.[\w*-]*\.[\d-]*\.[0-9a-f]+", bool),  # and one with a team
     _prefixed("sk- glpat- xoxb- xoxp- xoxa- xoxr- xoxs- xapp-", r"[\w-]{16,}", _is_no_phrase),
     _prefixed("xai- pplx- nvapi- pypi-", r"[\w-]{16,}"),  # the names of models and packages start so too
     _prefixed("sk_live_ sk_test_ rk_live_ rk_test_ hf_ gsk_ r8_ npm_ whsec_", r"\w{16,}"),

@@ -22,6 +22,7 @@ from tallyhouse.consensus.disk import HardState, Save, Write
 from tallyhouse.consensus.membership import VACANT, Membership
 from tallyhouse.consensus.messages import Position
 from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.model.teams import listed_name
 from tallyhouse.model.view import CATALOG
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.inputs import excuse_excess
@@ -132,9 +133,9 @@ def _copy_synced(source: str, target: str) -> None:
 
 
 def _catalog(contents: Contents) -> bytes:
-    listings = {
-        job.name: commands.Listing(
-            name=job.name,
+    listings = [
+        commands.Listing(
+            name=listed_name(job.spec.team, job.name),
             id=job.id,
             shard=shard,
             spec=job.first_spec,
@@ -142,9 +143,9 @@ def _catalog(contents: Contents) -> bytes:
             state="made",
         )
         for shard, job in contents.jobs
-    }
-    last_job = max((job.id for job in listings.values()), default=0)
-    return encode((commands.FORMAT, Stored(last_job=last_job, jobs=listings)))
+    ]
+    last_job = max((job.id for job in listings), default=0)
+    return encode((commands.FORMAT, Stored(last_job=last_job, jobs={job.name: job for job in listings})))
 
 
 def _seed(group: int, nodes: list[NodeConfig], state: bytes) -> None:

@@ -61,9 +61,9 @@ def survey(path: Path) -> Contents:
             wanted.pop(part.shard, None)
     if wanted and contents.head.ends_with_ids:
         raise Invalid(f"{path} lacks part of the history of shard {min(wanted)}")
-    newest = {job.name: job for _, job in sorted(contents.jobs, key=lambda pair: pair[1].id)}
+    newest = {(job.spec.team, job.name): job for _, job in sorted(contents.jobs, key=lambda pair: pair[1].id)}
     for shard, job in contents.jobs:
-        if newest[job.name] is not job:  # deleted and made again while the backup ran
+        if newest[job.spec.team, job.name] is not job:  # deleted and made again while the backup ran
             del contents.machines[shard].jobs[job.id]
     return contents
 

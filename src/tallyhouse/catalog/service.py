@@ -58,7 +58,9 @@ class CatalogService:
 
     def snapshot(self) -> Callable[[], bytes]:
         stored = self.catalog.stored
-        copy = replace(stored, jobs=dict(stored.jobs), tokens=dict(stored.tokens))
+        copy = replace(
+            stored, jobs=dict(stored.jobs), tokens=dict(stored.tokens), audit=self.catalog.audit.events
+        )
         return lambda: encode((FORMAT, copy))
 
     def restore(self, data: bytes, now: float) -> None:

@@ -24,7 +24,9 @@ from tallyhouse.catalog.commands import (
 )
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import Conflict, NotFound, Overloaded, Unavailable
+from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.teams import own_name
 from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.api import (
     UNKNOWN_ROLE,
@@ -59,11 +61,13 @@ class Stored(Struct):
     excess: dict[int, int] = {}  # by shard: its measured load, less its jobs' weights
     last_deleted: int | None = None  # no job with a higher id has gone. None until a create first has `seen`.
     unlisted: list[int] = []  # shards that may have jobs whose names a forced recovery lost
+    audit: list[AuditEvent] = []  # as of the snapshot; `Catalog.audit` is current
 
 
 class Catalog:
     def __init__(self, stored: Stored) -> None:
         self.stored = stored
+        self.audit = AuditLog(stored.audit)
         self._loads: Counter[int] = Counter()  # by shard
         self._counts: Counter[int] = Counter()
         for job in stored.jobs.values():
@@ -105,10 +109,12 @@ class Catalog:
             case AddNode():
                 info = NodeInfo(command.address, command.replicas, joined=command.joined)
                 stored.view = layout.add(view, command.name, info)
+                self.audit.record(command.author, "added node", command.name)
             case RemoveNode():
                 stored.view = layout.remove(view, command.name)
+                self.audit.record(command.author, "removed node", command.name)
             case IssueToken():
-                self._issue(TokenInfo(id=command.id, role=command.role, note=command.note))
+                self._issue(command)
             case NoteTokens():
                 for token in command.tokens:
                     stored.tokens.setdefault(token.id, token)
@@ -117,6 +123,7 @@ class Catalog:
                 return [replace(token, revoked=token.id in revoked) for token in stored.tokens.values()]
             case RevokeToken() if command.id not in view.revoked:
                 self._revoke(command.id)
+                self.audit.record(command.author, "revoked token", command.id, stored.tokens[command.id].team)
         return None
 
     def _adopt(self, adopt: Adopt) -> None:
@@ -158,7 +165,7 @@ class Catalog:
         if stored.unlisted:
             raise Unavailable(f"a forced recovery has yet to list the jobs of shard {stored.unlisted[0]}")
         if call.spec is None:
-            raise NotFound(f"there is no job {call.name!r}; give its definition to create it")
+            raise NotFound(f"there is no job {own_name(call.name)!r}; give its definition to create it")
         if call.seen is not None:
             if stored.last_deleted is None:
                 stored.last_deleted = stored.last_job
@@ -224,12 +231,18 @@ class Catalog:
         self.stored.founders = self.stored.founders | {claim.group: founders | {claim.node: claim.nonce}}
         return list(founders)
 
-    def _issue(self, token: TokenInfo) -> None:
+    def _issue(self, call: IssueToken) -> None:
+        token = TokenInfo(
+            id=call.id, role=call.role, note=call.note, team=call.team, max_priority=call.max_priority
+        )
         tokens = self.stored.tokens
-        if token.id not in tokens and len(tokens) >= TOKENS:
+        is_new = token.id not in tokens
+        if is_new and len(tokens) >= TOKENS:
             raise Overloaded(f"the limit of {TOKENS:,} tokens has been reached; a fleet can share one")
         if tokens.setdefault(token.id, token) != token or token.id in self.stored.view.revoked:
             raise Conflict(f"the token id {token.id!r} has been used; choose another")
+        if is_new:
+            self.audit.record(call.author, f"issued {token.role} token", token.id, token.team)
 
     def _revoke(self, id: str) -> None:
         """A token is good by its signature, so one whose issue a forced recovery lost still works."""

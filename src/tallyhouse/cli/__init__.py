@@ -11,6 +11,7 @@ from tallyhouse.streams import write_output_whole
 
 # Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
 COMMANDS = {
+    "audit": "audit:audit",
     "backup": "backup:backup",
     "capacity": "admin:capacity",
     "demo": "drill:demo",

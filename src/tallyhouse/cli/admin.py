@@ -164,15 +164,28 @@ def token() -> None:
 @token.command("issue")
 @click.argument("role", type=click.Choice(get_args(api.Role)))
 @click.option("--id", "token_id", help="What to list and revoke it by. Default: random.")
+@click.option(
+    "--team", default="", help="Confine it to this team's jobs and workers. '*' lets a worker serve all."
+)
+@click.option("--max-priority", type=int, help="The highest priority that it may give a job.")
 @click.option("--note", default="", help="Who or what it is for.")
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write a whole profile here.")
 @profile_option
-def issue(role: api.Role, token_id: str | None, note: str, out: Path | None, profile: str | None) -> None:
+def issue(
+    role: api.Role,
+    token_id: str | None,
+    team: str,
+    max_priority: int | None,
+    note: str,
+    out: Path | None,
+    profile: str | None,
+) -> None:
     """Print a new token, or write a profile that holds it."""
     if out and (out.exists() or not out.parent.is_dir()):
         raise Invalid(f"{out} must be a new file in a folder that exists")
     admin, token_id = load_profile(profile), token_id or secrets.token_hex(6)
-    text: str = _call(admin, api.IssueToken(id=token_id, role=role, note=note), str)
+    call = api.IssueToken(id=token_id, role=role, note=note, team=team, max_priority=max_priority)
+    text: str = _call(admin, call, str)
     if out:
         write_profile(out, replace(admin, token=text))
     click.echo(f"Wrote {out}, with the {role} token {token_id}." if out else text)
@@ -182,13 +195,17 @@ def issue(role: api.Role, token_id: str | None, note: str, out: Path | None, pro
 @profile_option
 @json_option
 def list_tokens(profile: str | None, as_json: bool) -> None:
-    """List the tokens' ids and roles."""
+    """List the tokens' ids, roles and teams."""
     tokens: list[api.TokenInfo] = _call(profile, api.ListTokens(), list[api.TokenInfo])
     if as_json:
         echo_json(tokens)
     else:
-        rows = [(each.id, each.role, "revoked" if each.revoked else "valid", each.note) for each in tokens]
-        _table(["id", "role", "state", "note"], rows)
+        _table(["id", "role", "state", "team", "max priority", "note"], map(_token_row, tokens))
+
+
+def _token_row(token: api.TokenInfo) -> list[object]:
+    state = "revoked" if token.revoked else "valid"
+    return [token.id, token.role, state, token.team or None, token.max_priority, token.note]
 
 
 @token.command()

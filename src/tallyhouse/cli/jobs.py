@@ -137,9 +137,11 @@ def _report(found: Job, as_json: bool) -> None:
 
 
 def _table(jobs: list[JobInfo]) -> str:
+    has_teams = any(info.spec.team for info in jobs)
     rows = [
         {
             "job": info.name,
+            **({"team": info.spec.team or "-"} if has_teams else {}),
             "state": info.state + (f" ({info.blocked})" if info.blocked else ""),
             "handler": info.spec.handler,
             "fanout": info.spec.fanout,

@@ -10,8 +10,10 @@ from tallyhouse.client.job import Job, leave_maps
 from tallyhouse.client.judges import Named
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
+from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.job import JobInfo, check_name, encode_input
 from tallyhouse.wire.api import (
+    AUDIT_EVENTS,
     UNSEEN,
     Capacity,
     ClusterInfo,
@@ -19,6 +21,7 @@ from tallyhouse.wire.api import (
     DescribeCluster,
     Live,
     OpenJob,
+    ReadAudit,
     ReadCapacity,
     ReadStatus,
     SomeJobs,
@@ -143,6 +146,11 @@ class Client:
         """The nodes and their replicas, as one node sees them."""
         status: Status = await self.call(ReadStatus(), Status)
         return status
+
+    async def audit(self, *, job: str | None = None, limit: int = AUDIT_EVENTS) -> list[AuditEvent]:
+        """Which token changed what, and when: the latest events, oldest first."""
+        events: list[AuditEvent] = await self.call(ReadAudit(job=job, limit=limit), list[AuditEvent])
+        return events
 
     async def call(self, call: Call, reply: Any) -> Any:
         """Any call of `tallyhouse.wire.api`, with the same retries, and its reply decoded as that type."""

@@ -20,11 +20,12 @@ from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Window
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import Invalid
+from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.wire.api import Capacity, Live, Status
+from tallyhouse.wire.api import AUDIT_EVENTS, Capacity, Live, Status
 from tallyhouse.wire.calls import AskAgain, Call
 
 
@@ -100,6 +101,9 @@ class Client:
 
     def status(self) -> Status:
         return self._loop.run(self._client.status())
+
+    def audit(self, *, job: str | None = None, limit: int = AUDIT_EVENTS) -> list[AuditEvent]:
+        return self._loop.run(self._client.audit(job=job, limit=limit))
 
     def call(self, call: Call, reply: Any) -> Any:
         return self._loop.run(self._client.call(call, reply))

@@ -256,7 +256,7 @@ class Mesh(Handler):
             self._noting = asyncio.create_task(self._send_tokens(tokens, self._noted))
 
     async def _send_tokens(self, tokens: set[Token], noted: set[Token]) -> None:
-        infos = [TokenInfo(id=id, role=role, note="found in use after a recovery") for id, role in tokens]
+        infos = [TokenInfo(**token._asdict(), note="found in use after a recovery") for token in tokens]
         with contextlib.suppress(TallyhouseError):
             await self.call(CATALOG, NoteTokens(tokens=infos))
             noted |= tokens

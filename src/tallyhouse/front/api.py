@@ -14,6 +14,8 @@ from tallyhouse.config import tokens
 from tallyhouse.config.addresses import check_layout
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.front.access import as_made_by, author_of, role_for
+from tallyhouse.front.audit import read_audit
 from tallyhouse.front.capacity import read_capacity
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
@@ -33,30 +35,7 @@ from tallyhouse.wire.calls import (
     ReadPage,
     ReadSeals,
     Submit,
-    SubmitMany,
-    TakeTurn,
 )
-
-
-def role_for(call: api.ApiCall) -> str:
-    match call:
-        case api.Forward():
-            return (
-                "submitter" if isinstance(call.call, Submit | SubmitMany | ChangeJob | TakeTurn) else "reader"
-            )
-        case (
-            api.OpenJob(spec=None)
-            | api.AllJobs()
-            | api.ReadJobs()
-            | api.CountLive()
-            | api.ReadCapacity()
-            | api.DescribeCluster()
-            | api.ReadStatus()
-        ):
-            return "reader"
-        case api.OpenJob() | api.DeleteJob():
-            return "submitter"
-    return "admin"
 
 
 class Front:
@@ -73,7 +52,8 @@ class Front:
     async def answer(self, token: str, call: api.ApiCall) -> Any:
         """The reply that the call's docstring names. That of a Forward may still be encoded, as Raw."""
         caller = self.authorize(token, role_for(call))
-        with self._room.hold(call), on_behalf_of(caller.id):
+        call = as_made_by(caller, call)
+        with self._room.hold(call), on_behalf_of(caller):
             reply = await (
                 self._forward(caller, call) if isinstance(call, api.Forward) else self._answer(caller, call)
             )
@@ -87,7 +67,7 @@ class Front:
         if isinstance(call, ChangeJob):
             return await self.jobs.change(shard, call)
         if isinstance(call, Submit):
-            return Raw(encode(await self._submits.submit(shard, call, forward.resent, caller.id)))
+            return Raw(encode(await self._submits.submit(shard, call, forward.resent, caller)))
         if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadDetails | ReadPage):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
@@ -96,17 +76,19 @@ class Front:
         config, view = self.config, self.mesh.view
         match call:
             case api.OpenJob():
-                return await self.jobs.open(call)
+                return await self.jobs.open(call, caller.viewer)
             case api.DeleteJob():
-                return await self.jobs.delete(call.name, call.job, call.shard)
+                return await self.jobs.delete(
+                    call.name, call.job, call.shard, caller.viewer, author_of(caller)
+                )
             case api.AllJobs():
-                return await self.jobs.all()
+                return await self.jobs.all(caller.viewer)
             case api.ReadJobs():
-                return await self.jobs.some(call)
+                return await self.jobs.some(call, caller.viewer)
             case api.CountLive():
                 return await count_live(self.router, call)
             case api.ReadCapacity():
-                return await read_capacity(self.router, call)
+                return await read_capacity(self.router, call, caller.viewer)
             case api.DescribeCluster():
                 links = filter(None, map(self.mesh.leader, range(len(view.groups))))
                 leaders = {link.greeting.group: link.greeting.to for link in links}
@@ -121,7 +103,9 @@ class Front:
             case api.ReadView():
                 return await self.router.view()
             case api.ReadStatus():
-                return await read_status(self.router)
+                return await read_status(self.router, caller.viewer)
+            case api.ReadAudit():
+                return await read_audit(self.router, call, caller.viewer)
             case api.ReadUsage():
                 data = config.data if call.thorough else None
                 return await asyncio.to_thread(read_usage, os.getppid(), data)
@@ -158,6 +142,8 @@ class Front:
         limits.check_size("the note", len(call.note), limits.NAME_CHARS, "characters")
         if call.id.startswith("node-"):
             raise Invalid("token ids that start with 'node-' are kept for nodes")
-        token = tokens.issue(self.config.secret, self.config.cluster, call.role, call.id)
+        token = tokens.issue(
+            self.config.secret, self.config.cluster, call.role, call.id, call.team, call.max_priority
+        )
         await self.router.leader(CATALOG, call)
         return token

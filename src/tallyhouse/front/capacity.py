@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
+from tallyhouse.model.teams import Viewer, sees_job
 from tallyhouse.wire.api import Capacity, CountLive, Live, ReadCapacity
 from tallyhouse.wire.calls import ReadWaiting, Waiting
 
@@ -14,20 +15,22 @@ POOLS = 50  # that a status lists
 Pool = tuple[str, tuple[str, ...]]  # a handler, and tags
 
 
-async def read_capacity(router: Router, call: ReadCapacity) -> Capacity:
+async def read_capacity(router: Router, call: ReadCapacity, viewer: Viewer) -> Capacity:
     live, waiting = await asyncio.gather(
-        count_live(router, CountLive(group_by=call.tags)), read_waiting(router)
+        count_live(router, CountLive(group_by=call.tags, viewer=viewer)), read_waiting(router, viewer)
     )
     return capacity_of(call.handler, call.tags, live, waiting)
 
 
-async def read_waiting(router: Router) -> list[Waiting] | None:
+async def read_waiting(router: Router, viewer: Viewer) -> list[Waiting] | None:
     """From every shard's leader. None if one does not answer, since a part would read as too little."""
     view = router.mesh.view
     links = [router.mesh.leader(shard) for shard in range(1, len(view.groups)) if shard not in view.founding]
     polls = (router.poll(link, ReadWaiting(), list[Waiting], WAIT_S) for link in links if link)
     replies = [reply for reply in await asyncio.gather(*polls) if reply is not None]
-    return [each for reply in replies for each in reply] if len(replies) == len(links) else None
+    if len(replies) < len(links):
+        return None
+    return [each for reply in replies for each in reply if sees_job(viewer, each.team)]
 
 
 def needed_tags(waiting: list[Waiting] | None) -> tuple[str, ...]:

@@ -13,7 +13,9 @@ from tallyhouse.catalog.commands import Listing, ListUnsettled, Mark, Weigh
 from tallyhouse.catalog.state import weight_of
 from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.front.router import Router
+from tallyhouse.model.audit import Author
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
+from tallyhouse.model.teams import QUALIFIER, Viewer, check_team, listed_name, own_name
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import UNSEEN, OpenJob, ReadJobs, SomeJobs, read_all_jobs
 from tallyhouse.wire.calls import (
@@ -36,13 +38,23 @@ class Jobs:
     def __init__(self, router: Router) -> None:
         self._router = router
 
-    async def open(self, call: OpenJob) -> JobInfo | int:
+    async def open(self, call: OpenJob, viewer: Viewer) -> JobInfo | int:
+        """One who sees all teams finds any job as TEAM::NAME, unless one with no team has that name."""
+        team, is_qualified, name = call.name.partition(QUALIFIER)
+        if viewer is not None or call.spec is not None or not (team and is_qualified and name):
+            return await self._open(call, viewer or "")
+        with contextlib.suppress(NotFound, Invalid):
+            return await self._open(call, "")
+        check_team(team)
+        return await self._open(replace(call, name=name), team)
+
+    async def _open(self, call: OpenJob, team: str) -> JobInfo | int:
         check_name("a job's name", call.name)
         limits.check_size("the input", len(call.input or b""), limits.INPUT_BYTES)
         if not math.isfinite(call.start_in) or call.start_in < 0:
             raise Invalid(f"start_in must be zero or more seconds, not {call.start_in}")
         since, is_own = monotonic(), call.seen is None
-        call = replace(call, seen=UNSEEN) if is_own else call
+        call = replace(call, name=listed_name(team, call.name), seen=UNSEEN if is_own else call.seen)
         for _ in range(TRIES):
             call = replace(call, unreached=() if call.seen == UNSEEN else await self._unreached())
             try:
@@ -59,7 +71,7 @@ class Jobs:
                 return _attach(call, job.spec, info)
             else:
                 await self.drop(job)
-        raise Unavailable(f"job {call.name!r} keeps being deleted as it is opened")
+        raise Unavailable(f"job {own_name(call.name)!r} keeps being deleted as it is opened")
 
     async def change(self, shard: int, call: ChangeJob) -> JobInfo:
         if call.state == "deleted":
@@ -69,16 +81,22 @@ class Jobs:
         info: JobInfo = await self._router.leader(shard, call, JobInfo)
         if call.spec or call.state == "closed":
             with contextlib.suppress(Unavailable):  # it only tunes placement
-                await self._router.leader(CATALOG, Weigh(name=info.name, job=info.id, load=load_of(info)))
+                await self._router.leader(
+                    CATALOG, Weigh(name=listed_as(info), job=info.id, load=load_of(info))
+                )
         return info
 
-    async def delete(self, name: str, id: int, shard: int | None) -> None:
+    async def delete(self, name: str, id: int, shard: int | None, viewer: Viewer, author: Author) -> None:
+        """If the catalog lists it under another name, its shard decides, and the steward frees the name."""
+        check_name("a job's name", name)
         if shard is not None and shard <= CATALOG:
             raise Invalid(f"shards are numbered from 1, not {shard}")
         try:
-            for listed_as in name, spare_name(name, id):
-                if job := await self._mark(Mark(name=listed_as, job=id, event="deleting")):
-                    await self.drop(job)
+            for each in name, spare_name(name, id):
+                if job := await self._mark(
+                    Mark(name=listed_name(viewer or "", each), job=id, event="deleting")
+                ):
+                    await self.drop(job, author)
                     return
         except Unavailable:
             if shard is None or self._router.mesh.leader(CATALOG):
@@ -87,12 +105,12 @@ class Jobs:
             if shard is None or shard >= len((await self._router.view()).groups):
                 return
         with contextlib.suppress(NotFound):  # the catalog is out of reach, or a recovery has lost the name
-            await self._router.leader(shard, _deletion(id, still_listed=True))
+            await self._router.leader(shard, _deletion(id, author, still_listed=True))
 
-    async def all(self) -> list[JobInfo]:
-        return await read_all_jobs(self.some)
+    async def all(self, viewer: Viewer) -> list[JobInfo]:
+        return await read_all_jobs(lambda call: self.some(call, viewer))
 
-    async def some(self, call: ReadJobs) -> SomeJobs:
+    async def some(self, call: ReadJobs, viewer: Viewer) -> SomeJobs:
         """It gives what this node can reach. In a split, the client gets the rest from another."""
         if not call.rest:
             view = await self._router.view()
@@ -102,23 +120,23 @@ class Jobs:
             raise Invalid(f"shards are numbered from 1, not {min(call.rest)}")
         rest = dict(call.rest)
         shards = list(filter(self._router.mesh.leader, rest)) or list(rest)
-        calls = {shard: ListJobs(after=rest.pop(shard)) for shard in shards[:SHARDS_AT_ONCE]}
+        calls = {shard: ListJobs(after=rest.pop(shard), viewer=viewer) for shard in shards[:SHARDS_AT_ONCE]}
         pages = await asyncio.gather(*(self._router.leader(*each, Listed[JobInfo]) for each in calls.items()))
         rest |= {shard: page.last for shard, page in zip(calls, pages, strict=True) if page.last is not None}
         return SomeJobs([job for page in pages for job in page.jobs], rest)
 
     async def named(self, shard: int, name: str | None = None) -> list[NamedJob]:
-        """All of a shard's jobs, or those with that name."""
+        """All of a shard's jobs, or those that are listed under that name."""
         jobs, page = [], Listed[NamedJob]([], 0)
         while page.last is not None:
             page = await self._router.leader(shard, ListNames(name=name, after=page.last), Listed[NamedJob])
             jobs += page.jobs
         return jobs
 
-    async def drop(self, job: Listing) -> None:
+    async def drop(self, job: Listing, author: Author | None = None) -> None:
         """Delete it in its shard, and then free its name if that is still its own."""
         with contextlib.suppress(NotFound):
-            await self._router.leader(job.shard, _deletion(job.id))
+            await self._router.leader(job.shard, _deletion(job.id, author))
         await self._mark(Mark(name=job.name, job=job.id, event="gone"))
 
     async def unlist(self, shard: int, id: int, name: str) -> None:
@@ -180,11 +198,12 @@ class Jobs:
     async def _create(self, job: Listing, first: OpenJob, since: float) -> JobInfo | None:
         create = CreateJob(
             job=job.id,
-            name=job.name,
+            name=own_name(job.name),
             spec=job.spec,
             input=first.input,
             start_in=first.start_in,
             paused=first.paused,
+            author=first.author,
         )
         try:
             info: JobInfo = await self._router.leader(job.shard, create, JobInfo, since)
@@ -199,19 +218,25 @@ class Jobs:
         return job
 
 
+def listed_as(job: JobInfo) -> str:
+    return listed_name(job.spec.team, job.name)
+
+
 def spare_name(name: str, id: int) -> str:
     """For a job whose name a newer one has taken, after a forced recovery."""
     return f"{name[: limits.NAME_CHARS - len(str(id)) - 1]}~{id}"
 
 
-def _deletion(id: int, still_listed: bool = False) -> ChangeJob:
-    return ChangeJob(job=id, client=b"delete", serial=1, state="deleted", still_listed=still_listed)
+def _deletion(id: int, author: Author | None, still_listed: bool = False) -> ChangeJob:
+    return ChangeJob(
+        job=id, client=b"delete", serial=1, state="deleted", still_listed=still_listed, author=author
+    )
 
 
 def _attach(call: OpenJob, first: JobSpec, info: JobInfo) -> JobInfo:
     if call.spec is not None and not call.spec.attaches_to(first, info.spec):
         raise Conflict(
-            f"job {call.name!r} exists with another definition: "
+            f"job {info.name!r} exists with another definition: "
             f"{info.spec.differences(call.spec)}. Change it, or use another name"
         )
     return info

@@ -8,8 +8,9 @@ from time import monotonic
 
 from tallyhouse.catalog.commands import Listing, Reconcile
 from tallyhouse.errors import NotFound, Unavailable
-from tallyhouse.front.jobs import Jobs, load_of, spare_name
+from tallyhouse.front.jobs import Jobs, listed_as, load_of, spare_name
 from tallyhouse.front.router import Router
+from tallyhouse.model.teams import own_name
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.calls import ChangeJob
 
@@ -42,7 +43,7 @@ class Relister:
 
     async def _rename(self, job: Listing) -> None:
         """Its shard is then listed again, which gives the catalog the new name."""
-        name = spare_name(job.name, job.id)
+        name = spare_name(own_name(job.name), job.id)
         with contextlib.suppress(NotFound):
             await self._router.leader(
                 job.shard, ChangeJob(job=job.id, client=os.urandom(16), serial=1, name=name)
@@ -77,7 +78,7 @@ class Relister:
         jobs = await self._jobs.named(shard)
         return [
             Listing(
-                name=job.info.name,
+                name=listed_as(job.info),
                 id=job.info.id,
                 shard=shard,
                 spec=job.first_spec,

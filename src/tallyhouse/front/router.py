@@ -12,6 +12,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.config.tokens import Token
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.front.detours import Detours
 from tallyhouse.model.view import CATALOG, View
@@ -23,13 +24,13 @@ PATIENCE_S = 0.3  # without a leader, before the client is told to try another n
 RETRY_S = 0.01
 LOCAL_S = 1.0  # for this node's own replica to read its history
 
-_caller: ContextVar[str | None] = ContextVar("caller", default=None)
+_caller: ContextVar[Token | None] = ContextVar("caller", default=None)
 
 
 @contextmanager
-def on_behalf_of(token_id: str) -> Iterator[None]:
-    """Replicas refuse the calls that are routed in this block, or its tasks, if that token is revoked."""
-    before = _caller.set(token_id)
+def on_behalf_of(token: Token) -> Iterator[None]:
+    """Replicas refuse this block's calls, and its tasks', if the token is revoked or of another team."""
+    before = _caller.set(token)
     try:
         yield
     finally:
@@ -109,8 +110,8 @@ class Router:
 
 
 def _with_caller(call: Any) -> Any:
-    token_id = _caller.get()
-    return call if token_id is None else OnBehalf(token_id=token_id, call=call)
+    token = _caller.get()
+    return call if token is None else OnBehalf(token_id=token.id, viewer=token.viewer, call=call)
 
 
 def _waits(call: Any, elapsed: float) -> bool:

@@ -9,6 +9,7 @@ from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
+from tallyhouse.model.teams import Viewer, sees_job
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import CountLive, Live, NodeStatus, Status
 from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
@@ -22,9 +23,12 @@ async def survey(router: Router, wait_s: float = WAIT_S) -> Survey:
     return {key: status for key, status in zip(links, await asyncio.gather(*polls), strict=True) if status}
 
 
-async def read_status(router: Router) -> Status:
-    replicas, waiting = await asyncio.gather(survey(router), read_waiting(router))
-    live = await count_live(router, CountLive(detail=True, group_by=needed_tags(waiting)))
+async def read_status(router: Router, viewer: Viewer) -> Status:
+    replicas, waiting = await asyncio.gather(survey(router), read_waiting(router, viewer))
+    for status in replicas.values():
+        status.still_listed = status.still_listed if viewer is None else {}
+        status.seals = {team: totals for team, totals in status.seals.items() if sees_job(viewer, team)}
+    live = await count_live(router, CountLive(detail=True, group_by=needed_tags(waiting), viewer=viewer))
     pools, live.groups = list_pools(live, waiting), []
     view, config = router.mesh.view, router.mesh.config
     led = leaders_of(view, replicas)

@@ -123,8 +123,10 @@ def _by_kind(joined: dict[int, Kind], left: dict[int, Kind]) -> list[KindChange]
         for worker, kind in workers.items():
             changes[kind][side].append(worker)
     return [
-        KindChange(*kind, np.array(came, WORKER_ID).tobytes(), np.array(went, WORKER_ID).tobytes())
-        for kind, (came, went) in changes.items()
+        KindChange(
+            handlers, tags, np.array(came, WORKER_ID).tobytes(), np.array(went, WORKER_ID).tobytes(), team
+        )
+        for (handlers, tags, team), (came, went) in changes.items()
     ]
 
 

@@ -7,12 +7,14 @@ from typing import NamedTuple
 import numpy as np
 
 from tallyhouse import limits
+from tallyhouse.config.tokens import team_of
 from tallyhouse.errors import Invalid
 from tallyhouse.gateway.benching import Benching
 from tallyhouse.gateway.claims import Claims
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need, check_name
-from tallyhouse.wire.census import BENCHED, LiveWorkers
+from tallyhouse.model.teams import sees_worker
+from tallyhouse.wire.census import BENCHED, LiveWorkers, TeamCensus
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
 
@@ -26,10 +28,11 @@ class Kind(NamedTuple):
 
     handlers: tuple[tuple[str, str | None], ...]
     tags: tuple[str, ...]
+    team: str
 
     @classmethod
     def of(cls, hello: Hello) -> "Kind":
-        return cls(tuple(hello.handlers), tuple(hello.tags))
+        return cls(tuple(hello.handlers), tuple(hello.tags), team_of(hello.token))
 
 
 class Roster:
@@ -40,7 +43,9 @@ class Roster:
         self.hellos: dict[int, Hello] = {}
         self.connection_of: dict[int, int] = {}  # by worker id
         self.zones = [""]
-        self.versions: dict[str, Counter[str | None]] = defaultdict(Counter)  # workers, by handler
+        self.versions: dict[tuple[str, str], Counter[str | None]] = defaultdict(
+            Counter
+        )  # by team and handler
         self.detector = Detector(size)
         self.worker = np.zeros(size, "u8")  # 0 for a number that is not in use
         self.heard_within = np.zeros(size)  # how much older its last frame may be than the detector has it
@@ -102,18 +107,19 @@ class Roster:
             self._last_pool += 1
             self._pool[members] = self._pools.setdefault(kind, self._last_pool)
             for handler, version in kind.handlers:
-                self.versions[handler][version] += len(members)
+                self.versions[kind.team, handler][version] += len(members)
             for need, matches in self._matches.items():
                 matches[members] = meets(kind, need)
 
     def leave(self, connection: int) -> None:
-        for handler, version in self.hellos.pop(connection).handlers:
-            counts = self.versions[handler]
+        kind = Kind.of(self.hellos.pop(connection))
+        for handler, version in kind.handlers:
+            counts = self.versions[kind.team, handler]
             counts[version] -= 1
             if not counts[version]:
                 del counts[version]
             if not counts:
-                del self.versions[handler]
+                del self.versions[kind.team, handler]
         del self.connection_of[int(self.worker[connection])]
         self.benching.leave(connection)
         for column in self.worker, self.ready, self.live, self.unsure, self.unanswered:
@@ -153,7 +159,8 @@ class Roster:
         need = need.untimed
         if need not in self._matches:
             matches = self._matches[need] = np.zeros(len(self.worker), bool)
-            matches[[connection for connection, hello in self.hellos.items() if meets(hello, need)]] = True
+            pools = [number for kind, number in self._pools.items() if meets(kind, need)]
+            matches[: self.top] = np.isin(self._pool[: self.top], pools)
         return self._matches[need][: self.top]
 
     def forget_needs_but(self, needs: set[Need]) -> None:
@@ -194,21 +201,27 @@ class Roster:
         """Fill in its zones and its bench, and the pools of the workers in a mask."""
         top = slice(self.top)
         live, suspect = self.live[top], self.ready[top] & ~self.live[top]
-        counts = (
-            np.bincount(self.zone[top][which], minlength=len(self.zones)).tolist()
-            for which in (live, suspect)
-        )
-        zones = zip(self.zones, *counts, strict=True)
-        census.zones = {zone: (up, down) for zone, up, down in zones if up or down}
-        causes = self.benching.causes
-        benched = [(self.hellos[number].name, cause) for number, cause in causes.items() if live[number]]
-        census.benched = benched[:BENCHED]
         present = set(np.unique(self._pool[top][self.worker[top] != 0]).tolist())
         self._pools = {kind: number for kind, number in self._pools.items() if number in present}
-        sizes = self._pool_sizes(listed)
-        kinds = [(kind, sizes[number]) for kind, number in self._pools.items() if number in sizes]
-        census.pools = [(list(kind.handlers), list(kind.tags), size[0]) for kind, size in kinds]
-        census.slots = [size[1:] for _, size in kinds]
+        teams: dict[str, TeamCensus] = defaultdict(TeamCensus)
+        numbers, sizes = defaultdict(list), self._pool_sizes(listed)
+        for kind, number in self._pools.items():
+            numbers[kind.team].append(number)
+            if size := sizes.get(number):
+                teams[kind.team].pools.append((list(kind.handlers), list(kind.tags), size[0]))
+                teams[kind.team].slots.append(size[1:])
+        for team, pools in numbers.items():
+            members = np.isin(self._pool[top], pools) if len(numbers) > 1 else True
+            teams[team].zones = self._count_by_zone(live & members, suspect & members)
+        for (team, number), cause in self.benching.causes.items():
+            if live[number] and len(teams[team].benched) < BENCHED:
+                teams[team].benched.append((self.hellos[number].name, cause))
+        census.teams = teams
+
+    def _count_by_zone(self, live: Column, suspect: Column) -> dict[str, tuple[int, int]]:
+        zone = self.zone[: self.top]
+        counts = (np.bincount(zone[which], minlength=len(self.zones)).tolist() for which in (live, suspect))
+        return {name: (up, down) for name, up, down in zip(self.zones, *counts, strict=True) if up or down}
 
     def _pool_sizes(self, listed: Column) -> dict[int, tuple[int, int, int]]:
         """Each pool's listed workers, their slots, and the free slots of those that are taking work."""
@@ -235,10 +248,12 @@ class Roster:
         return number
 
 
-def meets(worker: Hello | Kind, need: Need) -> bool:
+def meets(worker: Kind, need: Need) -> bool:
     versions = [version for handler, version in worker.handlers if handler == need.handler]
     has_handler = bool(versions) if need.version == ANY_VERSION else need.version in versions
-    return has_handler and all(tag in worker.tags for tag in need.tags)
+    return (
+        has_handler and sees_worker(need.team, worker.team) and all(tag in worker.tags for tag in need.tags)
+    )
 
 
 def check_hello(hello: Hello, checked: set[tuple[Kind, str]]) -> None:

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
 from tallyhouse.liveness.rolls import Groups, Roll, Rolls
-from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching
+from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching, count_unseen
 from tallyhouse.model.hearsay import Hearsay, may_have_leader
 from tallyhouse.model.view import CATALOG
 from tallyhouse.timers import GATEWAY_SILENT_S
@@ -204,8 +204,10 @@ class LiveCount:
         live = Live(count=merged.workers, age=now - merged.oldest_look)
         if query.handler is not None or query.version is not None or query.tags:
             live.count = count_matching(query, merged.groups)
+        else:
+            live.count = merged.workers - count_unseen(query.viewer, merged.groups)
         if query.detail:
-            add_detail(live, fresh.values())
+            add_detail(live, fresh.values(), query.viewer)
         if query.detail or query.group_by is not None:
             add_slots_and_relays(live, [each.census for each in merged.counted], merged.groups, query)
         if nodes <= merged.whole_nodes:

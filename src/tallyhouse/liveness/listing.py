@@ -25,6 +25,7 @@ class KindRoll:
 
     handlers: tuple[tuple[str, str | None], ...]
     tags: tuple[str, ...]
+    team: str
 
 
 class Listing:
@@ -54,7 +55,7 @@ class Listing:
         self._rolls.change(self._direct, census.direct_roll.joined, census.direct_roll.left)
         self._rolls.change(self._relayed, census.relayed_roll.joined, census.relayed_roll.left)
         for change in census.kinds:
-            kind = change.handlers, change.tags
+            kind = change.handlers, change.tags, change.team
             roll = self._kinds.setdefault(kind, KindRoll(*kind))
             self._rolls.change(roll, change.joined, change.left)
             if not self._rolls.size(roll):

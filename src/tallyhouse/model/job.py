@@ -11,9 +11,11 @@ from msgspec.structs import force_setattr, replace
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Aggregate, Sum
 from tallyhouse.errors import Invalid
+from tallyhouse.model.teams import check_team
 from tallyhouse.text import counted
 
 DAY = 86_400.0
+PRIORITY = 1000  # the highest, and negated the lowest
 ANY_VERSION = "*"
 UNDECIDED = ""  # in place of a version that the leader has yet to choose
 
@@ -26,21 +28,24 @@ class Need(Struct, frozen=True, array_like=True):
     tags: tuple[str, ...]
     deadline: float = math.inf  # it must not be benched for missing one this long, or longer
     panel: tuple[str, ...] = ()  # it must have one of these tags too. Each seat is for one: see `of`.
+    team: str = ""  # it must be of this team, or serve every team
 
     @property
     def untimed(self) -> "Need":
         """Needs that differ only in their deadlines are met by the same workers, and share their slots."""
-        return Need(self.handler, self.version, self.tags, math.inf, self.panel)
+        return Need(self.handler, self.version, self.tags, math.inf, self.panel, self.team)
 
     def at(self, version: str | None) -> "Need":
-        return Need(self.handler, version, self.tags, self.deadline, self.panel)
+        return Need(self.handler, version, self.tags, self.deadline, self.panel, self.team)
 
     def within(self, deadline: float) -> "Need":
-        return Need(self.handler, self.version, self.tags, deadline, self.panel)
+        return Need(self.handler, self.version, self.tags, deadline, self.panel, self.team)
 
     def of(self, tag: str) -> "Need":
         """For the seats of one of its panel's tags."""
-        return Need(self.handler, self.version, tuple(sorted({*self.tags, tag})), self.deadline)
+        return Need(
+            self.handler, self.version, tuple(sorted({*self.tags, tag})), self.deadline, (), self.team
+        )
 
 
 class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
@@ -52,6 +57,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     deadline: float
     version: str | None = None  # with None, each round uses workers of one version; ANY_VERSION mixes them
     needs: tuple[str, ...] = ()
+    team: str = ""  # that of the token which created it
     quorum: float = 0.9
     floor: float = 0.5
     every: float | None = None
@@ -73,6 +79,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
         if self.panel is not None:
             self._take_panel(self.panel)
         check_name("handler", self.handler)
+        check_team(self.team)
         limits.check_size("needs", len(self.needs), limits.TAGS, "tags")
         for tag in self.needs:
             check_name("a tag", tag)
@@ -120,7 +127,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     def need(self) -> Need:
         """What the workers of any of its rounds have. A round's own need may name a version."""
         tags, panel = tuple(sorted(set(self.needs))), tuple(self.panel or ())
-        return Need(self.handler, self.version or ANY_VERSION, tags, self.deadline, panel)
+        return Need(self.handler, self.version or ANY_VERSION, tags, self.deadline, panel, self.team)
 
     @property
     def contributors_kept_s(self) -> float:
@@ -194,7 +201,7 @@ _RANGES = (
     ("late_window", 0, 3600),
     ("late_share", 0, 16),
     ("grace", 0, DAY),
-    ("priority", -1000, 1000),
+    ("priority", -PRIORITY, PRIORITY),
     ("weight", 0.001, 1000),
     ("attempts", 1, limits.ATTEMPTS),
     ("rate", 0.001, 1e9),

@@ -10,7 +10,7 @@ from tallyhouse.consensus.service import Service
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.replica.host import Host
-from tallyhouse.wire.calls import ReplicaStatus
+from tallyhouse.wire.calls import JobCall, ReplicaStatus
 from tallyhouse.wire.link import Link
 
 
@@ -60,6 +60,10 @@ class App:
     def notice(self, link: Link, message: Any) -> None: ...
 
     async def answer(self, link: Link, call: Any) -> Any:
+        raise NotImplementedError
+
+    async def answer_for(self, team: str, link: Link, call: JobCall) -> Any:
+        """For a client, to whom no job of another team exists."""
         raise NotImplementedError
 
     def beat(self) -> None:

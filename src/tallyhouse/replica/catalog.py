@@ -15,8 +15,8 @@ from tallyhouse.liveness.count import LiveCount
 from tallyhouse.liveness.listing import DESERTED_S
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
-from tallyhouse.wire.api import CountLive, TokenInfo
-from tallyhouse.wire.calls import ReplicaStatus
+from tallyhouse.wire.api import CountLive, ReadView, TokenInfo
+from tallyhouse.wire.calls import ReadEvents, ReplicaStatus
 from tallyhouse.wire.census import LiveWorkers
 from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import ChoreTime, NewView, WorkerCounts
@@ -27,7 +27,7 @@ RUNNING_S = 0.5  # a node that froze has been silent for longer by the time that
 JOB_GAP = 1 << 20, 1 << 24  # at random, so that two recoveries from one old disk give different ids
 UNSETTLED = 32  # listings in one reply; each may hold an input
 
-_Call = Command | CountLive | OfferView | ListUnsettled
+_Call = Command | CountLive | OfferView | ListUnsettled | ReadEvents
 
 
 class CatalogApp(App):
@@ -89,6 +89,9 @@ class CatalogApp(App):
             self._offered = call.view
             return None
         self._adopt()
+        if isinstance(call, ReadEvents):
+            await self.through_log(lambda done: self.service.submit(ReadView(), done))
+            return self.service.catalog.audit.events
         return await self.through_log(lambda done: self.service.submit(call, done))
 
     def describe(self, status: ReplicaStatus) -> None:

@@ -75,11 +75,13 @@ class Demand:
             arrivals.note_fleet(self.leader.fleet.eligible(job.spec) < job.spec.floor_count, clock)
 
     def waiting(self, clock: float) -> list[Waiting]:
-        """One for each handler and tags that some job needs, whether or not anything waits."""
+        """One for each team, handler and tags that some job needs, whether or not anything waits."""
         if clock - self._counted[0] >= FRESH_S:
-            pools: dict[tuple[str, tuple[str, ...]], Waiting] = {}
+            pools: dict[tuple[str, tuple[str, ...], str], Waiting] = {}
             for need, seats, since in self._waits(clock):
-                pool = pools.setdefault((need.handler, need.tags), Waiting(need.handler, need.tags))
+                pool = pools.setdefault(
+                    (need.handler, need.tags, need.team), Waiting(need.handler, need.tags, team=need.team)
+                )
                 if seats:
                     pool.seats += seats
                     pool.longest = max(pool.longest, clock - since)

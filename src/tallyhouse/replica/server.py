@@ -19,7 +19,7 @@ from tallyhouse.replica.host import Host
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.api import OnBehalf, ToLeader
-from tallyhouse.wire.calls import ForceRecover, PassLead, ReplicaCall, ReplicaStatus
+from tallyhouse.wire.calls import ForceRecover, JobCall, PassLead, ReplicaCall, ReplicaStatus
 from tallyhouse.wire.frames import MOST_FRAME_BYTES, decode
 from tallyhouse.wire.link import Greeting, Handler, Link, decoder, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
@@ -111,7 +111,9 @@ class Server(Handler):
             raise NotLeader(f"node {self.config.name} follows no leader")
         if isinstance(call, OnBehalf):
             check_unrevoked(call.token_id, self.mesh.view.revoked)
-            call = decode(decoder(self.calls), call.call)
+            viewer, call = call.viewer, decode(decoder(self.calls), call.call)
+            if viewer is not None and isinstance(call, JobCall):
+                return self.app.answer_for(viewer, link, call)
         return self._manage(call) if isinstance(call, ReplicaCall) else self.app.answer(link, call)
 
     async def beat(self) -> None:

@@ -15,8 +15,9 @@ from typing import Any
 from tallyhouse import limits
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.consensus.placement import SHORT_OF_CPU, SHORT_OF_DISK
-from tallyhouse.errors import NotLeader, Overloaded, TallyhouseError, Unavailable
+from tallyhouse.errors import NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
+from tallyhouse.model.teams import listed_name, sees_job
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.archive import Archive, misnumbered
@@ -37,7 +38,7 @@ from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Answered, Command
-from tallyhouse.rounds.replicated.jobs import changed_spec, is_repeat
+from tallyhouse.rounds.replicated.jobs import NO_SUCH_JOB, changed_spec, is_repeat
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
@@ -62,6 +63,7 @@ from tallyhouse.wire.calls import (
     FindKey,
     FindShort,
     FindVersions,
+    JobCall,
     ListJobs,
     ListNames,
     NamedJob,
@@ -69,6 +71,7 @@ from tallyhouse.wire.calls import (
     ReadCount,
     ReadDetail,
     ReadDetails,
+    ReadEvents,
     ReadPage,
     ReadSeals,
     ReadWaiting,
@@ -194,6 +197,13 @@ class ShardApp(App):
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)
 
+    async def answer_for(self, team: str, link: Link, call: JobCall) -> Any:
+        if not isinstance(call, CreateJob):  # which only a front makes
+            job = self.service.machine.jobs.get(call.job) or await self._reads.job(call.job)
+            if job.spec.team != team:
+                raise NotFound(NO_SUCH_JOB)
+        return await self.answer(link, call)
+
     async def answer(self, link: Link, call: Any) -> Any:
         if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
             self._demand.note_call(call.job, self._clock())
@@ -250,10 +260,20 @@ class ShardApp(App):
                 return self._clock()
             case ListJobs():
                 await self._barrier()
-                return page_of(self.service.machine.jobs.values(), call.after, self._info)
+                jobs = (
+                    job for job in self.service.machine.jobs.values() if sees_job(call.viewer, job.spec.team)
+                )
+                return page_of(jobs, call.after, self._info)
+            case ReadEvents():
+                await self._barrier()
+                return self.service.machine.jobs.audit.events
             case ListNames():
                 await self._barrier()
-                jobs = (job for job in self.service.machine.jobs.values() if call.name in (None, job.name))
+                jobs = (
+                    job
+                    for job in self.service.machine.jobs.values()
+                    if call.name in (None, listed_name(job.spec.team, job.name))
+                )
                 return page_of(jobs, call.after, lambda job: NamedJob(self._info(job), job.first_spec))
             case ReadIndex():
                 await self._barrier()
@@ -277,7 +297,7 @@ class ShardApp(App):
             gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
             gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
-        status.seal_seconds, status.seal_shares = self.service.seal_seconds, self.service.seal_shares
+        status.seals = self.service.seal_totals
 
     async def _create(self, call: CreateJob) -> JobInfo:
         if call.job not in self.service.machine.jobs:

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from msgspec.msgpack import encode
 
 from tallyhouse.model.clock import ShardClock
-from tallyhouse.model.histogram import Histogram, add_to
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal_totals import SealTotals
 from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -30,8 +30,7 @@ class Shard:
         self.leader: Leader | None = None
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
-        self.seal_seconds: Histogram = {}  # likewise: from start to seal,
-        self.seal_shares: Histogram = {}  # and that as a share of the deadline
+        self.seal_totals: dict[str, SealTotals] = defaultdict(SealTotals)  # likewise, by team
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
 
@@ -71,8 +70,8 @@ class Shard:
                 self.counters["seal_seconds"] += seal.elapsed
                 self.counters["overdue_seals"] += seal.elapsed > seal.deadline + 1
                 self.counters["skipped_starts"] += seal.skipped
-                add_to(self.seal_seconds, seal.elapsed)
-                add_to(self.seal_shares, seal.elapsed / seal.deadline)
+                if job := self.machine.jobs.get(seal.job_id):
+                    self.seal_totals[job.spec.team].add(seal)
 
     def snapshot(self) -> Callable[[], memoryview]:
         return snapshot.capture(self.machine)

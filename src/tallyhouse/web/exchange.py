@@ -11,6 +11,7 @@ from msgspec import Raw
 from tallyhouse import limits
 from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.job import JobInfo
+from tallyhouse.model.teams import Viewer
 from tallyhouse.web import large
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import EVENTS, HEADERS, Refused
@@ -40,6 +41,7 @@ def _only_adds(call: Forwarded) -> bool:
 
 
 class Exchange:
+    viewer: Viewer  # once its token has passed
     path: Any  # these three are instances of the classes that the route names
     query: Any
     body: Any

@@ -5,12 +5,22 @@ from typing import Any
 from tallyhouse.errors import Unavailable
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.shapes import Name, Strict, Tags
-from tallyhouse.wire.api import CountLive, ReadCapacity, Status
+from tallyhouse.wire.api import AUDIT_EVENTS, AuditLimit, CountLive, ReadAudit, ReadCapacity, Status
 
 
 class CapacityQuery(Strict):
     handler: Name | None = None
     tags: Tags = ()
+
+
+class AuditQuery(Strict):
+    job: Name | None = None
+    limit: AuditLimit = AUDIT_EVENTS
+
+
+async def get_audit(x: Exchange) -> Any:
+    """Which token changed what, and when: the latest events, oldest first."""
+    return await x.ask(ReadAudit(job=x.query.job, limit=x.query.limit))
 
 
 async def count_live(x: Exchange) -> Any:
@@ -29,12 +39,12 @@ async def get_capacity(x: Exchange) -> Any:
 
 async def get_status(x: Exchange) -> Status:
     """The nodes and their replicas as this node saw them, at most a second ago."""
-    return await x.site.status.get()
+    return await x.site.status(x.viewer).get()
 
 
 async def get_overview(x: Exchange) -> bytes:
-    """What the dashboard shows. Every viewer shares one reading a second."""
-    return await x.site.overview.get()
+    """What the dashboard shows. A team's viewers share one reading a second."""
+    return await x.site.overview(x.viewer).get()
 
 
 async def check_health(x: Exchange) -> bytes:
@@ -44,7 +54,7 @@ async def check_health(x: Exchange) -> bytes:
 
 async def check_ready(x: Exchange) -> bytes:
     """Readiness. It fails while this node is recovering, cut off or leaving."""
-    if why := unready(await x.site.status.get()):
+    if why := unready(await x.site.status(None).get()):
         raise Unavailable(f"this node is {why}")
     return b"ready\n"
 

@@ -21,7 +21,7 @@ Operation = Callable[[Exchange], Awaitable[Any]]
 async def find(x: Exchange) -> JobInfo:
     """The job that the path names, as of now."""
     job: JobInfo = await x.ask(OpenJob(name=x.path.job))
-    x.site.remember(job)
+    x.site.remember((x.viewer, x.path.job), job)
     if x.query.id not in (0, job.id):
         raise NotFound(f"job {job.name!r} with id {x.query.id} is gone; that name is now job {job.id}")
     return job
@@ -32,13 +32,13 @@ def on_job(operation: Callable[[Exchange, JobInfo], Awaitable[Any]]) -> Operatio
 
     @wraps(operation)
     async def run(x: Exchange) -> Any:
-        known = x.site.recall(x.path.job)
+        known = x.site.recall((x.viewer, x.path.job))
         if known is None or x.query.id not in (0, known.id):
             return await operation(x, await find(x))
         try:
             return await operation(x, known)
         except NotFound:
-            x.site.jobs.pop(known.name, None)
+            x.site.jobs.pop((x.viewer, x.path.job), None)
             if (job := await find(x)).id == known.id:
                 raise
         return await operation(x, job)
@@ -60,7 +60,7 @@ async def create_job(x: Exchange) -> JobInfo:
     while isinstance(job, int):
         x.check_prompt()
         job = await x.ask(replace(call, seen=job))
-    x.site.remember(job)
+    x.site.remember((x.viewer, x.path.job), job)
     return job
 
 

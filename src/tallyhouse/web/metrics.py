@@ -84,7 +84,7 @@ class Samples:
 async def get_metrics(x: Exchange) -> bytes:
     """This node's metrics, in Prometheus's text format."""
     site, samples = x.site, Samples()
-    status = await site.status.get()
+    status = await site.status(x.viewer).get()
     _add_cluster(samples, status)
     _add_pools(samples, status)
     _add_replicas(samples, status)

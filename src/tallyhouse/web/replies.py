@@ -33,6 +33,7 @@ class Refused(TallyhouseError):
 _STATUSES = {
     errors.Invalid: 400,
     errors.Unauthorized: 401,
+    errors.Forbidden: 403,
     errors.NotFound: 404,
     errors.Conflict: 409,
     errors.Expired: 410,

@@ -7,6 +7,7 @@ from urllib.parse import parse_qs, unquote
 import msgspec
 
 from tallyhouse.errors import Invalid, NotFound
+from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.explain import Explanation
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobInfo
@@ -81,6 +82,7 @@ API = (
     Route("GET", ROUND + "/export", "reader", seals.export_seal, s.Export, s.ExportQuery),
     Route("GET", "/v1/live", "reader", health.count_live, Live, s.LiveQuery),
     Route("GET", "/v1/capacity", "reader", health.get_capacity, Capacity, health.CapacityQuery),
+    Route("GET", "/v1/audit", "reader", health.get_audit, list[AuditEvent], health.AuditQuery),
     Route("GET", "/v1/status", "reader", health.get_status, Status),
     Route("GET", "/v1/overview", "reader", health.get_overview, s.Overview),
     Route("GET", "/metrics", "reader", metrics.get_metrics, media=metrics.MEDIA),

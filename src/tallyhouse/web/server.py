@@ -9,6 +9,7 @@ from importlib.resources import files
 from aiohttp import web
 from msgspec.json import encode
 
+from tallyhouse.config.tokens import Token
 from tallyhouse.errors import TallyhouseError, Unauthorized
 from tallyhouse.front.api import Front
 from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection
@@ -53,7 +54,7 @@ class Web:
             route = choose(self._routes, request.method, raw_path)
             name = route.operation.__name__
             if route.role:
-                self._authorize(x.token, route.role)
+                x.viewer = self._authorize(x.token, route.role).viewer
                 connection.keep()
                 trusted = True
             else:
@@ -75,13 +76,13 @@ class Web:
             connection.cut_in(last_s if response.keep_alive is False else IDLE_S)
         return response
 
-    def _authorize(self, token: str, role: str) -> None:
+    def _authorize(self, token: str, role: str) -> Token:
         front = self.site.front
         if not token:
             raise Unauthorized("send a profile's token in the header `Authorization: Bearer TOKEN`")
         front.config.authorize(token, front.mesh.view)
         try:
-            front.authorize(token, role)
+            return front.authorize(token, role)
         except Unauthorized as error:
             raise Refused(error, 403) from None
 

@@ -98,7 +98,7 @@ SpecChange = defstruct(
     [
         (field.name, (Whole if field.type is int else field.type) | UnsetType, UNSET)
         for field in fields(JobSpec)
-        if field.name not in ("handler", "aggregate")
+        if field.name not in ("handler", "aggregate", "team")
     ],
     bases=(Strict,),
 )

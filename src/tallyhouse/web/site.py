@@ -5,7 +5,7 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable, Coroutine
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, Generic, TypeVar
 
 from msgspec.json import encode
@@ -14,6 +14,7 @@ from tallyhouse.errors import Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.front.status import read_status
 from tallyhouse.model.job import JobInfo
+from tallyhouse.model.teams import Viewer, name_for, sees_job
 from tallyhouse.web.connection import Connections
 from tallyhouse.web.load import Load
 from tallyhouse.web.shapes import JobBrief, Overview
@@ -23,9 +24,11 @@ from tallyhouse.wire.caller import Caller
 FRESH_S = 0.9  # a little under the dashboard's period
 JOBS_PER_S = 1000  # the most that overviews ask the shard leaders to list
 KNOWN_JOBS = 4096
+KNOWN_VIEWERS = 256
 BRIEF_BYTES = 200
 
 T = TypeVar("T")
+JobName = tuple[Viewer, str]
 
 
 class Shared(Generic[T]):
@@ -50,39 +53,52 @@ class Site:
         self.connections = Connections()
         self.stalls = self.connections.stalls
         self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
-        self.jobs: dict[str, tuple[JobInfo, float]] = {}  # and when each was found, which takes two commits
+        self.jobs: dict[
+            JobName, tuple[JobInfo, float]
+        ] = {}  # and when each was found, which takes two commits
         self.caller: Callable[[int], Caller] = lru_cache(KNOWN_JOBS)(Caller)  # by job id
-        self.status: Shared[Status] = Shared(lambda: read_status(front.router))
-        self.overview: Shared[bytes] = Shared(self._overview)
+        self.status: Callable[[Viewer], Shared[Status]] = _for_each_viewer(partial(read_status, front.router))
+        self.overview: Callable[[Viewer], Shared[bytes]] = _for_each_viewer(self._overview)
+        self._listing: Shared[list[JobInfo] | None] = Shared(self._list_jobs)
 
-    def recall(self, name: str) -> JobInfo | None:
+    def recall(self, name: JobName) -> JobInfo | None:
         """After a forced recovery a job may be renamed at any time, and no call by its id would show that."""
         job, found_at = self.jobs.get(name, (None, 0.0))
         mesh = self.front.mesh
         is_recovered = any(map(mesh.epoch, range(len(mesh.view.groups))))
         return None if is_recovered and time.monotonic() > found_at + FRESH_S else job
 
-    def remember(self, job: JobInfo) -> None:
-        self.jobs[job.name] = job, time.monotonic()
+    def remember(self, name: JobName, job: JobInfo) -> None:
+        self.jobs[name] = job, time.monotonic()
         if len(self.jobs) > KNOWN_JOBS:
             del self.jobs[next(iter(self.jobs))]
 
-    async def _overview(self) -> bytes:
-        status, jobs = await self.status.get(), None
+    async def _list_jobs(self) -> list[JobInfo] | None:
+        jobs = None
         with contextlib.suppress(Unavailable):
-            jobs = await self.front.jobs.all()
-        count, now = len(jobs or ()), time.time()
-        self.overview.fresh_s = max(FRESH_S, count / JOBS_PER_S)
+            jobs = await self.front.jobs.all(None)
+        self._listing.fresh_s = max(FRESH_S, len(jobs or ()) / JOBS_PER_S)
+        return jobs
+
+    async def _overview(self, viewer: Viewer) -> bytes:
+        status, jobs = await asyncio.gather(self.status(viewer).get(), self._listing.get())
+        self.overview(viewer).fresh_s, now = self._listing.fresh_s, time.time()
 
         def render() -> bytes:
-            return encode(Overview(now, status, None if jobs is None else list(map(_brief, jobs))))
+            briefs = [_brief(job, viewer) for job in jobs or () if sees_job(viewer, job.spec.team)]
+            return encode(Overview(now, status, None if jobs is None else briefs))
 
-        return await self.load.convert("", count * BRIEF_BYTES, render)
+        return await self.load.convert("", len(jobs or ()) * BRIEF_BYTES, render)
 
 
-def _brief(job: JobInfo) -> JobBrief:
+def _for_each_viewer(make: Callable[[Viewer], Coroutine[Any, Any, T]]) -> Callable[[Viewer], Shared[T]]:
+    return lru_cache(KNOWN_VIEWERS)(lambda viewer: Shared(partial(make, viewer)))
+
+
+def _brief(job: JobInfo, viewer: Viewer) -> JobBrief:
     copied = {
         name: getattr(job, name) for name in JobBrief.__struct_fields__ if name in job.__struct_fields__
     }
+    copied["name"] = name_for(viewer, job.spec.team, job.name)
     is_at_rate = bool(job.blocked) and job.blocked == job.spec.rate_limit
     return JobBrief(deadline=job.spec.deadline, is_at_rate=is_at_rate, **copied)

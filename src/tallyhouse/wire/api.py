@@ -10,7 +10,9 @@ from typing import Annotated, Literal
 from msgspec import Meta, Raw, Struct
 
 from tallyhouse import limits
+from tallyhouse.model.audit import Author
 from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.teams import Viewer
 from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.backup import BackupCall
 from tallyhouse.wire.calls import (
@@ -36,9 +38,11 @@ from tallyhouse.wire.calls import (
 BUSY_BEAT_S = 0.04
 IDLE_BEAT_S = 1.0
 SILENT_S = 0.15
+AUDIT_EVENTS = 1000  # that are read by default
 UNSEEN = -1
 UNKNOWN_ROLE = "unknown"  # of a token that was revoked after a forced recovery, and never listed
 
+AuditLimit = Annotated[int, Meta(ge=1, le=10_000)]
 Role = Literal["worker", "reader", "submitter", "admin"]
 Forwarded = (
     Submit
@@ -75,6 +79,7 @@ class OpenJob(Call, kw_only=True):
     paused: bool = False
     seen: int | None = None  # with None, the front is the caller
     unreached: tuple[int, ...] = ()  # the front fills in the shards that it could not make the job on
+    author: Author | None = None
 
 
 class Forward(Call, kw_only=True):
@@ -125,6 +130,7 @@ class CountLive(Call, kw_only=True):
     detail: bool = False  # also fill in zones, nodes, benched, counters and relays
     group_by: tuple[str, ...] | None = None  # also fill in groups, by handlers and these tags
     in_reach: bool = False  # give a count even while a split may be hiding workers
+    viewer: Viewer = None  # the front fills it in
 
 
 class WorkerGroup(Struct):
@@ -237,6 +243,9 @@ class IssueToken(Call, kw_only=True):
     id: str  # random, and the same in each retry
     role: Role
     note: str = ""
+    team: str = ""
+    max_priority: int | None = None
+    author: Author | None = None
 
 
 class TokenInfo(Struct, frozen=True, kw_only=True):
@@ -244,6 +253,8 @@ class TokenInfo(Struct, frozen=True, kw_only=True):
     role: str
     note: str = ""
     revoked: bool = False
+    team: str = ""
+    max_priority: int | None = None
 
 
 class ListTokens(Call, kw_only=True):
@@ -254,6 +265,14 @@ class RevokeToken(Call, kw_only=True):
     """None. Every node then refuses the token, and cuts its open connections."""
 
     id: str
+    author: Author | None = None
+
+
+class ReadAudit(Call, kw_only=True):
+    """list[model.audit.AuditEvent]: the latest, oldest first. It needs every group's majority."""
+
+    job: str | None = None  # a name
+    limit: AuditLimit = AUDIT_EVENTS
 
 
 class AddNode(Call, kw_only=True):
@@ -267,6 +286,7 @@ class AddNode(Call, kw_only=True):
     replicas: bool = True
     joined: int = 0  # see NodeInfo
     seen: int | None = None
+    author: Author | None = None
 
 
 class RemoveNode(Call, kw_only=True):
@@ -277,6 +297,7 @@ class RemoveNode(Call, kw_only=True):
 
     name: str
     seen: int | None = None
+    author: Author | None = None
 
 
 class ReadSighting(Call, kw_only=True):
@@ -309,6 +330,7 @@ class OnBehalf(Call, kw_only=True):
 
     token_id: str
     call: Raw
+    viewer: Viewer = None
 
 
 class ToLeader(Call, kw_only=True):
@@ -328,6 +350,7 @@ ApiCall = (
     | DescribeCluster
     | ReadView
     | ReadStatus
+    | ReadAudit
     | ReadUsage
     | IssueToken
     | ListTokens

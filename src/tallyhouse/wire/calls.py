@@ -13,10 +13,12 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
-from tallyhouse.model.histogram import Histogram
+from tallyhouse.model.audit import Author
 from tallyhouse.model.job import UNDECIDED, JobInfo, JobSpec
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal_totals import SealTotals
+from tallyhouse.model.teams import Viewer
 
 BATCH_INPUTS = 256  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
@@ -46,6 +48,7 @@ class CreateJob(JobCall, kw_only=True):
     input: bytes | None = None  # the standing input
     start_in: float = 0.0  # seconds to a periodic job's first start
     paused: bool = False
+    author: Author | None = None
 
 
 class Insisting(JobCall, kw_only=True):
@@ -180,6 +183,17 @@ class ChangeJob(JobCall, kw_only=True):
     seen: int | None = None  # from ReadCount. Stale if what it sets has been set since.
     resent: bool = False  # as in Submit
     still_listed: bool = False  # a delete that the catalog does not know of, and so might undo with a create
+    author: Author | None = None
+
+    @property
+    def actions(self) -> list[str]:
+        """For the audit log. It names settings, but holds none of a user's data."""
+        changed = [*sorted(self.spec), *["input"] * (self.input is not None)]
+        changed += ["start"] * (self.start_in is not None or self.start_at is not None)
+        actions = [f"changed {', '.join(changed)} of"] * bool(changed) + ["cancelled"] * bool(self.cancel)
+        return actions + (
+            [] if self.state is None else ["resumed" if self.state == "running" else self.state]
+        )
 
 
 def as_resent(call: Any) -> Any:
@@ -273,6 +287,11 @@ class ListJobs(Call, kw_only=True):
     """Listed[JobInfo] of one shard, from its leader."""
 
     after: int = 0  # a job's id
+    viewer: Viewer = None
+
+
+class ReadEvents(Call, kw_only=True):
+    """list[model.audit.AuditEvent] of one group, from its leader."""
 
 
 class ListNames(Call, kw_only=True):
@@ -305,6 +324,7 @@ class Waiting(Struct, array_like=True):
     tags: tuple[str, ...]
     seats: int = 0
     longest: float = 0.0  # seconds for which the oldest has waited
+    team: str = ""
 
 
 class Recall(Call, kw_only=True):
@@ -326,8 +346,7 @@ class ReplicaStatus(Struct, kw_only=True):
     jobs: int = 0  # that are not closed
     load: float = 0.0  # seats a second that its jobs ask for
     counters: dict[str, float] = {}  # totals since the process started
-    seal_seconds: Histogram = {}  # likewise, of the rounds that it sealed as leader: from start to seal,
-    seal_shares: Histogram = {}  # and that as a share of the deadline
+    seals: dict[str, SealTotals] = {}  # likewise, by team: of the rounds that it sealed as leader
     still_listed: dict[int, str] = {}  # of a shard: some deleted jobs that the catalog has yet to hear of
     gateway_nodes: list[str] = []  # of the catalog: the nodes from which it hears a gateway
     chores_s: dict[str, float] = {}  # of the catalog: each node's latest wire.mesh.ChoreTime
@@ -373,6 +392,7 @@ ShardCall = (
     | ReadDetails
     | ReadPage
     | ListJobs
+    | ReadEvents
     | ListNames
     | ReadWaiting
     | Recall

@@ -32,6 +32,17 @@ class KindChange(Struct, array_like=True, frozen=True):
     tags: tuple[str, ...]
     joined: bytes = b""  # of WORKER_ID
     left: bytes = b""
+    team: str = ""
+
+
+class TeamCensus(Struct, array_like=True, kw_only=True):
+    """One team's workers. A shared worker is listed as benched under the team whose work it let down."""
+
+    zones: dict[str, tuple[int, int]] = {}  # live and suspect workers
+    # Handlers, tags, and how many of those on the rolls or in `quiet` have them.
+    pools: list[tuple[list[tuple[str, str | None]], list[str], int]] = []
+    slots: list[tuple[int, int]] = []  # for each of `pools`: its workers' slots, and how many are free
+    benched: list[tuple[str, str]] = []  # name and cause, of the first BENCHED
 
 
 class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
@@ -46,11 +57,7 @@ class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
     siblings: int = 1  # gateways on its node
     is_starved: bool = False  # of CPU, so it should be sent no more workers
     is_shut: bool = False  # it is sending its workers away, and takes no more
-    zones: dict[str, tuple[int, int]] = {}  # live and suspect workers
-    # Handlers, tags, and how many of those on the rolls or in `quiet` have them.
-    pools: list[tuple[list[tuple[str, str | None]], list[str], int]] = []
-    slots: list[tuple[int, int]] = []  # for each of `pools`: its workers' slots, and how many are free
-    benched: list[tuple[str, str]] = []  # name and cause, of the first BENCHED
+    teams: dict[str, TeamCensus] = {}
     counters: dict[str, float] = {}  # totals since the process started, such as drained and lost workers
     relayed: int = 0  # of its live workers
     relays: int = 0  # whose workers are here

@@ -95,13 +95,21 @@ class _Line:
     free_since: float = math.inf  # likewise for all heads in a row, while some slot was always free
     started: float = 0.0  # a virtual time, by which lines take turns when few rounds may start
     pass_at: float = 0.0  # when next to look for jobs that can pass it
+    stride: float = 0.0  # see rivals.team_stride. Unless it is 0, a turn is its offset alone.
 
     def turn(self, rank: Rank) -> float:
-        return rank.start + self.clock_offsets.get(-rank.negated_priority, 0.0)
+        return (0.0 if self.stride else rank.start) + self.clock_offsets.get(-rank.negated_priority, 0.0)
+
+    def advance(self, rank: Rank, by: float) -> None:
+        self.clock_offsets[-rank.negated_priority] = self.clock_offsets.get(-rank.negated_priority, 0.0) + by
 
     def catch_up(self, rank: Rank, turn: float) -> None:
-        if self.turn(rank) < turn:
-            self.clock_offsets[-rank.negated_priority] = turn - rank.start
+        self.advance(rank, max(0.0, turn - self.turn(rank)))
+
+    def set_stride(self, rank: Rank, stride: float) -> None:
+        """The turn stays as it is."""
+        turn, self.stride = self.turn(rank), stride
+        self.advance(rank, turn - self.turn(rank))
 
     def is_saving(self, clock: float) -> bool:
         """Whether other jobs must leave the head the slots that it could use."""
@@ -257,7 +265,10 @@ class Admission:
             line.free_since = min(line.free_since, clock)
         else:
             line.free_since = math.inf
-        line.is_contested = any(self._rivals_of(head, part) for _, part, _ in parts)
+        others = [rival for _, part, _ in parts for rival in self._rivals_of(head, part)]
+        line.is_contested = bool(others)
+        weight = self._waiting_weight(line, priority) if others else head.spec.weight
+        line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
         line.claims = []
         for tag, part, supply in parts:
             demand = self._demand.get(part.untimed, Demand())
@@ -265,7 +276,11 @@ class Admission:
             enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
             slots = rivals.ALL_SLOTS if is_short else enough
             saves = slots if line.is_saving(clock) else 0
-            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), saves))
+            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), saves, weight))
+
+    def _waiting_weight(self, line: _Line, priority: int) -> float:
+        specs = (self._jobs[job].spec for _, place, job in line.jobs if self._places.get(job) == place)
+        return sum(spec.weight for spec in specs if spec.priority == priority)
 
     def _rivals_of(self, job: Job, need: Need) -> list[Rival]:
         """`need` is that of some of its seats."""
@@ -315,6 +330,7 @@ class Admission:
         """After it has opened a round, if it can open another."""
         spec = job.spec
         line.shares.served(rank)
+        line.advance(rank, spec.fanout * line.stride)
         line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout)
         self._started = max(self._started, line.started)
         line.started = self._started + cost_of(spec) / spec.weight
@@ -386,7 +402,8 @@ def _specs(spec: JobSpec) -> dict[str, JobSpec]:
 
 def _lead(spec: JobSpec, line: _Line) -> float:
     """By how much a head's turn may be later than a rival's. News of the rival's takes a moment to come."""
-    return (spec.fanout + sum(flow.turnover for flow in line.flows.values()) * QUEUE_S) / spec.weight
+    seats = spec.fanout + sum(flow.turnover for flow in line.flows.values()) * QUEUE_S
+    return seats * line.stride if line.stride else seats / spec.weight
 
 
 def _needed(spec: JobSpec, supply: Supply) -> int:

@@ -7,6 +7,9 @@ A rival is **ahead** of a job if its priority is higher, or if that is the same 
 turn is a time on the virtual clock of model/fairness.py. Lines that share workers keep their clocks together,
 so jobs get slots by their weights wherever they are. A line's clock only ever moves forward to meet another.
 
+Teams get equal shares. So while a line has a rival of another team, its turn goes by the seats that the whole
+line has had, at the line's share of its team's weight.
+
 A job with a rival ahead starts only on free slots which that rival cannot use, or is not saving. It saves
 them for only so long, as from the jobs in its own line (see admission.py).
 """
@@ -43,6 +46,15 @@ def front_turn(rivals: Iterable[Rival], priority: int) -> float:
     """A line whose clock is behind this has been idle, or has only just begun, and is owed nothing."""
     peers = (rival.claim for rival in rivals if rival.claim.priority == priority and rival.claim.job)
     return max((claim.turn - 2 * claim.lead for claim in peers), default=-math.inf)
+
+
+def team_stride(own: Claim, rivals: Iterable[Rival]) -> float:
+    """By how much each seat advances the line's turn. It is 0 if no other team is waiting."""
+    peers = {rival.claim.job: rival.claim for rival in rivals if rival.claim.priority == own.priority}
+    peers.pop(0, None)
+    if all(claim.need.team == own.need.team for claim in peers.values()):
+        return 0.0
+    return 1 + sum(claim.weight for claim in peers.values() if claim.need.team == own.need.team) / own.weight
 
 
 def ahead_of(rivals: Iterable[Rival], priority: int, turn: float, lead: float) -> list[Rival]:

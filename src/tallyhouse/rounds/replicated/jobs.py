@@ -14,9 +14,11 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
+from tallyhouse.model.audit import AuditLog
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import hash_of_input, short_hash
+from tallyhouse.model.teams import listed_name
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
 from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of, cost_of_asked
@@ -26,6 +28,7 @@ from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import BATCH_INPUTS, ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
 
+NO_SUCH_JOB = "the job does not exist; it may have been deleted"
 CLIENTS_REMEMBERED, FORMAT_3_CLIENTS = 1024, 32
 MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
 OPENS_EARLY_S = 0.5  # more than a periodic round ever opens before its start
@@ -45,11 +48,12 @@ class Jobs(dict[int, Job]):
         self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
         self.still_listed: dict[int, str] = {}  # names of deleted jobs that the catalog might make again
         self.stopped: list[int] = []  # the open rounds that the last entry's cancels and deletes stopped
+        self.audit = AuditLog([])
 
     def find(self, job_id: int) -> Job:
         job = self.get(job_id)
         if job is None or job.state == "deleted":
-            raise NotFound("the job does not exist; it may have been deleted")
+            raise NotFound(NO_SUCH_JOB)
         return job
 
     def open_rounds(self, job: Job, until: int | None = None) -> Iterator[Round]:
@@ -77,6 +81,7 @@ class Jobs(dict[int, Job]):
         job.has_chosen_start = self.format > 3 and start > clock
         job.has_old_default = self.format < 5
         self[job.id] = job
+        self.audit.record(call.author, "created", job.name, job.spec.team, job.id)
         return job
 
     def renew_defaults(self) -> None:
@@ -245,7 +250,9 @@ class Jobs(dict[int, Job]):
         if job.ended:
             self._drop_inputs(job, rounds)
         if call.still_listed and job.state == "deleted":
-            self.still_listed[job.id] = job.name
+            self.still_listed[job.id] = listed_name(spec.team, job.name)
+        for action in call.actions:
+            self.audit.record(call.author, action, job.name, spec.team, job.id)
         return job
 
     def _count_undeleted(self) -> int:
@@ -387,7 +394,7 @@ class Jobs(dict[int, Job]):
 def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
     if not call.spec:
         return spec
-    if fixed := {"aggregate", "handler"} & call.spec.keys():
+    if fixed := {"aggregate", "handler", "team"} & call.spec.keys():
         raise Invalid(f"a job's {min(fixed)} cannot be changed; create another job")
     follows_panel = {"fanout": 0} if call.spec.get("panel") else {}
     try:

@@ -22,6 +22,7 @@ from msgspec.structs import astuple, replace
 from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.errors import Invalid
+from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.jobs import with_hash
@@ -72,6 +73,7 @@ class _Live(Struct, array_like=True):
     still_listed: dict[int, str] = {}
     settled: int | None = None
     key_hash: int = 0
+    audit: list[AuditEvent] = []
 
 
 class _Body(Struct, array_like=True):
@@ -145,6 +147,7 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
     machine.jobs.still_listed, machine.key_hash = live.still_listed, live.key_hash
+    machine.jobs.audit = AuditLog(live.audit)
     machine.settled = live.seq if live.settled is None else live.settled
     machine.jobs.update((job.id, job) for job in jobs)
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
@@ -219,6 +222,7 @@ def _without_inputs(machine: Machine) -> _Live:
         machine.jobs.still_listed,
         machine.settled,
         machine.key_hash,
+        machine.jobs.audit.events,
     )
 
 

@@ -4,7 +4,7 @@ const KEEP_S = 120;
 const WINDOW_S = 10;
 const GAP_LISTINGS = 3; // that may pass between two overviews, before the time counts as unseen
 const JOBS_PER_S = 1000; // that a node lists
-const STEPS = 16; // buckets to a doubling: see model/histogram.py
+const STEPS = 16; // buckets to a doubling: see model/seal_totals.py
 
 export class Trend {
   points = [];
@@ -41,21 +41,23 @@ export class Trend {
     for (const node of nodes) {
       for (const replica of node.replicas) {
         const name = `${replica.group} ${node.name}`;
-        const old = this.#before.get(name);
-        this.#before.set(name, { ...replica, time });
-        if (!old || time - old.time > gap || hasRestarted(old, replica)) continue;
-        for (const status of ["short", "partial"]) {
-          sealed[status] += (replica.counters[`seals_${status}`] ?? 0) - (old.counters[`seals_${status}`] ?? 0);
+        const seen = this.#before.get(name);
+        this.#before.set(name, { time, teams: new Map(Object.entries(replica.seals)) });
+        for (const [team, totals] of seen && time - seen.time <= gap ? Object.entries(replica.seals) : []) {
+          const old = seen.teams.get(team) ?? { short: 0, partial: 0, seconds: {}, shares: {} };
+          if (hasRestarted(old, totals)) continue;
+          sealed.short += totals.short - old.short;
+          sealed.partial += totals.partial - old.partial;
+          sealed.times.push(...added(old.seconds, totals.seconds));
+          shares.push(...added(old.shares, totals.shares));
         }
-        sealed.times.push(...added(old.seal_seconds, replica.seal_seconds));
-        shares.push(...added(old.seal_shares, replica.seal_shares));
       }
     }
     return { ...sealed, median: quantile(shares, 0.5), slowest: quantile(shares, 1) };
   }
 }
 
-const hasRestarted = (old, now) => Object.entries(old.seal_seconds).some(([bucket, amount]) => (now.seal_seconds[bucket] ?? 0) < amount);
+const hasRestarted = (old, now) => Object.entries(old.seconds).some(([bucket, amount]) => (now.seconds[bucket] ?? 0) < amount);
 const total = (samples) => samples.reduce((sum, [, amount]) => sum + amount, 0);
 
 /** What a histogram has gained, as [value, amount]. A value is the top of its bucket. */

@@ -1,0 +1,43 @@
+"""Teams divide a cluster's jobs and workers. Those with no team, written "", are a team of their own.
+
+A **viewer** is the team whose things a caller may see, or None for one that may see them all.
+"""
+
+import re
+
+from tallyhouse.errors import Invalid
+
+SHARED = "*"  # the team of a worker that serves every team
+PATTERN = "[A-Za-z0-9_-]{1,40}"
+QUALIFIER = "::"  # between a team and a job's name, for a viewer who sees all teams
+_SEPARATOR = "\n"  # the same in the catalog. No name has one, so no two jobs can clash.
+
+Viewer = str | None
+
+
+def check_team(team: str) -> None:
+    if team and not re.fullmatch(PATTERN, team):
+        raise Invalid(f"the team {team!r:.80} must be 1 to 40 letters, digits, '-' or '_'")
+
+
+def sees_job(viewer: Viewer, team: str) -> bool:
+    return viewer in (None, team)
+
+
+def sees_worker(viewer: Viewer, team: str) -> bool:
+    """A team's jobs are served by just the workers that it sees."""
+    return viewer in (None, team) or team == SHARED
+
+
+def listed_name(team: str, name: str) -> str:
+    """What the catalog lists a job under."""
+    return f"{team}{_SEPARATOR}{name}" if team else name
+
+
+def own_name(listed: str) -> str:
+    return listed.rpartition(_SEPARATOR)[2]
+
+
+def name_for(viewer: Viewer, team: str, name: str) -> str:
+    """The name by which the viewer finds a job."""
+    return f"{team}{QUALIFIER}{name}" if team and viewer is None else name
