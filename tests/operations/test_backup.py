@@ -132,7 +132,7 @@ def test_answered_rounds_behind_a_slow_one_make_room_and_are_backed_up_whole(clu
     serving.start()
     with th.connect() as client:
         client.wait_for_workers(1, timeout=20)
-        job = client.job("large", handler="size", aggregate=th.Sum(), fanout=1, deadline=120)
+        job = client.job("large", handler="size", aggregate=th.Sum(), fanout=1, deadline=120, late="carry")
         driver = threading.Thread(target=lambda: seals.extend(job.map(inputs)))
         driver.start()
         try:
