@@ -1,6 +1,7 @@
 """The timers of promise 4: how long a live worker may take to find its way back, and how long its seats wait.
 
-A worker that loses its gateway or relay is given a grace. Every way back must fit inside the longest one, or
+A round's **patience** is for any worker that stops being heard. A **grace** is the part of it in which a
+worker that has lost its gateway or relay dials another. Every way back must fit inside the longest grace, or
 a round could close without a worker that did nothing wrong. The assertions at the end hold that budget.
 """
 
@@ -9,6 +10,7 @@ BEAT_S = 0.25  # a worker sends some frame at least this often
 GATEWAY_BEAT_S = 0.9  # and its gateway or relay this often
 GATEWAY_SILENT_S = 1.5  # after which the worker leaves
 MOST_RESENDS = 3  # or once TCP has sent the same bytes again so often, which takes about as long
+UNHEARD_S = 0.42  # between a worker's frames, as when TCP has had to resend a beat
 
 # A worker's way back. Each pause counts from the start of the attempt before it.
 CONNECT_S = 0.45  # for TCP alone: a new attempt beats the kernel's ever slower retries
@@ -23,23 +25,17 @@ GREETING_S = 0.2  # for a healthy node to be reached
 
 # How long seats wait.
 LONGEST_GRACE_S = 3.0
-ANSWER_S = 2.0  # of a round's deadline, that a grace leaves for the answer,
-LEAST_GRACE_SHARE = 0.1  # unless that would leave the grace less than this share of it
-OLD_GRACE_S = 10.0  # while a node may be frozen, for workers of 0.1.0, which wait 8 s for its welcome
-RECONNECT_S = 0.75  # the grace of a worker whose own connection has closed
-PAUSE_GRACE_SHARE = 0.02  # of a round's deadline, for a worker that has just been judged silent,
-MOST_PAUSE_GRACE_S = 0.5  # and at most
-HURRIED_DEADLINE_S = 5.0  # a round with a shorter deadline has no time for that
+ANSWER_S = 2.0  # of a round's deadline, that a grace leaves for the answer
+RECONNECT_S = 0.75  # for a worker whose own connection has closed to be back at its node
 
 
-def grace_s(deadline: float) -> float:
-    """For a worker whose node, gateway or relay was lost, froze, stopped or sent it away."""
-    return min(LONGEST_GRACE_S, max(deadline - ANSWER_S, LEAST_GRACE_SHARE * deadline))
+def default_patience_s(deadline: float) -> float:
+    """A quarter of the deadline, or every way back if that leaves time to answer. At least a tenth."""
+    return min(60.0, max(deadline / 10, min(deadline - ANSWER_S, max(LONGEST_GRACE_S, deadline / 4))))
 
 
-def pause_grace_s(deadline: float) -> float:
-    """Workers that stop together are judged silent in 0.3 s, which a garbage collection can take."""
-    return 0.0 if deadline < HURRIED_DEADLINE_S else min(MOST_PAUSE_GRACE_S, PAUSE_GRACE_SHARE * deadline)
+def grace_s(patience: float) -> float:
+    return min(LONGEST_GRACE_S, patience)
 
 
 _WAYS_BACK_S = {

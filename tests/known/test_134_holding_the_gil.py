@@ -1,6 +1,6 @@
 """A worker that stays stuck on the GIL must fall silent, as tests/worker/test_heartbeats.py requires.
 
-These two are not stuck, and a round can still seal `complete` without them.
+These two are not stuck, and still drop out of the live count.
 """
 
 import pytest

@@ -31,7 +31,7 @@ def test_an_input_that_kills_workers_thins_no_other_panel():
     bench.submit(job=2, input="poison")
     [victim] = [each for each in workers if values.decode(each.tasks[-1].offer.input) == "poison"]
     victim.hang_up()
-    bench.run(3)
+    bench.run(3.5)
     bench.hire("a", work_s=2)  # it has been restarted
     bench.run(5)
     [seal] = [seal for seal in bench.seals if seal.job_id == 1]

@@ -116,7 +116,7 @@ def lose_leaders(cluster, client):
 def seat_ten(client, workers):
     client.wait_for_workers(10, timeout=WAIT_S)
     time.sleep(SETTLE_S)
-    job = client.job("one", **JOB | {"floor": 0.5}, deadline=60)
+    job = client.job("one", **JOB | {"floor": 0.5}, deadline=60, patience=3)
     job.submit("q")
     until(lambda: all(worker.task for worker in workers), "a task for each worker")
     return job

@@ -19,6 +19,7 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.timers import default_patience_s, grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.calls import CreateJob, Submit
 from tallyhouse.wire.frames import PROTOCOL
@@ -40,7 +41,7 @@ class Worker:
         self.name, self.work_s, self.value = name, work_s, value
         self.core = WorkerCore(hello, lambda welcome: None)
         self.tasks = []  # all that it has been given
-        self.frozen = self.is_cut_off = False
+        self.frozen = False
         self.node = self.connection = None
         self._bench = bench
 
@@ -82,7 +83,6 @@ class Node:
     def __init__(self, bench, name):
         self.name = name
         self.gateway = Gateway(name, b"secret", lambda token: None, Random(name), size=256)
-        self.gateway.is_unreachable = lambda connection: self._workers[connection].is_cut_off
         self.unread, self.closed = {}, []
         self.reports, self.updates = deque(), deque()  # on their way, each with its shard
         self.lagging = False  # its reports are held up
@@ -154,7 +154,9 @@ class Bench:
         print(f"{self.now - 100:7.3f}  {text}")
 
     def job(self, job, shard=1, input=None, **fields):
+        """Unless a story names a patience, it is one grace at most, so a long deadline hides no mistake."""
         defaults = {"handler": "h", "aggregate": Sum(), "fanout": 3, "quorum": 1.0, "deadline": 10}
+        defaults["patience"] = grace_s(default_patience_s(fields.get("deadline", 10)))
         spec, standing = JobSpec(**defaults | fields), None if input is None else values.encode(input)
         self._homes[job] = self.shards[shard]
         self._homes[job].leader.command(CreateJob(job=job, name=f"j{job}", spec=spec, input=standing), id)

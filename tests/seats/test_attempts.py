@@ -26,7 +26,7 @@ def test_a_seat_that_was_handed_back_given_out_again_and_went_silent_stays_silen
     bench.run(0.5)
     assert [task.seat for task in second.tasks] == [mover.tasks[1].seat]
     second.freeze()
-    bench.run(2)
+    bench.run(3.1)
     assert bench.labels() == {"fresh": 1, "running": 1, "silent": 1}
     for _ in range(2):
         if change == "election":

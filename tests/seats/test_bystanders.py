@@ -82,7 +82,7 @@ def test_a_seat_stays_owed_while_its_worker_may_be_at_a_bystander_that_lags():
 @pytest.mark.parametrize("phase_s", [0, 0.05, 0.1, 0.15])
 def test_a_death_closes_its_round_as_soon_as_with_no_bystanders(monkeypatch, phase_s):
     def seal():
-        bench, (victim, *others) = round_on_a(floor=0.3)
+        bench, (victim, *others) = round_on_a(floor=0.3, patience=0)
         monkeypatch.setattr(bystanders, "SMALL_CLUSTER", small)
         bench.run(phase_s)
         victim.freeze()

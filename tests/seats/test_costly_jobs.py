@@ -113,7 +113,7 @@ def test_many_jobs_that_wait_for_their_turn_at_the_leader_are_overload(monkeypat
 
 
 def with_idle_wide_panels(jobs=60):
-    bench, tags = Bench(fanout=6, floor=0.5, deadline=3, needs=("plain",)), list("stuvwxyz")
+    bench, tags = Bench(fanout=6, floor=0.5, deadline=3, patience=0.75, needs=("plain",)), list("stuvwxyz")
     for job in range(2, 2 + jobs):
         bench.job(job, fanout=0, panel=dict.fromkeys(tags, 1), needs=(f"pool{job}",), deadline=0.5)
     bench.run(0.5)

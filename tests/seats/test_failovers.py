@@ -7,7 +7,7 @@ import pytest
 from tallyhouse.gateway.roster import ZONES
 from tallyhouse.rounds.leading.labels import label
 from tallyhouse.rounds.leading.outlook import Outlook
-from tallyhouse.rounds.leading.seat_table import SeatTable
+from tallyhouse.rounds.leading.seat_table import SeatTable, Witness
 from tallyhouse.wire.mesh import Progress, RoundSeats
 from tests.seats.bench import Bench, counts
 from tests.seats.test_moves import assert_it_counts_the_slow_worker, waiting_for_one
@@ -68,16 +68,16 @@ def test_a_new_route_keeps_the_seats_and_deals_again_those_that_never_arrived():
 
 @pytest.mark.parametrize("order", list(permutations(range(4))))
 def test_a_seat_that_four_gateways_owe_is_owed_until_the_last_has_let_it_go(order):
-    table, seat = SeatTable(fanout=1, attempts=3, deadline=10), b"\x01"
+    table, seat = SeatTable(fanout=1, attempts=3, patience=3), b"\x01"
     progress = [Progress(0, sent=seat, reached=seat)]
     for session in range(4):
-        table.hear(session, RoundSeats(1, 0, running=seat, progress=progress), 0.0)
+        table.hear(session, RoundSeats(1, 0, running=seat, progress=progress), 0.0, Witness())
     for session in order:
         assert label(table.evidence(Outlook())).running == 1
         if session % 2:
             table.lose(session, 0.0)
         else:
-            table.hear(session, RoundSeats(1, 0, progress=progress), 0.0)
+            table.hear(session, RoundSeats(1, 0, progress=progress), 0.0, Witness())
     assert label(table.evidence(Outlook())).silent == 1
 
 

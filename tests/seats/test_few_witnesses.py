@@ -12,7 +12,7 @@ def test_a_node_that_cannot_hear_its_only_worker_does_not_call_it_silent():
     cut_off, *_ = bench.hire("abc", work_s=0.8)
     bench.submit()
     bench.run(0.3)
-    release = hold_frames(cut_off, is_acknowledged=False)
+    release = hold_frames(cut_off)
     bench.run(1.6)
     release()
     bench.run(0.5)
@@ -79,19 +79,6 @@ def send_away(bench):
     bench.nodes["a"].gateway.connections.move(unlucky.connection, [], bench.now)
     unlucky.hang_up()
     return unlucky
-
-
-@pytest.mark.parametrize(("is_frozen", "fresh"), [(True, 3), (False, 2)])
-def test_a_wait_at_a_frozen_node_does_not_count_against_a_grace(is_frozen, fresh):
-    bench = Bench(fanout=3, deadline=30, floor=0.1)
-    if is_frozen:
-        bench.nodes["c"].freeze(gone=True)
-        bench.run(8)
-    unlucky = send_away(bench)
-    bench.run(3.6)
-    unlucky.connect("b")
-    bench.run(0.3)
-    assert [seal.fresh for seal in bench.seals] == [fresh]
 
 
 @pytest.mark.parametrize(

@@ -6,17 +6,13 @@ from tests.seats.bench import Bench, counts
 from tests.seats.test_roll_call import outcome
 
 
-def hold_frames(worker, is_acknowledged=True):
-    """Returns a function that lets them through, as TCP does in the end.
-
-    A gateway's probe of the worker's machine shows the trouble only if that acknowledges nothing.
-    """
+def hold_frames(worker):
+    """Returns a function that lets them through, as TCP does in the end."""
     held = []
-    worker.send, worker.is_cut_off = held.append, not is_acknowledged
+    worker.send = held.append
 
     def release():
         del worker.send
-        worker.is_cut_off = False
         worker.send(b"".join(held))
 
     return release
@@ -65,8 +61,10 @@ def test_a_gateway_that_hears_many_beats_late_cannot_call_a_later_worker_silent(
     assert outcome(bench) == [("complete", {"fresh": on_a})]
 
 
-@pytest.mark.parametrize(("on_a", "frozen", "within_s"), [(1, 1, 1.6), (3, 1, 1.6), (3, 2, 1.6), (2, 2, 4.2)])
-def test_frozen_workers_get_one_grace_at_most_and_none_beside_one_that_is_heard(on_a, frozen, within_s):
+@pytest.mark.parametrize(("on_a", "frozen", "within_s"), [(1, 1, 3.1), (3, 1, 3.1), (3, 2, 3.1), (2, 2, 4.2)])
+def test_frozen_workers_are_awaited_from_their_last_frames_unless_their_node_hears_none(
+    on_a, frozen, within_s
+):
     bench = Bench(fanout=on_a + 2, deadline=20, floor=0.1)
     workers, _ = bench.hire("a" * on_a, work_s=0.5), bench.hire("bc", work_s=0.5)
     bench.submit()
@@ -99,29 +97,12 @@ def test_a_gateway_that_keeps_restarting_does_not_keep_a_dead_workers_seat():
     bench.submit()
     bench.run(0.4)
     doomed.hang_up()
-    for _ in range(5):
+    for _ in range(9):  # the wait of 3 s, and three graces
         bench.run(0.5)
         bench.nodes["c"].kill()
         bench.restart("c")
         bench.run(1)
     assert outcome(bench) == [("complete", {"fresh": 2, "silent": 1})]
-
-
-@pytest.mark.parametrize("is_old", [False, True])
-def test_workers_of_the_first_release_are_given_the_time_that_they_take_beside_a_frozen_node(is_old):
-    bench = Bench(fanout=3, deadline=30)
-    bench.surroundings.members = "abc"
-    stranded, *_ = bench.hire("abc", work_s=1)
-    for node in bench.nodes.values():
-        node.gateway.connections.inventories.is_old[:] = is_old
-    bench.submit()
-    bench.run(0.3)
-    bench.nodes["a"].freeze(gone=True)
-    stranded.core.disconnect()
-    bench.run(9)
-    stranded.connect("b")
-    bench.run(0.3)
-    assert counts(bench.seals[0]) == ({"fresh": 3} if is_old else {"fresh": 2, "silent": 1})
 
 
 def split_off_a(bench, seconds, other_leader_hears_it):

@@ -18,7 +18,7 @@ def back_at_the_last_moment(is_excused):
         bench.nodes["a"].kill()
     else:
         slow.hang_up()
-    bench.run(2.8 if is_excused else 0.6)
+    bench.run(2.8)
     slow.connect("b")
     slow.freeze()
     return bench, slow
@@ -80,7 +80,7 @@ def test_a_worker_that_freezes_before_its_inventory_is_not_awaited_for_ever(is_e
 
 
 def test_a_worker_that_never_finishes_its_inventory_does_not_hold_up_other_workers_graces():
-    bench, slow = waiting_for_one(deadline=60)
+    bench, slow = waiting_for_one(deadline=60, patience=0.75)
     [other] = bench.hire("b")
     other.hang_up()
     other.connect("b")
@@ -136,7 +136,7 @@ def lose(slow, fault):
 @pytest.mark.parametrize("attempts", [1, 3])
 @pytest.mark.parametrize("fault", ["freeze", "hang up"])
 def test_a_worker_that_never_acknowledges_is_silent_once_it_has_died(fault, attempts):
-    bench, slow = waiting_for_an_older_worker(attempts=attempts)
+    bench, slow = waiting_for_an_older_worker(attempts=attempts, patience=0.75)
     lose(slow, fault)
     bench.run(1.4)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]

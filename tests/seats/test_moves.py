@@ -27,7 +27,7 @@ def assert_it_counts_the_slow_worker(bench, slow):
 
 
 def test_a_frozen_worker_s_seat_is_silent_within_a_second_and_a_bit():
-    bench, slow = waiting_for_one()
+    bench, slow = waiting_for_one(patience=0.2)
     slow.freeze()
     bench.run(1.1)
     assert [(seal.status, counts(seal)) for seal in bench.seals] == [("complete", {"fresh": 2, "silent": 1})]
@@ -36,7 +36,7 @@ def test_a_frozen_worker_s_seat_is_silent_within_a_second_and_a_bit():
 def test_a_closed_connection_is_unknown_until_its_worker_has_had_time_to_return():
     bench, slow = waiting_for_one()
     slow.hang_up()
-    bench.run(0.7)
+    bench.run(2.95)
     assert bench.labels() == {"fresh": 2, "unknown": 1}
     bench.run(0.2)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
@@ -65,7 +65,7 @@ def test_a_task_that_its_worker_no_longer_has_is_not_owed_for_ever():
     bench, slow = waiting_for_one(deadline=30)
     bench.run(1)
     come_back_without_the_task(bench, slow)
-    bench.run(0.6)  # the grace for a pause
+    bench.run(2.1)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]
 
 
@@ -155,7 +155,7 @@ def test_a_worker_that_was_known_dead_stays_silent_while_another_gateway_lags():
     [dead], _ = bench.hire("a"), bench.hire("bc")
     bench.submit()
     dead.freeze()
-    bench.run(1.2)
+    bench.run(3.1)
     bench.nodes["b"].lag()
     bench.run(0.5)
     assert bench.labels() == {"running": 1, "unknown": 1, "silent": 1}

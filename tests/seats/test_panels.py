@@ -90,7 +90,9 @@ def test_a_seat_waits_only_while_a_worker_with_its_own_tag_could_take_it():
     bench.run(0.5)
     assert bench.labels(job=3) == {"fresh": 2, "waiting": 1}
     busy.freeze()
-    bench.run(2)
+    bench.run(2.5)
+    assert bench.labels(job=3) == {"fresh": 2, "unknown": 1}
+    bench.run(0.6)
     assert bench.labels(job=3) == {"fresh": 2, "unoffered": 1}
 
 
@@ -120,7 +122,7 @@ def test_a_second_try_goes_out_while_another_tags_seat_waits_at_the_same_gateway
 
 @pytest.mark.parametrize("is_lost", [False, True])
 def test_a_seal_tells_a_seat_that_always_failed_from_one_that_also_lost_a_worker(is_lost):
-    bench = panel_bench({"x": 1}, attempts=2)
+    bench = panel_bench({"x": 1}, attempts=2, patience=0)
     [first] = bench.hire("a", value=FAIL, tags=["x"])
     bench.submit(key="k")
     bench.hire("b", work_s=0, value=FAIL, tags=["x"])

@@ -17,7 +17,7 @@ def answered_and_moved():
 
 
 def test_a_second_seat_that_is_refused_stays_owed_by_the_other_worker_that_holds_it():
-    bench = Bench(fanout=2, floor=1.0)
+    bench = Bench(fanout=2, floor=1.0, patience=0.2)
     [mover], [sleeper] = bench.hire("a"), bench.hire("b")
     bench.submit()
     sleeper.freeze()

@@ -249,7 +249,7 @@ def test_an_input_does_not_wait_for_a_crashing_worker_that_could_not_make_up_its
 
 @pytest.mark.parametrize(("key", "expected"), [("k", {"fresh": 3}), (None, {"fresh": 2, "silent": 1})])
 def test_a_silent_seat_that_the_floor_can_spare_is_tried_again_only_for_a_key(key, expected):
-    bench = Bench(floor=0.3)
+    bench = Bench(floor=0.3, patience=0.2)
     [dead], _ = bench.hire("a"), bench.hire("bc", work_s=0)
     bench.submit(key=key)
     dead.freeze()

@@ -238,14 +238,6 @@ def test_a_worker_that_gives_up_while_it_waits_to_be_accepted_is_counted(port):
     assert not port.opened
 
 
-def test_a_peer_that_reads_nothing_is_reachable_for_as_long_as_its_kernel_takes_bytes(port):
-    _, slot = port.connect()
-    port.sockets.write(Spans.of([(slot, b"beat")]))
-    port.until(lambda: not port.sockets.is_unreachable(slot))
-    port.sockets.write(Spans.of([(slot, bytes(20_000_000))]))
-    port.until(lambda: port.sockets.is_unreachable(slot))
-
-
 @only_tls
 def test_a_relays_handshake_begins_before_those_of_workers_that_came_first(port):
     clients = [port.dial() for _ in range(6)]

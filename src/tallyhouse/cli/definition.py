@@ -35,6 +35,7 @@ _HELP = {
     "priority": "A job with a higher one gets free slots first.",
     "weight": "Jobs of one priority share busy workers in this proportion.",
     "attempts": "The most workers that one seat is offered to.",
+    "patience": "Seconds that a round waits for a worker that stops being heard. Default: by the deadline.",
     "rate": "The most tasks that the job starts in a second, over the whole fleet.",
 }
 

@@ -35,6 +35,7 @@ class Settings(TypedDict, total=False):
     weight: float
     attempts: int
     rate: float | None
+    patience: float | None
 
 
 class Definition(Settings, total=False):

@@ -21,7 +21,6 @@ class Inventories:
         size = len(roster.worker)
         self.oldest = math.inf  # when the worker came that has been awaited longest, as of the last review
         self.cut_short = 0  # connections that have closed with rows still due
-        self.is_old = np.zeros(size, bool)  # its Hello has no `held`, as those of 0.1.0 have none
         self._roster, self._between_frames = roster, between_frames
         self._is_awaited = np.zeros(size, bool)
         self._rows_due = np.zeros(size, "i8")
@@ -32,7 +31,6 @@ class Inventories:
         """For workers that have just joined the roster."""
         roster = self._roster
         held = [roster.hellos[connection].held for connection in connections.tolist()]
-        self.is_old[connections] = [rows is None for rows in held]
         is_awaited = roster.has_returned[connections] & [rows != 0 for rows in held]
         self._is_awaited[connections], self._rows_due[connections] = is_awaited, [rows or 0 for rows in held]
         self._came[connections], self._stirred[connections] = came, now

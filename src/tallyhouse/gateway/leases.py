@@ -10,7 +10,7 @@ to seats when a worker falls silent, returns, moves or leaves: only the lease's 
 
 A closed connection is seldom evidence of a death, since the worker may be on its way to another gateway. The
 gateway only records when and why it closed, and which tasks the worker had acknowledged. The leader times the
-grace. A worker that comes back takes out a new lease, and says which seats it still has.
+wait. A worker that comes back takes out a new lease, and says which seats it still has.
 """
 
 import math
@@ -47,6 +47,8 @@ class Closing:
     cause: Cause
     since: float
     acknowledged: int  # see `Roster.acknowledged`
+    is_own: bool = False  # the worker's end closed it, even if its silence came first
+    is_draining: bool = False
 
 
 class Mover(NamedTuple):
@@ -81,6 +83,7 @@ class Leases:
         self.closings: dict[int, Closing] = {}  # by lease
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.excused_since = -math.inf  # the latest start of a grace
+        self.silent_since = -math.inf  # the latest last frame of any worker that has been judged silent
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
         self._roster = roster
         self._serial = 0
@@ -112,10 +115,13 @@ class Leases:
         roster, lease = self._roster, int(self.of_connection[connection])
         heard = float(roster.detector.heard[connection])
         is_silent = not (roster.live[connection] or roster.unsure[connection])
+        is_own, is_draining = cause is Cause.OWN, roster.leaving[connection] and not roster.moving[connection]
         if cause is not Cause.DEATH and is_silent and heard < self._reviewed - BEAT_S:
-            cause = Cause.SILENCE
+            cause, self.silent_since = Cause.SILENCE, max(self.silent_since, heard)
         since = min(since, float(self.missed_since[connection]))
-        self.closings[lease] = Closing(cause, since, roster.acknowledged(connection))
+        self.closings[lease] = Closing(
+            cause, since, roster.acknowledged(connection), is_own, bool(is_draining)
+        )
         # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
         earliest = heard - float(roster.heard_within[connection]) if roster.ready[connection] else -math.inf
         mover = Mover(int(roster.worker[connection]), earliest, heard + RECONNECT_S)
@@ -155,6 +161,8 @@ class Leases:
         if not (len(changed) or closed or missed_anew):
             return None
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
+        silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
+        self.silent_since = float(roster.detector.heard[silenced].max(initial=self.silent_since))
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
         draining = changed[roster.leaving[changed] & ~roster.moving[changed]]

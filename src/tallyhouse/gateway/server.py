@@ -43,7 +43,6 @@ class Server:
         self.sockets = Sockets(
             listener, config.server_tls, self.core.numbers, connections.connect, connections.close
         )
-        self.core.is_unreachable = self.sockets.is_unreachable
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks in a row

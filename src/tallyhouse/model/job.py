@@ -8,7 +8,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import force_setattr, replace
 
-from tallyhouse import limits, values
+from tallyhouse import limits, timers, values
 from tallyhouse.aggregates import Aggregate, Sum
 from tallyhouse.errors import Invalid
 from tallyhouse.model.teams import check_team
@@ -74,6 +74,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     attempts: int = 3  # the most workers that one seat is offered to
     panel: dict[str, int] | None = None  # seats for the workers with each tag, in the order of the tags
     rate: float | None = None  # the most tasks that it starts in a second
+    patience: float | None = None  # for a worker that stops being heard; with None it follows the deadline
 
     def __post_init__(self) -> None:
         if self.panel is not None:
@@ -153,6 +154,10 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
             return sum(share_of(self.floor, seats) for seats in self.panel.values())
         return share_of(self.floor, self.fanout)
 
+    @cached_property
+    def patience_s(self) -> float:
+        return timers.default_patience_s(self.deadline) if self.patience is None else self.patience
+
     def quorum_count(self, base: int) -> int:
         return max(self.floor_count, share_of(self.quorum, base))
 
@@ -201,6 +206,7 @@ _RANGES = (
     ("late_window", 0, 3600),
     ("late_share", 0, 16),
     ("grace", 0, DAY),
+    ("patience", 0, DAY),
     ("priority", -PRIORITY, PRIORITY),
     ("weight", 0.001, 1000),
     ("attempts", 1, limits.ATTEMPTS),

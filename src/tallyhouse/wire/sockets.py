@@ -6,7 +6,6 @@ backlog, and is encrypted only as the socket takes it, so that an input for many
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 import math
 import resource
@@ -14,7 +13,6 @@ import select
 import socket
 import ssl
 import struct
-import termios
 from array import array
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -136,11 +134,6 @@ class Sockets:
         shaking = (each.began for each in self._shaking.values() if each.began > now - MOST_PATIENCE_S)
         unaccepted = max(self._emptied, now - QUEUED_S) if self._emptied < self._polled else math.inf
         return min(unaccepted, next(shaking, math.inf))
-
-    def is_unreachable(self, connection: int) -> bool:
-        """Whether the other machine has yet to acknowledge some bytes, as it would for a frozen process."""
-        sock = self._open.get(connection)
-        return sock is not None and any(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)))
 
     def watch(self, action: Callable[[], object] | None) -> None:
         """Have the running loop call it once, when there is something to poll.

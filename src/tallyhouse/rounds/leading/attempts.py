@@ -2,11 +2,12 @@
 
 Each offer of a seat belongs to a numbered **attempt**, which its ticket names. An attempt only moves forward:
 
-    dealt -> sent -> reached -> dropped or handed back
+    dealt -> sent -> reached -> dropped, drained or handed back
 
     sent         a gateway wrote the task to a worker
     reached      the worker acknowledged it, or a gateway that could hear found it dead or silent afterwards
     dropped      the worker's own connection closed, or a deaf gateway found it silent, before it acknowledged
+    drained      the worker gave the task up because it was leaving
     handed back  the worker could not take it, as it has had another seat in the round
     declined     it was handed back, and the worker says that it never started the task
 
@@ -14,7 +15,8 @@ News of an earlier attempt is ignored, and news of the current one is merged by 
 any order, any number of times, from any gateway.
 
 An attempt that never reached a worker was lost by the coordinator. Dealing that seat again keeps the number,
-and costs none of the job's `attempts`.
+and costs none of the job's `attempts`. One that was drained or handed back costs none either, but it uses up
+a number, of which a ticket has room for 64.
 """
 
 from tallyhouse.rounds.replicated.state import SeatLog
@@ -53,7 +55,9 @@ class Attempts:
     def __init__(self, seats: Bitmap, allowed: int) -> None:
         self.unsent = seats  # no gateway has the seat, or has had it since it last gave it back untried
         self.redealt = 0  # more than one worker may have had it
-        self.sent = self.reached = self.dropped = self.handed_back = 0  # in the current attempt
+        self.sent = self.reached = self.dropped = self.drained = self.handed_back = (
+            0  # in the current attempt
+        )
         self._seats, self._allowed = seats, allowed
         self._numbers = Counts([])  # of the current attempt
         self._retries = Counts([])  # the earlier attempts that count
@@ -64,7 +68,7 @@ class Attempts:
         self.unsent, self.redealt = unpack(log.unsent), unpack(log.redealt) | self.retried
         self.sent = bitmaps.union(map(unpack, log.zones.values())) & ~unpack(log.outdated)
         self.reached, self.dropped = unpack(log.reached), unpack(log.dropped)
-        self.handed_back = unpack(log.handed_back)
+        self.handed_back, self.drained = unpack(log.handed_back), unpack(log.drained)
 
     def to_log(self, zones: dict[str, Bitmap], version: str | None) -> SeatLog:
         return SeatLog(
@@ -78,15 +82,17 @@ class Attempts:
             reached=pack(self.reached),
             dropped=pack(self.dropped),
             handed_back=pack(self.handed_back),
+            drained=pack(self.drained),
         )
 
     def deal(self, seats: Bitmap) -> None:
         if ended := seats & self.reached:
             self._numbers.add_one(ended)
-            self._retries.add_one(ended & ~self.handed_back)
+            self._retries.add_one(ended & ~(self.handed_back | self.drained))
             self.sent &= ~ended
             self.reached &= ~ended
             self.dropped &= ~ended
+            self.drained &= ~ended
             self.handed_back &= ~ended
         self.redealt |= seats & ~self.unsent
         self.unsent &= ~seats
@@ -100,18 +106,27 @@ class Attempts:
 
     def hear(self, progress: Progress) -> bool:
         """Returns whether any of it is news."""
-        before = self.sent, self.reached, self.dropped, self.handed_back, self.unsent
+        before = self._stages
         current = self._numbers.exactly(progress.attempt, self._seats)
-        if progress.dropped or progress.handed_back:
+        if progress.dropped or progress.drained or progress.handed_back:
+            self.drained |= current & unpack(progress.drained)
             self.dropped |= current & unpack(progress.dropped)
             self.handed_back |= current & unpack(progress.handed_back)
-        self.reach(current & unpack(progress.reached) | self.dropped | self.handed_back)
+        self.reach(current & unpack(progress.reached) | self.dropped | self.drained | self.handed_back)
         self.sent |= current & unpack(progress.sent)
         if self._allowed == 1 and progress.attempt < LAST_ATTEMPT:  # no other gateway has had the seat
             declined = current & unpack(progress.declined)
             self.unsent |= declined
             self.redealt |= declined
-        return before != (self.sent, self.reached, self.dropped, self.handed_back, self.unsent)
+        return before != self._stages
+
+    @property
+    def _stages(self) -> tuple[Bitmap, ...]:
+        return self.sent, self.reached, self.dropped, self.drained, self.handed_back, self.unsent
+
+    def still_current(self, progress: list[Progress]) -> Bitmap:
+        """The seats that one gateway sent out in the attempts that they are now in."""
+        return bitmaps.union(self._numbers.exactly(each.attempt, unpack(each.sent)) for each in progress)
 
     def reach(self, seats: Bitmap) -> None:
         self.sent |= seats
@@ -135,7 +150,7 @@ class Attempts:
         """Seats that may not be dealt again. A job with one attempt never risks a second run."""
         if self._allowed == 1:
             return self._seats & ~self.unsent
-        last = self._retries.at_least(self._allowed - 1, self.reached & ~self.handed_back)
+        last = self._retries.at_least(self._allowed - 1, self.reached & ~(self.handed_back | self.drained))
         return last | self._numbers.at_least(LAST_ATTEMPT, self.reached)
 
     @property

@@ -1,4 +1,4 @@
-"""Sets of seats, each in doubt until some time. seat_table.py says what for."""
+"""Sets of seats, each in doubt until some time. waits.py says what for."""
 
 import math
 
@@ -9,26 +9,26 @@ from tallyhouse.wire.bitmaps import Bitmap
 class Doubts:
     """There are most sets when a leader is already behind, so they are gone through only if one changes."""
 
-    __slots__ = "_all", "_seats", "_soonest"
+    __slots__ = "_seats", "all", "soonest"
 
     def __init__(self) -> None:
         self._seats: dict[float, Bitmap] = {}
-        self._all, self._soonest = 0, math.inf
+        self.all, self.soonest = 0, math.inf
 
     def add(self, seats: Bitmap, until: float) -> None:
         if seats:
             self._seats[until] = self._seats.get(until, 0) | seats
-            self._all |= seats
-            self._soonest = min(self._soonest, until)
+            self.all |= seats
+            self.soonest = min(self.soonest, until)
 
     def after(self, time: float) -> Bitmap:
-        if time >= self._soonest:
+        if time >= self.soonest:
             self._seats = {until: seats for until, seats in self._seats.items() if time < until}
-            self._all, self._soonest = bitmaps.union(self._seats.values()), min(self._seats, default=math.inf)
-        return self._all
+            self.all, self.soonest = bitmaps.union(self._seats.values()), min(self._seats, default=math.inf)
+        return self.all
 
     def discard(self, seats: Bitmap) -> None:
-        if seats & self._all:
+        if seats & self.all:
             others = ~seats
             self._seats = {until: rest for until, held in self._seats.items() if (rest := held & others)}
-            self._all &= others
+            self.all &= others

@@ -14,6 +14,9 @@ from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import HURRY_S
 
 TRANSIT_S = 0.03  # of a result, from its worker to the log
+SLOW_TIMES = 1.25  # as long as the job's slowest recent round, that another worker may need for a task,
+LEAST_SHARE = 0.25  # but at least this share of the deadline,
+UNTRIED_SHARE = 0.8  # and this one until a round has been complete
 
 Recent = tuple[tuple[str, float], ...]  # see Job.recent
 
@@ -42,6 +45,12 @@ def hurry(open_round: OpenRound, sessions: Sessions) -> None:
 def hold_s(job: Job) -> float:
     """How long after its start a round is sure not to have its quorum, going by the job's last rounds."""
     return _hold_s(tuple(job.recent), job.spec.grace, job.spec.deadline)
+
+
+def task_s(job: Job, deadline: float) -> float:
+    """The time that should be left for a worker that takes a seat over."""
+    times = [SLOW_TIMES * took for status, took in job.recent if status == "complete"]
+    return max(LEAST_SHARE * deadline, *times) if times else UNTRIED_SHARE * deadline
 
 
 @lru_cache(maxsize=1)  # for all the rounds that an entry opens for a job

@@ -13,6 +13,7 @@ workers and calls `label`. A seat takes the first label that fits:
     unknown     the cluster cannot tell whether a live worker holds it
     waiting     it needs a worker, and a live one with no seat in the round could take it
     unknown     it needs a worker, and one that could take it may be on its way back
+    unknown     its worker is still awaited: see waits.py
     failed      it was offered again after failing, and nobody owes it now
     silent      a worker had it, or may have had it and no other could take it
     unoffered   no worker had it, and none could
@@ -48,6 +49,7 @@ class Evidence(NamedTuple):
     absentees: int = 0  # at most so many more such workers may be reconnecting
     unclaimed: Bitmap = 0  # a lost gateway may have given it to a worker that has yet to come back with it
     failed_for_good: Bitmap = 0  # in any attempt, and in a way that another worker would too
+    awaited: Bitmap = 0  # a worker may have it, whose patience has not run out
 
 
 class Labels(NamedTuple):
@@ -90,6 +92,7 @@ def label(evidence: Evidence) -> Labels:
     waiting = lowest(needs_worker & evidence.queued, evidence.candidates)
     waiting |= lowest(needs_worker & vacant, evidence.candidates - waiting.bit_count())
     unknown |= lowest(needs_worker & ~waiting, evidence.absentees)
+    unknown |= rest & evidence.awaited & ~waiting
     rest &= ~(waiting | unknown)
 
     failed = (given_up | (rest & evidence.failed)) & ~evidence.fresh
@@ -98,6 +101,9 @@ def label(evidence: Evidence) -> Labels:
 
 
 def forfeited(evidence: Evidence, labels: Labels) -> Bitmap:
-    """The unknown seats that the coordinator lost for good: no attempt is left, and no worker is awaited."""
-    awaited = evidence.doubted | evidence.unclaimed | evidence.queued
-    return labels.unknown & evidence.spent & ~(evidence.taken | awaited)
+    """The unanswered seats that are lost for good: no attempt is left, and no worker is awaited.
+
+    Those that the coordinator lost are unknown, and so stay in the base.
+    """
+    awaited = evidence.doubted | evidence.awaited | evidence.unclaimed | evidence.queued
+    return evidence.spent & (labels.silent | labels.unknown & ~(evidence.taken | awaited))

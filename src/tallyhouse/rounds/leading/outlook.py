@@ -5,21 +5,18 @@ word that a worker has gone is believed only once the horizon has reached it, si
 to another gateway that is slow to say so.
 
 The **greeted** time is the latest time such that every worker that had reached a gateway by then has been
-welcomed, and has said which seats it holds. A grace (see timers.py) is over only when this time passes its
-end. So a grace runs only while the cluster can hear, and a worker that is back in time keeps its seats
-however long its greeting takes.
+welcomed, and has said which seats it holds. A wait for a worker is over only when this time passes its
+end. So one that is back in time keeps its seats, however long its greeting takes.
 
     greeted <= horizon <= now
-
-Nor can the cluster hear a worker that is waiting for a frozen or starved gateway to welcome it. So while
-there is one, a grace that must cover every way back is longer by that wait, its **detour**.
 """
 
 import math
 from collections.abc import Collection
 from typing import NamedTuple
 
-from tallyhouse.timers import BEAT_S, LONGEST_GRACE_S, grace_s
+from tallyhouse.rounds.leading.hearing import Hearing
+from tallyhouse.timers import BEAT_S, grace_s
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S
 
 LAG_S = 0.35  # a gateway whose knowledge is older than this cannot vouch for its workers
@@ -38,13 +35,10 @@ class Outlook(NamedTuple):
     taking_over: bool = False  # some gateway has yet to tell this leader of its seats
     has_bystanders: bool = False  # whose workers it hears of late
     is_split: bool = False  # nodes that it has lost may have kept their workers: see splits.py
-    detour_s: float = 0.0
+    hearing: Hearing = Hearing()
 
-    def detour_for(self, deadline: float) -> float:
-        return self.detour_s if grace_s(deadline) == LONGEST_GRACE_S else 0.0
-
-    def expects_workers(self, deadline: float) -> bool:
+    def expects_workers(self, patience: float) -> bool:
         """Whether workers may exist that no gateway is reporting."""
-        in_grace = self.greeted < self.lost_at + grace_s(deadline) + self.detour_for(deadline)
+        in_grace = self.greeted < self.lost_at + grace_s(patience)
         is_behind = self.taking_over or self.has_bystanders or bool(self.lagging)
         return in_grace or is_behind or self.outage or self.is_split

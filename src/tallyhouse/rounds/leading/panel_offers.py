@@ -40,7 +40,7 @@ class PanelOffers:
         )
 
     def second_tries(self, open_round: OpenRound, labels: Labels, clock: float) -> Bitmap:
-        parts = open_round.parts if labels.failed or labels.silent else []
+        parts = open_round.parts if labels.failed or labels.silent or labels.unknown else []
         return bitmaps.union(self._offers.second_tries(part, part.of(labels), clock) for part in parts)
 
     def with_workers(self, open_round: OpenRound, labels: Labels, seats: Bitmap) -> Bitmap:

@@ -36,11 +36,8 @@ class PartTable:
         fresh, failed, queued = (seats & self.seats for seats in (whole.fresh, whole.failed, whole.queued))
         return whole._replace(seats=self.seats, fresh=fresh, failed=failed, queued=queued)
 
-    def adrift(self, outlook: Outlook) -> Bitmap:
-        return self._table.adrift(outlook)
-
-    def only_adrift(self, outlook: Outlook) -> Bitmap:
-        return self._table.only_adrift(outlook)
+    def replaceable(self, outlook: Outlook, is_pressed: bool) -> Bitmap:
+        return self._table.replaceable(outlook, is_pressed)
 
     def deal(self, session: int, seats: Bitmap) -> Share:
         return self._table.deal(session, seats)

@@ -39,7 +39,7 @@ def why_close(
 ) -> ClosedBy | None:
     """`is_decided` says that `seats_that_may_vote` could change no winner.
 
-    Forfeited seats stay in the base, but nothing waits for them.
+    Nothing waits for forfeited seats, even those that stay in the base.
     """
     round_ = open_round.round
     spec, awaited = round_.spec, labels.owed & ~forfeited

@@ -234,6 +234,8 @@ class SeatLog(Struct, array_like=True):
     reached: bytes = b""
     dropped: bytes = b""
     handed_back: bytes = b""
+    drained: bytes = b""
+    gone: bytes = b""  # seats whose workers had ended, hung up or outlasted the patience
 
 
 class Round(Struct, array_like=True):

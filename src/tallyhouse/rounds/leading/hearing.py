@@ -1,0 +1,79 @@
+"""The clock on which patience is counted. It stops while the cluster cannot hear its workers.
+
+It runs no further than the greeted time (see outlook.py), and three things hold it back from that:
+
+- It leaves out the times in which some gateway heard none of its workers, or most nodes took none.
+- A patience that covers every way back also leaves out the times in which some gateway heard many of them
+  late, as when its network loses packets. A shorter one cannot afford to, since a busy fleet looks the same.
+- After an **upset** it waits for a grace. A gateway was lost, or gave no welcome, so a worker that was back
+  in time may have to find its way again. Upsets that never end hold it for three graces at most.
+"""
+
+from collections import deque
+
+from tallyhouse.timers import LONGEST_GRACE_S, grace_s
+
+MOST_STOPS = 64
+MOST_GRACES = 3
+UPSET_STEP_S = 0.05  # upsets this close together are remembered as one
+
+
+class Stops:
+    """Intervals of time, in order and apart."""
+
+    def __init__(self) -> None:
+        self._stops: list[tuple[float, float]] = []
+
+    def add(self, start: float, end: float) -> None:
+        if end <= start:
+            return
+        stops, later = self._stops, []
+        while stops and stops[-1][1] >= start:
+            first, last = stops.pop()
+            if first > end:
+                later.append((first, last))
+            else:
+                start, end = min(start, first), max(end, last)
+        stops += [(start, end), *reversed(later)]
+        if len(stops) > MOST_STOPS:  # the oldest moves up to the next, which shortens no wait
+            (first, last), (start, end) = stops[:2]
+            stops[:2] = [(start - (last - first), end)]
+
+    def before(self, time: float, seconds: float) -> float:
+        """The latest moment from which the clock had run for so long by that time."""
+        for start, end in reversed(self._stops):
+            if end <= time - seconds:
+                break
+            if start < time:
+                time, seconds = start, seconds - max(0.0, time - end)
+        return time - seconds
+
+
+class Hearing:
+    def __init__(self) -> None:
+        self._deaf, self._lossy = Stops(), Stops()  # the second includes the first
+        self._upsets: deque[tuple[float, float]] = deque()  # the greeted time at each, and its own time
+
+    def stop(self, start: float, end: float, is_deaf: bool = True) -> None:
+        self._lossy.add(start, end)
+        if is_deaf:
+            self._deaf.add(start, end)
+
+    def upset(self, greeted: float, at: float) -> None:
+        upsets = self._upsets
+        if upsets and at < upsets[-1][0] + UPSET_STEP_S:
+            greeted, earlier = upsets.pop()
+            at = max(at, earlier)
+        upsets.append((greeted, max(at, upsets[-1][1]) if upsets else at))
+        while upsets[0][1] < greeted - (MOST_GRACES + 1) * LONGEST_GRACE_S:
+            upsets.popleft()
+
+    def ran_out(self, patience: float, greeted: float, minds_loss: bool = True) -> float:
+        """Every wait of this length that began by the time returned is over."""
+        grace, heard = grace_s(patience), greeted
+        for began, at in reversed(self._upsets):
+            if at + grace <= heard:
+                break
+            heard = min(heard, began)
+        stops = self._lossy if minds_loss and patience >= LONGEST_GRACE_S else self._deaf
+        return stops.before(max(heard, greeted - MOST_GRACES * grace), patience)
