@@ -14,7 +14,7 @@ from tallyhouse.drill import records, scenario
 from tallyhouse.drill.audit.findings import Findings, RoundRow
 from tallyhouse.drill.audit.job import audit_job
 from tallyhouse.drill.audit.seals import list_hash
-from tallyhouse.drill.audit.truth import Truth, grace_s
+from tallyhouse.drill.audit.truth import Truth, patience_s
 from tallyhouse.drill.audit.vacancies import check_vacancies
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Fault, FleetLog, JobHistory, Logs, Outage, Reading, RelayLog, Troubles
@@ -30,7 +30,7 @@ work_ms = {{ median = 100, p99 = 500 }}
 count = 1
 fanout = {fanout}
 every_s = 100
-deadline_s = 10
+deadline_s = {deadline_s}
 aggregate = "sum"
 [[jobs]]
 count = 1
@@ -44,9 +44,13 @@ LEFT_OUT = "live workers' seats were left out of the base"
 
 
 class Round:
-    def __init__(self, workers=40, slow=SLOW, session=records.SESSION, fanout=20, other_deadline_s=10):
-        self.fanout, self.floor = fanout, fanout // 2
-        text = SCENARIO.format(workers=workers, fanout=fanout, other_deadline_s=other_deadline_s)
+    def __init__(
+        self, workers=40, slow=SLOW, session=records.SESSION, fanout=20, other_deadline_s=10, deadline_s=10
+    ):
+        self.fanout, self.floor, self.deadline_s = fanout, fanout // 2, deadline_s
+        text = SCENARIO.format(
+            workers=workers, fanout=fanout, other_deadline_s=other_deadline_s, deadline_s=deadline_s
+        )
         self.plan = Plan(scenario.parse(text), relay=4)
         self.troubles, self.relays_down, self.others = Troubles(), [], []
         self.spells = {each: [(session, int(each in SLOW), -9, inf)] for each in range(workers)}
@@ -85,8 +89,8 @@ class Round:
             status="complete" if fresh >= quorum else "partial" if fresh >= self.floor else "short",
             closed_by=closed_by or ("quorum" if fresh >= quorum else "deadline"),
             fresh=fresh, owed=owed, waiting=waiting, unknown=unknown, silent=silent, failed=failed,
-            unoffered=unoffered, late=0, started=0, elapsed=at, deadline=10, skipped=0, eligible=0,
-            arrivals=[], zones={}, failures={}, errors=[], result=None, names={},
+            unoffered=unoffered, late=0, started=0, elapsed=at, deadline=self.deadline_s, skipped=0,
+            eligible=0, arrivals=[], zones={}, failures={}, errors=[], result=None, names={},
             contributors=list_hash(listed),
         )  # fmt: skip
         history = JobHistory(self.plan.jobs[0], [Reading(seals=[seal], held=[at + 0.02])])
@@ -137,10 +141,10 @@ def test_a_takeover_that_does_not_wait(do):
 
 
 @pytest.mark.parametrize(
-    ("deadline_s", "grace"), [(0.5, 0.05), (2, 0.2), (2.2, 0.22), (3, 1), (5, 3), (600, 3)]
+    ("deadline_s", "patience"), [(0.5, 0.05), (2, 0.2), (2.2, 0.22), (3, 1), (5, 3), (60, 15), (600, 60)]
 )
-def test_the_grace_is_the_deadline_less_2_s_within_its_bounds(deadline_s, grace):
-    assert grace_s(deadline_s) == pytest.approx(grace)
+def test_the_patience_follows_the_deadline(deadline_s, patience):
+    assert patience_s(deadline_s) == pytest.approx(patience)
 
 
 @pytest.mark.parametrize("sealed_s", [4.97, 5.05, 5.5])
@@ -165,7 +169,7 @@ def test_an_example_names_the_seats_and_workers_that_were_last_away():
     round.reconnect([19], 2, 2.5)
     round.sealed(10, running=7, silent=1)
     assert round.breaches[LEFT_OUT].examples[0].splitlines()[:2] == [
-        "job 0 round 1, from 0.000 s with a grace of 3 s, partial at 10.000 s with 12 fresh, 7 owed "
+        "job 0 round 1, from 0.000 s with a patience of 3 s, partial at 10.000 s with 12 fresh, 7 owed "
         "(0 waiting, 0 unknown), 1 silent, 0 failed and 0 unoffered: the living held 8",
         "  seat 19 (arrived 0.010): worker 19 was on node b from -9.000 to 2.000, away from 2.000 to 2.500, "
         "on node c from 2.500",
@@ -206,10 +210,40 @@ def test_a_frozen_relay_gets_the_grace_and_only_for_its_own_workers():
 
 
 @pytest.mark.parametrize("kind", [records.GONE, records.DOUBT])
-def test_evidence_about_workers_takes_their_seats_out_at_once(kind):
+@pytest.mark.parametrize(("deadline_s", "patience"), [(10, 3), (60, 15)])
+def test_a_worker_that_falls_silent_keeps_its_seat_for_the_patience(kind, deadline_s, patience):
+    round = Round(deadline_s=deadline_s)
+    round.ail(SLOW, kind, 2, 100)
+    assert round.sealed(1.6 + patience, silent=8) == {LEFT_OUT}
+    assert not round.sealed(1.7 + patience, silent=8)
+
+
+def test_a_lost_nodes_workers_have_the_whole_patience():
+    round = Round(deadline_s=60)
+    round.fault("kill_node", "b", 2, 50)
+    round.reconnect(SLOW, 2.001, 40)
+    assert round.sealed(16.9, silent=8) == {LEFT_OUT}
+    assert not round.sealed(17.05, silent=8)
+    assert not round.sealed(60, unknown=8)
+
+
+@pytest.mark.parametrize(("session", "due_s"), [(records.SESSION, 3), (records.RELAYED, 0)])
+def test_a_worker_that_hangs_up_as_it_dies_is_awaited_for_3_s_at_most(session, due_s):
+    round = Round(deadline_s=600, session=session)
+    round.reconnect(SLOW, 2.001, inf)
+    round.ail(SLOW, records.GONE, 2)
+    assert round.sealed(1.9 + due_s, silent=8) == {LEFT_OUT}
+    assert not round.sealed(2.05 + due_s, silent=8)
+    assert "seats were unknown for longer than the patience" in round.sealed(7.1, unknown=1, silent=7)
+
+
+def test_a_drain_is_not_waited_for_and_uses_up_no_attempt():
     round = Round()
-    round.ail(SLOW, kind, 2)
+    round.ail([*SLOW, 20, 21], records.DOUBT, 2)
     assert not round.sealed(2.01, silent=8)
+    for worker in 20, 21, 22:
+        round.offer(12, worker, at=worker - 19)
+    assert not round.sealed(10, running=1, silent=7)
 
 
 def test_the_dead_owe_nothing_under_any_name():
@@ -217,7 +251,7 @@ def test_the_dead_owe_nothing_under_any_name():
     round.ail(SLOW, records.GONE, 2)
     assert not round.sealed(10, silent=8) and not round.sealed(10, waiting=8)
     assert round.sealed(10, running=1, silent=7) == {"seats were owed by workers gone for over 2 s"}
-    assert round.sealed(10, unknown=1, silent=7) == {"seats were unknown for longer than the grace"}
+    assert round.sealed(10, unknown=1, silent=7) == {"seats were unknown for longer than the patience"}
     round.troubles.starved.append((1, 20))
     assert not round.sealed(10, unknown=8)
 

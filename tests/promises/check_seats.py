@@ -1,8 +1,8 @@
 """Promise 4: each seal's seats, held to the tasks that workers wrote down and to the faults.
 
-A seat may leave the base when its worker was stopped, or when a grace ran out. Moving or reconnecting
-excuses nothing, and a time without a majority only makes the grace longer. Every way back must fit in the
-longest grace, so a round that has that grace loses no seat of a live worker, whatever else fails.
+A seat may leave the base when its worker has been stopped or away for the round's patience. Moving or
+reconnecting excuses nothing, and a time without a majority only makes the wait longer. Every way back must fit
+in 3 s, so a round with that much patience loses no seat of a live worker, whatever else fails.
 """
 
 import math
@@ -14,12 +14,12 @@ from tests.promises.fleet import BAD
 from tests.promises.record import RESTART_S, Finding
 
 OUTAGE_GRACE_S = 3.0
-MOST_GRACE_S = 3.0
+MOST_GRACE_S = 3.0  # for every way back, and for a worker whose own connection closed
+LAST_FRAME_S = 0.35  # by which a worker's last frame may come before it is stopped
 
 
-def grace_s(deadline):
-    """For a worker whose node, gateway or relay was lost, froze, stopped or sent it away."""
-    return min(MOST_GRACE_S, max(deadline - 2, deadline / 10))
+def patience_s(deadline):
+    return min(60, max(deadline / 10, min(deadline - 2, max(3, deadline / 4))))
 
 
 class SealedRound:
@@ -29,7 +29,8 @@ class SealedRound:
         self.record, self.who, self.seal = record, (name, round), record.seals[name, round]
         self.began, self.at = record.starts[name, round], record.sealed_at(name, round)
         self.read_at = record.first_read.get((name, round), math.inf)
-        self.grace_s = grace_s(record.jobs[name].deadline)
+        self.patience_s = patience_s(record.jobs[name].deadline)
+        self.grace_s = min(self.patience_s, MOST_GRACE_S)
         self.fresh = {seat for _, origin, seat in self.seal.listed if origin == round}
         self.holders, self.seats_of = defaultdict(dict), defaultdict(set)
         for worker, seat, arrived, _, _ in record.tasks[name, round]:
@@ -52,7 +53,7 @@ class SealedRound:
             if seat not in self.fresh
             and arrived < self.at
             and len(self.seats_of[worker]) == 1
-            and self._ran_throughout(worker)
+            and (self._ran_throughout(worker) or self._is_awaited(worker))
             and not self._grace_ran_out(worker)
         }
 
@@ -96,12 +97,12 @@ class SealedRound:
         return set(range(self.seal.fanout)) - self.fresh - dead
 
     def has_cause_for_doubt(self):
-        record, since = self.record, self.at - self.grace_s - COUNT_S
+        record, since = self.record, self.at - self.patience_s - COUNT_S
         arrivals = [at for _, _, at in record.rows["connected"] + record.rows["linked"]]
         stops = [at for _, _, _, at, _ in record.rows["fleet"]]
         return (
             record.faults_in(since - RESTART_S, self.read_at)
-            or record.outage_in(self.at - OUTAGE_GRACE_S, self.read_at)
+            or record.outage_in(self.at - max(OUTAGE_GRACE_S, self.patience_s), self.read_at)
             or any(since <= at <= self.read_at + COUNT_S for at in arrivals + stops)
         )
 
@@ -118,6 +119,20 @@ class SealedRound:
             (n == 0 or up <= self.at - COUNT_S) and self.read_at <= last
             for n, (_, up, last, _) in enumerate(spans)
         )
+
+    def _is_awaited(self, worker):
+        """It was frozen or killed, but too lately to be given up. A relay sees a death, and so need not wait."""
+        fleet, is_relayed = (
+            worker.partition("-")[0],
+            any(len(way) > 1 for _, way in self.record.visits[worker]),
+        )
+        waits_s = {"freeze": self.patience_s, "kill": 0 if is_relayed else self.grace_s}
+        ends = [
+            at - LAST_FRAME_S + waits_s.get(action, 0)
+            for name, _, action, at, _ in self.record.rows["fleet"]
+            if name == fleet and action not in ("start", "thaw") and at < self.read_at
+        ]
+        return bool(ends) and self.read_at < min(ends)
 
     def _is_long_dead(self, worker):
         spans = self.record.spans_of(worker)

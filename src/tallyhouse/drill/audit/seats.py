@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from tallyhouse.drill.audit.findings import Findings
 from tallyhouse.drill.audit.joins import Keys, Mask, seat_keys
 from tallyhouse.drill.audit.ledger import Ledger
-from tallyhouse.drill.audit.truth import LONGEST_GRACE_S, STALE_S, grace_s, touches
+from tallyhouse.drill.audit.truth import LONGEST_GRACE_S, STALE_S, patience_s, touches
 from tallyhouse.drill.audit.vacancies import Spares
 from tallyhouse.drill.records import TASK_TIMES, Rows
 from tallyhouse.model.outcome import Code
@@ -41,6 +41,8 @@ class SeatBounds:
         self._ledger = ledger
         self._schedule = schedule = ledger.schedule
         truth, deadline_s = ledger.truth, ledger.job.kind.deadline_s
+        patience = patience_s(deadline_s)
+        grace = min(patience, LONGEST_GRACE_S)
         unfilled = ledger.seat_in != ledger.tasks["origin"]
         tasks, origin = ledger.tasks[unfilled], ledger.origin[unfilled]
         worker, keys = tasks["worker"], seat_keys(tasks)
@@ -54,29 +56,32 @@ class SeatBounds:
         self.held = self._seats(keys[held])  # by a worker that was due
         self.offered = self._seats(keys)
         self.failing = self._seats(keys[failing])
-        used = ended | ~truth.well.cover(
-            worker, tasks["arrived"], latest
-        )  # an attempt, by its worker's fault
+        let_down = ~truth.well.cover(worker, tasks["arrived"], latest)
+        used = ended | let_down & ~truth.draining.cover(worker, latest, latest)  # an attempt
         self.spent = self._seats(keys[used][_crowded(keys[used], worker[used], ATTEMPTS)])
 
-        def deserted_for(gone_s: float) -> Mask:
+        def deserted_for(gone_s: float, hung_up_s: float) -> Mask:
             gone = truth.gone.cover(worker, earliest - gone_s, latest)
+            gone |= truth.hung_up.cover(worker, earliest - hung_up_s, latest)
             return ~np.isin(keys, keys[~gone])
 
-        deserted = deserted_for(STALE_S)
+        deserted = deserted_for(STALE_S, STALE_S)
         self.deserted = self._seats(keys[deserted])
-        self.deserted_past_grace = self._seats(keys[deserted_for(STALE_S + grace_s(deadline_s))])
+        self.deserted_past_patience = self._seats(keys[deserted_for(STALE_S + patience, STALE_S + grace)])
         self._tasks, self._held, self._failing, self._deserted = tasks, held, failing, deserted
 
         # A task sent to a worker that could not read it leaves no row, and any unsteady worker may be one.
-        window = schedule.start, schedule.latest + truth.slack_s, STALE_S + grace_s(deadline_s)
+        window = schedule.start, schedule.latest + truth.slack_s, STALE_S + grace
         present = len(truth.ids) - truth.gone.count(*window)
         self.unsteady, self.ailing = (
             present - truth.steady.count(*window),
             present - truth.well.count(*window),
         )
         self.outage = truth.in_outage(schedule.earliest - STALE_S - LONGEST_GRACE_S, schedule.latest)
-        self.trouble = touches(truth.troubles.of_any_kind(), schedule.earliest - SETTLE_S, schedule.latest)
+        self.trouble, self.patient_trouble = (
+            touches(truth.troubles.of_any_kind(), schedule.earliest - since_s, schedule.latest)
+            for since_s in (SETTLE_S, SETTLE_S + patience - grace)
+        )
 
     def _seats(self, keys: Keys) -> Counts:
         origins = (np.unique(keys) >> np.uint64(32)).astype(np.uint32)
@@ -98,9 +103,12 @@ class SeatBounds:
         if running > unfilled - self.deserted[at] and not self.outage[at]:
             truth = f"{self.deserted[at]} seats had no other"
             yield Broken("seats were owed by workers gone for over 2 s", truth, self._deserted)
-        elif running + seal.unknown > unfilled - self.deserted_past_grace[at] and not self.trouble[at]:
-            truth = f"{self.deserted_past_grace[at]} had long had no worker"
-            yield Broken("seats were unknown for longer than the grace", truth, self._deserted)
+        elif (
+            running + seal.unknown > unfilled - self.deserted_past_patience[at]
+            and not self.patient_trouble[at]
+        ):
+            truth = f"{self.deserted_past_patience[at]} had long had no worker"
+            yield Broken("seats were unknown for longer than the patience", truth, self._deserted)
         if seal.failed > self.failing[at]:
             truth = f"only {self.failing[at]} seats failed"
             yield Broken("a seal counts failures that did not happen", truth, self._failing)
@@ -137,8 +145,8 @@ def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> Non
     for seal in seals[: len(schedule.start) - 2]:
         at = seal.round
         where = (
-            f"job {ledger.job.number} round {at}, from {schedule.start[at]:.3f} s with a grace of "
-            f"{grace_s(ledger.job.kind.deadline_s):g} s, {seal.status} at {schedule.earliest[at]:.3f} s with "
+            f"job {ledger.job.number} round {at}, from {schedule.start[at]:.3f} s with a patience of "
+            f"{patience_s(ledger.job.kind.deadline_s):g} s, {seal.status} at {schedule.earliest[at]:.3f} s with "
             f"{seal.fresh} fresh, {seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), "
             f"{seal.silent} silent, {seal.failed} failed and {seal.unoffered} unoffered"
         )
@@ -151,11 +159,12 @@ def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> Non
 
 
 def _check_attempts(ledger: Ledger, found: Findings) -> None:
-    """The coordinator's faults use up no attempt, so a task whose worker was away may not have used one."""
+    """Neither a drain nor the coordinator's faults use up an attempt."""
     tasks, keys = ledger.tasks, seat_keys(ledger.tasks)
     often = _crowded(keys, tasks["worker"], ATTEMPTS + 1)
     tasks, keys, sealed = tasks[often], keys[often], ledger.schedule.latest[ledger.origin[often]]
     surely_used = ledger.truth.served.cover(tasks["worker"], tasks["arrived"], sealed)
+    surely_used &= ~ledger.truth.draining.cover(tasks["worker"], sealed, sealed)
     surely_used |= ledger.refused_as_failure[often]
     surely_used |= tasks["arrived"] == _last(keys, tasks["arrived"], np.ones(len(keys), bool))
     tasks, keys = tasks[surely_used], keys[surely_used]

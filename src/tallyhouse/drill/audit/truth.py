@@ -7,8 +7,9 @@ The drill cannot see what a failure detector made of a muted worker, so it gives
   coordinator's trouble, and no evidence about the worker.
 - It is *steady*, and must be in the live count, while it runs unmuted and is not away, or is only moving.
 - It is *well* while it runs unmuted, and has for long enough that no suspicion of it may remain.
-- It is *due*, and its seats must be in the base, while it is well, unless it has been away for longer than
-  promise 4's grace. Moving and reconnecting excuse nothing by themselves.
+- It is *due*, and its seats must be in the base, until it has been unwell or away for longer than promise 4's
+  patience. Moving and reconnecting excuse nothing by themselves. One that hangs up is due for 3 s at most,
+  and one that drains, or that its relay sees end, for no time.
 
 Starving a node is not a fault here, so it makes no worker away.
 """
@@ -26,8 +27,9 @@ from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Fault, FleetLog, Interval, Logs, Rows, Troubles
 
 STALE_S = 2.0  # what promise 6 allows
-# What promise 4 gives workers that are away: the deadline less a margin, within these two bounds.
-GRACE_MARGIN_S, LEAST_GRACE_SHARE, LONGEST_GRACE_S = 2.0, 0.1, 3.0
+LONGEST_GRACE_S = 3.0  # of patience, for a worker whose own connection closed, and the least after an outage
+LAST_FRAME_S = 0.35  # by which a worker's last frame may come before its ailment
+HANG_UP_S = 0.05  # between a death and the end of its session
 SLACK_S = 0.005  # for float32 times, and for a clock read just before or after the deed
 MOVE_S = 0.3  # between two sessions. It is about a heartbeat's gap, so the cluster never stopped hearing it.
 RETURN_S = 1.0  # for the seats of a worker that outstayed its grace to be owed again
@@ -39,9 +41,9 @@ SPELL_NAMES = {
 }
 
 
-def grace_s(deadline_s: float) -> float:
-    """For the workers of a lost minority, gateway or relay."""
-    return min(max(deadline_s - GRACE_MARGIN_S, LEAST_GRACE_SHARE * deadline_s), LONGEST_GRACE_S)
+def patience_s(deadline_s: float) -> float:
+    """The default, as promise 4 states it. The audit takes no figure from the code that it checks."""
+    return min(60, max(deadline_s / 10, min(deadline_s - 2, max(3, deadline_s / 4))))
 
 
 def touches(intervals: Iterable[Interval], start: Any, end: Any) -> Mask:
@@ -78,9 +80,20 @@ class Truth:
         self._suspect = ailments.copy()
         self._suspect["end"] += np.where(np.isfinite(ailments["start"]), STALE_S, 0)
         self.well = Spans(self._always, self._suspect)
-        self._left_well = ~Spans(self._suspect).cover(*away_since)
-        self.served = Spans(self._always, self._away[self._left_well], hit)  # or away by its own fault
-        self.due = {kind.deadline_s: self._due(grace_s(kind.deadline_s)) for kind in plan.scenario.jobs}
+        left_well = ~Spans(self._suspect).cover(*away_since)
+        self.served = Spans(self._always, self._away[left_well], hit)  # or away by its own fault
+        self._left_hit = Spans(spells_of(hit["worker"], hit["start"], hit["end"] + SLACK_S)).cover(
+            *away_since
+        )
+        for_good = ailments[np.isinf(ailments["end"]) & np.isfinite(ailments["start"])]
+        deaths, self._drains = (for_good[for_good["kind"] == kind] for kind in (records.GONE, records.DOUBT))
+        hang_ups = self._away[(self._away["end"] >= EDGE_S) & ~self._left_hit]
+        has_hung_up = Spans(hang_ups).cover(deaths["worker"], *[deaths["start"] + HANG_UP_S] * 2)
+        self.hung_up, self.draining = Spans(deaths[has_hung_up]), Spans(self._drains)
+        relayed = sessions[sessions["kind"] == records.RELAYED]
+        self._seen_to_end = deaths[has_hung_up & np.isin(deaths["worker"], relayed["worker"])]
+        deadlines_s = {kind.deadline_s for kind in plan.scenario.jobs}
+        self.due = {deadline_s: self._due(patience_s(deadline_s)) for deadline_s in deadlines_s}
 
     def _hit(self, sessions: Rows, nodes: NDArray[np.str_]) -> Rows:
         """The parts of sessions whose gateway or relay was not healthy."""
@@ -93,18 +106,20 @@ class Truth:
             hit.append(overlap(relayed[order[edges[machine] : edges[machine + 1]]], start, end))
         return np.concatenate([sessions[:0], *hit])
 
-    def _due(self, grace: float) -> Spans:
+    def _due(self, patience: float) -> Spans:
         left, back = self._away["start"], self._away["end"]
-        graced_until = left + grace
+        graced_until = left + np.where(self._left_hit, patience, min(patience, LONGEST_GRACE_S))
         for outage in self.troubles.outages:
             caught = (graced_until >= outage.start) & (left <= outage.end)
             if outage.brief:  # the grace is counted only while the cluster can hear
                 graced_until[caught] += np.maximum(outage.lifted - np.maximum(left[caught], outage.start), 0)
             else:
                 graced_until[caught] = np.maximum(graced_until[caught], outage.lifted + LONGEST_GRACE_S)
-        graced_until = np.where(self._left_well, graced_until, left)
         excused = spells_of(self._away["worker"], graced_until, back + RETURN_S)
-        return Spans(self._always, self._suspect, excused[back + self.slack_s > graced_until])
+        unwell = Spans(self._suspect).spells
+        unwell["start"] += max(0.0, patience - LAST_FRAME_S - self.slack_s)
+        outstayed = excused[back + self.slack_s > graced_until]
+        return Spans(self._always, unwell, outstayed, self._drains, self._seen_to_end)
 
     def last_away(self, workers: NDArray[np.uint32], before: float) -> Times:
         """When each worker last began to be away."""
