@@ -7,16 +7,17 @@ from typing import NamedTuple
 from tests.search.faults import FAULTS, Moot
 from tests.search.scenes import DEATH_S, KEY, SCENES
 from tests.search.world import World
+from tests.sim.system.evidence import WAY_BACK_S
+from tests.sim.system.seen import default_patience_s
 
-GRACE_S = 3.0  # for every deadline of 5 s or more
-OWN_TROUBLE_S = 0.7  # a worker whose own connection keeps it away for longer may be taken for dead
-SLOW_S = 5.0  # from the last fault to the end of a slow task: time for a loss to be noticed, and a grace
-SETTLE_S = 2 * GRACE_S  # from the end of all faults and tasks to the seal
+OWN_TROUBLE_S = WAY_BACK_S - 0.3  # one that its own trouble keeps away for longer after a beat may be dropped
+SLOW_S = 5.0  # from the last fault to the end of a slow task: time to notice a loss, and come back
+SETTLE_S = 2 * WAY_BACK_S  # from the end of all faults and tasks to the seal, if no worker has died
 BULKY_S = 1.0  # more, for each result that is slow to log
 
 PASSED, EXCUSED, MOOT = "passed", "excused", "moot"
-DROPPED = "dropped"  # the seat of a live worker left the base, though its grace was not over
-STRANDED = "stranded"  # likewise, after the coordinator had kept the worker away for longer than the grace
+DROPPED = "dropped"  # the seat of a live worker left the base, though it was back in time
+STRANDED = "stranded"  # likewise, after the coordinator had kept the worker away for longer than it may
 STUCK = "stuck"  # a round stayed open with nothing left to wait for
 CRASHED = "crashed"
 
@@ -70,10 +71,16 @@ class Case(NamedTuple):
         verdict = self._run(world)
         return verdict, "\n".join([*world.trace, f"{verdict.kind}: {verdict.why}", self.command])
 
+    def _may_die_unseen(self):
+        """Or else its closed connection shows it, and the round waits 3 s at most."""
+        return SCENES[self.scene].death == "frozen" or bool(self.strikes)
+
     def _run(self, world):
         scene = world.scene
         slow_at = max([DEATH_S * bool(scene.death), *(strike.at for strike in self.strikes)]) + SLOW_S
         calm_at = max([slow_at, *(strike.at + FAULTS[strike.fault].lasts_s for strike in self.strikes)])
+        if scene.death:
+            calm_at += max(0, default_patience_s(scene.deadline) - WAY_BACK_S) * self._may_die_unseen()
         scene.stage(world, slow_at)
         for strike in self.strikes:
             world.at(strike.at, partial(_strike, world, strike.fault))
@@ -123,7 +130,7 @@ def _judge_seal(seal, workers):
     why = (
         f"{seal.job} sealed {_described(seal)}; {len(due)} workers live, and away for {away_s:.2f} s at most"
     )
-    return Verdict(STRANDED if away_s > GRACE_S else DROPPED, why)
+    return Verdict(STRANDED if away_s > WAY_BACK_S else DROPPED, why)
 
 
 def _described(seal):

@@ -1,4 +1,4 @@
-"""The faults that the search draws on. All are the coordinator's, except those of the worker's connection."""
+"""The faults that the search draws on. All are the coordinator's, except a few of the worker's own."""
 
 from collections.abc import Callable
 from functools import partial
@@ -8,7 +8,8 @@ from tests.search.cluster import ADRIFT_S, ELECTION_S, RESTART_S
 
 BLIP_S = 0.2  # too short for anyone to judge by
 LAG_S = 1.0  # long enough to be noticed, but not for a worker to leave
-LONG_S = 6.0  # longer than a worker's patience and a grace together
+LONG_S = 6.0  # longer than a worker stays with a silent gateway, and its way back together
+PAUSE_S = 2.5  # long enough for a worker to leave the live count, and within any scene's patience
 OUTAGE_S = 12.0
 RESPAWN_S = 0.3
 
@@ -102,6 +103,11 @@ def own_connection(world):
     return world.subject.faulty
 
 
+def pause_worker(world):
+    require(world.subject.is_alive and world.subject.frozen_until <= world.now)
+    world.subject.frozen_until = world.now + PAUSE_S
+
+
 def relay_link(world):
     require(world.relay.active and world.relay.active.is_open)
     return world.relay.active
@@ -167,6 +173,7 @@ OF_CLUSTER = {
     "hold-updates-a": Fault(partial(hold_messages, "a", "updates"), LAG_S),
     "new-session-a": Fault(partial(renew_session, "a")),
     "new-leader": Fault(change_leader, ELECTION_S),
+    "pause-worker": Fault(pause_worker, PAUSE_S),
 }
 OF_WORKER = {
     "move-worker": Fault(move_worker),

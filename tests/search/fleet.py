@@ -58,9 +58,10 @@ class Worker:
         self.dialer = Dialer(ADDRESSES, Luck(world, home), world.now, relay)
         self.connection = None
         self.is_alive = True
+        self.frozen_until = 0.0
         self.faulty = None  # a connection of its own that a fault has struck
         self.away_s = 0.0  # since it could last be heard, counted while there is a leader
-        self.cut_off_s = 0.0  # the longest absence that began with its own connection
+        self.cut_off_s = 0.0  # the longest absence that began with trouble of its own
         self._is_cut_off = False
         self._answer, self._running = answer, []
 
@@ -77,13 +78,17 @@ class Worker:
     def step(self, now):
         if not self.is_alive:
             return
+        if now >= self.frozen_until:
+            self._run(now)
+        self._time_absence(now)
+
+    def _run(self, now):
         if self._running:
             self._work(now)
         if self.connection:
             self._talk(now)
         elif now >= self.dialer.dial.at:
             self._connect(now)
-        self._time_absence(now)
 
     def _work(self, now):
         for done_at, value, task in self._running:
@@ -130,12 +135,12 @@ class Worker:
     def _time_absence(self, now):
         connection = self.connection
         can_send = self.core.welcome and connection.is_open and connection.up.held_until <= now
-        if can_send and not connection.server.is_frozen:
+        if can_send and not connection.server.is_frozen and now >= self.frozen_until:
             self.away_s, self._is_cut_off = 0.0, False
             self.faulty = self.faulty if self.faulty is connection else None
             return
         self.away_s += TICK_S * self.world.leader.is_elected
-        self._is_cut_off |= self.faulty is not None
+        self._is_cut_off |= self.faulty is not None or now < self.frozen_until
         if self._is_cut_off:
             self.cut_off_s = max(self.cut_off_s, self.away_s)
 

@@ -25,7 +25,7 @@ class Scene:
     has_relay: bool = False
     is_lucky: bool = True
     deadline: float = 60.0
-    answers_early: bool = False  # or else only when every grace is over
+    answers_early: bool = False  # or else only when every way back is over
     bulky_jobs: int = 0  # with this many, the results queue for the log
     is_busy: bool = False  # the subject's one slot is taken, so its seat waits at a gateway
     has_spare: bool = False  # a third worker joins when the seats have been dealt

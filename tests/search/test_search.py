@@ -12,6 +12,8 @@ from tests.search.search import search
 
 # Each has failed.
 HARD_CASES = {
+    "a worker pauses for longer than it counts as live": "running pause-worker@0.5",
+    "a relay's worker does so": "relayed-running pause-worker@0.5",
     "a large result waits for the log after a reconnect": "bulky kill-gateway-a@0.5",
     "a large result waits after its relay stops": "relayed-bulky stop-relay@0.3 hold-updates-a@0.3",
     "a relay freezes under a short deadline": "relayed-running freeze-relay@0.5",

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import MOST_GRACE_S, Evidence
+from tests.sim.system.evidence import WAY_BACK_S, Evidence
 from tests.sim.system.fleet import ANY_VERSION, Fleet
 from tests.sim.system.sealed_round import SealedPanel, SealedRound, coordinators_faults, share
 
@@ -68,8 +68,13 @@ def _second_seat_after_a_move(seen, task):
     return {task.issued_at} if task.second and has_moved else set()
 
 
+def _drain(seen, task, end):
+    spans = seen.absences[task.work.worker]
+    return {task.work.worker for span in spans if span.told == "drain" and span.start <= end}
+
+
 def _attempts(seen):
-    """Each worker past the job's attempts must be explained by a fault of the coordinator's own."""
+    """Each worker past the job's attempts must be explained by a drain, or by the coordinator's own fault."""
     for (job, number), assignments in seen.assignments.items():
         attempts = seen.jobs[job].spec.attempts
         for seat in sorted({one.work.seat for one in assignments if one.started}):
@@ -79,7 +84,9 @@ def _attempts(seen):
                 continue
             last_at = max(one.issued_at for one in tasks)
             faults = [
-                coordinators_faults(seen, one, last_at) | _second_seat_after_a_move(seen, one)
+                coordinators_faults(seen, one, last_at)
+                | _second_seat_after_a_move(seen, one)
+                | _drain(seen, one, last_at)
                 for one in tasks
             ]
             explained = min(sum(map(bool, faults)), len(set().union(*faults))) if attempts > 1 else 0
@@ -92,7 +99,7 @@ def _attempts(seen):
 
 
 def _ways_back(seen, evidence):
-    """A well worker is back within the longest grace, if a majority is well and nothing more goes wrong."""
+    """A well worker is back within 3 s, if a majority is well and nothing more goes wrong."""
     troubles = seen.trouble + seen.relay_trouble
     hindrances = evidence.unsteady + [(t.start, t.start + 1e-6) for t in troubles]
     hindrances += [(t.start, t.end) for t in seen.trouble if t.harm == "lag"]
@@ -105,7 +112,7 @@ def _ways_back(seen, evidence):
             lost_at = max(starts, default=visit.end) if visit.ended_by == "loss" else visit.end
             clear = intervals.gaps(hindrances + absences, lost_at, after.knocked)
             seen.tally["ways_back"] += 1
-            if intervals.longest(clear) > MOST_GRACE_S * (1 + seen.drift):
+            if intervals.longest(clear) > WAY_BACK_S * (1 + seen.drift):
                 yield (
                     f"a live worker was slow to find its way back: {worker} lost {story.of_place(visit)} at "
                     f"{lost_at:.3f}, left it at {visit.end:.3f}, and reached {story.of_place(after)} at "

@@ -5,7 +5,7 @@ from bisect import bisect
 from itertools import product
 
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import MOST_GRACE_S, RECONNECT_S, Evidence
+from tests.sim.system.evidence import RECONNECT_S, WAY_BACK_S, Evidence
 from tests.sim.system.fleet import Fleet
 from tests.sim.system.sealed_round import (
     ELECTION_S,
@@ -168,12 +168,12 @@ def _other_reasons_to_wait(seen, plan):
     reasons = [(span.start, span.end) for span in plan.pauses]
     reasons += [(at, at + ELECTION_S) for at in seen.elections]
     reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
-    reasons += [span for trouble in seen.relay_trouble for span in unsettled_by(trouble, plan.spec.deadline)]
+    reasons += [span for trouble in seen.relay_trouble for span in unsettled_by(trouble, plan.patience_s)]
     for trouble in seen.trouble:
         if seen.calm(trouble.start, trouble.end):
-            reasons += unsettled_by(trouble, plan.spec.deadline)
+            reasons += unsettled_by(trouble, plan.patience_s)
         else:
-            reasons.append((trouble.start, trouble.end + (RECOVERY_S if trouble.overload else MOST_GRACE_S)))
+            reasons.append((trouble.start, trouble.end + (RECOVERY_S if trouble.overload else WAY_BACK_S)))
     return reasons
 
 
@@ -213,7 +213,7 @@ def _has_a_gateway_behind(seen, at):
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
         freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
-        is_deserted = any(start + MOST_GRACE_S < at < end for start, end in intervals.union(freezes))
+        is_deserted = any(start + WAY_BACK_S < at < end for start, end in intervals.union(freezes))
         if ran_late and not (is_silent or is_deserted) and _is_behind(freezes, at):
             return True
     return False

@@ -1,29 +1,45 @@
 """When the cluster may hold a worker to be gone, by promise 4. It is worked out from the faults alone.
 
-There are two grounds. One is evidence about the worker: it died, froze or was cut off. The other is a grace
-that ran out before the worker was back. Nothing else counts: not a slow or starved process, not a new leader,
-and not the time that the cluster takes to greet a worker. A grace stands still while the cluster is deaf.
+There are two grounds. One is that the worker drained, or its relay saw it end. The other is that the round's
+patience ran out before the worker was back. Nothing else counts: not a slow or starved process, not a new
+leader, and not the time that the cluster takes to greet a worker. Patience stands still while the cluster is
+deaf.
 
 A ground stands until the cluster has surely heard the worker again, since its last news may be old.
 """
 
 import math
+from bisect import bisect
 from functools import cache
+from itertools import pairwise
 from typing import NamedTuple
 
 from tests.sim.system import intervals
 
-MOST_GRACE_S = 3.0  # which is also the grace after an outage
+WAY_BACK_S = (
+    3.0  # for any live worker. It is the most for a closed connection, and the least after an outage.
+)
 RECONNECT_S = 0.5  # what a worker takes to move, or to replace a broken connection
 NOTICED_S = 0.5  # a shorter freeze or cut of a majority cannot be told from an election
-HELLO_S = 0.05  # a worker whose hello arrives any nearer to the end of its grace may be too late
+QUIET_S = 0.5  # a worker that is heard more often than this has not stopped being heard
+HELLO_S = 0.05  # a worker whose hello arrives any nearer to the end of its patience may be too late
 REPORT_S = 0.3  # from a worker's welcome until the leader has been told
 SETTLE_S = 0.5  # in good order, after which the leader surely knows all about a worker
 
 
-def grace_s(deadline_s):
-    """For a worker whose node, gateway or relay was lost, froze, stopped or sent it away."""
-    return min(MOST_GRACE_S, max(deadline_s - 2, deadline_s / 10))
+class Cause(NamedTuple):
+    """One reason for which a worker was out of reach."""
+
+    kind: str  # "silent" or "closed" are its own. "loss", "move" and "reset" are its gateway's or relay's.
+    at: float
+    since: float  # when its patience began to run
+
+    @property
+    def is_own(self):
+        return self.kind in ("silent", "closed")
+
+    def wait_s(self, patience_s):
+        return min(patience_s, WAY_BACK_S) if self.kind == "closed" else patience_s
 
 
 class Gap(NamedTuple):
@@ -32,7 +48,7 @@ class Gap(NamedTuple):
     start: float
     back_at: float
     known_at: float  # the leader has been told of its return
-    causes: list  # (time, "loss" or "move" or "reset")
+    causes: list[Cause]
 
 
 class Evidence:
@@ -46,16 +62,68 @@ class Evidence:
 
     def ground_against(self, worker, plan, at):
         """Why a seat that this worker has, in a round of this job, may be out of the base. Or else ""."""
-        grounds = [
-            (span.start, span.end, "died, froze or was cut off") for span in self._seen.absences[worker]
-        ]
+        return self._ground(worker, at, lambda gap: self.patience_ends(gap, plan.shard, plan.patience_s))
+
+    def ground_against_spare(self, worker, plan, at):
+        """Why a seat that has no worker may not wait for this one.
+
+        Only a live worker is waited for. But the coordinator's trouble is no evidence, so one that is cut off
+        by that has the time to reconnect.
+        """
+
+        def ends(gap):
+            own = [c.at + RECONNECT_S * (c.kind == "closed") for c in gap.causes if c.is_own]
+            return min([self.patience_ends(gap, plan.shard, min(plan.patience_s, WAY_BACK_S)), *own])
+
+        return self._ground(worker, at, ends)
+
+    def _ground(self, worker, at, ends):
+        for span in self._seen.absences[worker]:
+            if span.told and span.start <= at:
+                return f"told of its {span.told} at {span.start:.3f}"
         for gap in self.gaps(worker):
-            if gap.start <= at and (ran_out := self.grace_ends(gap, plan)) < gap.back_at:
-                grounds.append((ran_out, gap.known_at - REPORT_S, "ran out of grace"))
-        for since, until, ground in grounds:
-            if since <= at and not self.heard_between(worker, until, at):
-                return f"{ground} at {since:.3f}"
+            is_overdue = gap.start <= at and (ran_out := ends(gap)) < gap.back_at and ran_out <= at
+            if is_overdue and not self.heard_between(worker, gap.known_at - REPORT_S, at):
+                return f"ran out of patience at {ran_out:.3f}"
         return ""
+
+    def may_be_awaited(self, worker, plan, at, slack_s):
+        """Whether a cluster that was in no trouble of its own may still have been patient with it."""
+        if self.surely_left_at(worker) < at - SETTLE_S:
+            return False
+        return any(
+            gap.start <= at < gap.known_at + SETTLE_S and at < self._latest_end(gap, plan, at) + slack_s
+            for gap in self.gaps(worker)
+        )
+
+    def _latest_end(self, gap, plan, at):
+        causes = [cause for cause in gap.causes if cause.at <= at]
+        is_closed = all(c.is_own for c in causes) and any(self._is_seen_to_close(c) for c in causes)
+        wait_s = min(plan.patience_s, WAY_BACK_S) if is_closed else plan.patience_s
+        return max((cause.at for cause in causes), default=at) + wait_s * (1 + self._seen.drift)
+
+    def _is_seen_to_close(self, cause):
+        return cause.kind == "closed" and self._is_quiet(cause.at - SETTLE_S, cause.at + SETTLE_S)
+
+    def surely_left_at(self, worker, told=("drain", "exit")):
+        """When it drained, or its relay saw it end, if nothing can have lost the news."""
+        for span in self._seen.absences[worker]:
+            at, others = span.start, [one for one in self._seen.absences[worker] if not one.told]
+            unheard = [*self._seen.uploads[worker], *(one for one in others if one.end < math.inf)]
+            if (
+                span.told in told
+                and self.surely_heard(worker, at)
+                and self._is_quiet(at, at + SETTLE_S)
+                and not any(one.start <= at + SETTLE_S and at <= one.end for one in unheard)
+                and all(v.ended_by == "loss" for v in self._seen.visits[worker] if v.end >= at)
+            ):
+                return at
+        return math.inf
+
+    def _is_quiet(self, start, end):
+        seen = self._seen
+        elections = [at for at in seen.elections if start <= at <= end]
+        return not (seen.troubles(start, end) or seen.relay_troubles(start, end) or elections)
 
     def heard_between(self, worker, start, end):
         return intervals.longest(intervals.within(self.audible(worker), start, end)) >= SETTLE_S - 1e-9
@@ -63,15 +131,15 @@ class Evidence:
     def surely_heard(self, worker, at):
         return self.heard_between(worker, at - SETTLE_S, at)
 
-    def grace_ends(self, gap, plan):
-        """The promise names no grace for a connection that merely broke, so that gets the least."""
-        deadline_s = plan.spec.deadline
-        graces_s = dict.fromkeys(("loss", "move"), grace_s(deadline_s))
-        graces_s["reset"] = min(deadline_s / 10, RECONNECT_S)
-        ends = min(self._after_hearing(plan.shard, start, graces_s[cause]) for start, cause in gap.causes)
-        for began, ended in self.outages(plan.shard):
+    def patience_ends(self, gap, shard, patience_s):
+        """The soonest that it may."""
+        ends = min(
+            max(cause.at, self._after_hearing(shard, cause.since, cause.wait_s(patience_s)))
+            for cause in gap.causes
+        )
+        for began, ended in self.outages(shard):
             if began <= ends and gap.start <= ended:
-                ends = max(ends, self._after_hearing(plan.shard, ended, MOST_GRACE_S))
+                ends = max(ends, self._after_hearing(shard, ended, WAY_BACK_S))
         return ends
 
     def _after_hearing(self, shard, start, seconds):
@@ -147,22 +215,45 @@ class Evidence:
         for visit, after in zip(visits, [*visits[1:], None], strict=False):
             stranded = [(t.start, t.end) for t in self._relay_trouble(visit) if t.harm == "loss"]
             for start, end in intervals.within(self._lost(visit.node) + stranded, visit.knocked, visit.end):
-                if end < visit.end:
-                    yield Gap(start, end + REPORT_S, end + REPORT_S, [(start, "loss")])
-                else:
-                    yield Gap(start, end, end + REPORT_S, [(start, "loss")])
+                back_at = end + REPORT_S * (end < visit.end)
+                yield Gap(start, back_at, end + REPORT_S, [Cause("loss", start, start)])
             if after:
                 back_at = after.knocked + (REPORT_S if after.relay else HELLO_S)
-                yield Gap(visit.end, back_at, after.start + REPORT_S, [(visit.end, visit.ended_by)])
+                yield Gap(visit.end, back_at, after.start + REPORT_S, [self._parting(worker, visit)])
             elif visit.end < math.inf:
-                yield Gap(visit.end, math.inf, math.inf, [(visit.end, visit.ended_by)])
+                yield Gap(visit.end, math.inf, math.inf, [self._parting(worker, visit)])
+
+    def _parting(self, worker, visit):
+        if visit.closed:
+            return Cause("closed", visit.end, self._last_frame(worker, visit.end))
+        is_dead = any(
+            span.start <= visit.end and span.end == math.inf for span in self._seen.absences[worker]
+        )
+        if is_dead:
+            return Cause("silent", visit.end, self._last_frame(worker, visit.end))
+        return Cause(visit.ended_by, visit.end, visit.end)
+
+    def _last_frame(self, worker, at):
+        times = self._seen.heard[worker]
+        return times[max(0, bisect(times, at) - 1)]
+
+    def _silences(self, worker):
+        """Those that a fault of its own may have caused. Through a relay, the end of one is known later."""
+        seen = self._seen
+        back_s = REPORT_S if any(visit.relay for visit in seen.visits[worker]) else HELLO_S
+        for last, then in pairwise([*seen.heard[worker], math.inf]) if seen.absences[worker] else ():
+            if then - last > QUIET_S and (
+                starts := [s.start for s in seen.absences[worker] if s.start < then and last < s.end]
+            ):
+                start = max(last, min(starts))
+                yield Gap(start, then + back_s, then + REPORT_S, [Cause("silent", start, last)])
 
     def _relay_trouble(self, visit):
         return [trouble for trouble in self._seen.relay_trouble if trouble.node == visit.relay]
 
     def _find_gaps(self, worker):
         """Those times, joined where the leader had no time to hear of the worker in between."""
-        pieces, gaps = list(self._without_gateway(worker)), []
+        pieces, gaps = [*self._without_gateway(worker), *self._silences(worker)], []
         for start, known_at in intervals.union((piece.start, piece.known_at) for piece in pieces):
             joined = [piece for piece in pieces if start <= piece.start < known_at]
             causes = [cause for piece in joined for cause in piece.causes]

@@ -3,24 +3,24 @@
 import math
 from functools import partial
 
-from tests.sim.system import hearing_faults, relay_faults
+from tests.sim.system import hearing_faults, relay_faults, worker_faults
 from tests.sim.system.hearing_faults import HearingFaults
-from tests.sim.system.network import RESEND_S
 from tests.sim.system.relay_faults import RelayFaults
-from tests.sim.system.seen import Span, Trouble
+from tests.sim.system.seen import Trouble
+from tests.sim.system.worker_faults import WorkerFaults
 
 LOOK_S = 0.05
 NETWORK_TAIL_S = 1.3  # after a cut or a reboot, for TCP to resend and to connect again
 REPLICA = [("replica", 1)]
 TRAP_WRITES = 14  # a seal takes a leader about this many writes, from its proposal to the last reader
-# With these no gateway is ever lost, so no grace runs out and every seal is held to every living worker.
+# With these no gateway is ever lost, so each seal is held to every worker that is back in time.
 GENTLE = (
     "failover", "two_failovers", "mid_ask", "sent_away", "terminate", "starve", "worker_deaths",
-    "workers_leave",
+    "workers_leave", *worker_faults.PASSING,
 )  # fmt: skip
 OUTAGES = "no_majority", "half_thaw", "power_cut"
 LOSSES = "kill", "kill_gateway", "reboot", "pause", "freeze", "terminate", "isolate", "worker_deaths"
-MIXES = "any", "any", "gentle", "outages"  # a seed draws one,
+MIXES = "any", "any", "any", "gentle", "gentle", "outages", "outages", "workers"  # a seed draws one,
 OTHER_MIXES = ("hearing",)  # and these must be asked for
 
 
@@ -28,7 +28,7 @@ def _harm(parts):
     return "replica" if all(role == "replica" for role, _ in parts) else "loss"
 
 
-class Faults(RelayFaults, HearingFaults):
+class Faults(WorkerFaults, RelayFaults, HearingFaults):
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
     def __init__(self, world, only, mix):
@@ -46,12 +46,16 @@ class Faults(RelayFaults, HearingFaults):
             return [*self._some(hearing_faults.KINDS) * 3, self.random.choice(["failover", "worker_deaths"])]
         if mix == "gentle":
             kinds = self._some(GENTLE)
+        elif mix == "workers":
+            kinds = [*self._some(worker_faults.KINDS), *self._some(worker_faults.PASSING)]
+            kinds += self.random.sample([*LOSSES, "failover", "sent_away"], self.random.randint(0, 2))
         elif mix == "outages":
             kinds = ["no_majority", *self._some(OUTAGES), *self.random.sample(LOSSES, 2)]
         else:
-            names = sorted(name for name in vars(Faults) if name.startswith("fault_"))
+            names = [name.removeprefix("fault_") for name in vars(Faults) if name.startswith("fault_")]
+            names = sorted([*names, *worker_faults.KINDS])
             kinds = self.random.sample(names, self.random.randint(2, len(names)))
-            kinds = [name.removeprefix("fault_") for name in kinds] + ["mid_seal"] * self.random.randint(0, 2)
+            kinds += ["mid_seal"] * self.random.randint(0, 2)
             kinds += self.world.workload.faults * (1 + len(kinds) // 8)
         if self.world.relays:
             more = self._some(relay_faults.KINDS)
@@ -399,64 +403,3 @@ class Faults(RelayFaults, HearingFaults):
     def _freeze(self, node):
         node.pause(REPLICA, seconds := self._duration())
         self._lasting(node, lambda: None, seconds=seconds, harm="replica")
-
-    def fault_worker_deaths(self, _):
-        self._replace_workers(self._some(self.world.workers), self._kill_worker)
-
-    def _kill_worker(self, worker):
-        worker.die(resets=self.random.random() < 0.5)
-
-    def fault_workers_leave(self, _):
-        self._replace_workers(self._some(self.world.workers), lambda worker: worker.leave())
-
-    def fault_hand_back(self, _):
-        """A worker hands a seat back. The next worker to take it dies, and then the leader does."""
-        worker = self.random.choice(self.world.workers)
-
-        def declined(work):
-            worker.on_decline = None
-            if not self.world.closing:
-                self.active += 1
-                self.clock.after(self.random.uniform(0.1, 0.5), kill_holders, work)
-
-        def kill_holders(work):
-            tasks = self.seen.assignments[work.job, work.origin]
-            names = {task.work.worker for task in tasks if task.started and task.work.seat == work.seat}
-            self._replace_workers([one for one in self.world.workers if one.name in names], self._kill_worker)
-            self.clock.after(self.random.uniform(0.3, 1.5), kill_leader)
-
-        def kill_leader():
-            self._finished()
-            for node in [node for node in self.world.nodes if node.leads(1)]:
-                self._crash(node)
-
-        worker.on_decline = declined
-
-    def _replace_workers(self, workers, end):
-        for worker in workers:
-            self.world.workers.remove(worker)
-            end(worker)
-            self.clock.after(self._duration(), self.world.add_worker)
-        self.world.workers or self.world.add_worker()
-
-    def fault_worker_pauses(self, _):
-        seconds = self._duration()
-        for worker in self._some(self.world.workers):
-            worker.process.pause(seconds)
-            self.seen.absences[worker.name].append(Span(self.clock.now, self.clock.now + seconds))
-
-    def fault_worker_moves(self, _):
-        for worker in self._some(self.world.workers):
-            if worker.end and not worker.end.local:
-                worker.end.reset() if self.random.random() < 0.5 else worker.end.break_off()
-
-    def fault_lost_receipts(self, node):
-        """Workers are heard by a node, or hear it, but not both."""
-        way, seconds = self.random.choice([1, 1, -1]), self._duration()
-        workers = self._some(self.world.workers)
-        pairs = [(node.name, worker.name)[::way] for worker in workers]
-        self.network.block(pairs)
-        self.clock.after(seconds, self.network.unblock, pairs)
-        for worker in workers:
-            cut = Span(self.clock.now, self.clock.now + seconds + RESEND_S, is_cut=True)
-            self.seen.absences[worker.name].append(cut)

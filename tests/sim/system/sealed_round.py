@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tallyhouse.model.seal import SEAT_STATES
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import MOST_GRACE_S, SETTLE_S, grace_s
+from tests.sim.system.evidence import SETTLE_S, WAY_BACK_S
 from tests.sim.system.fleet import ANY_VERSION
 
 LIVE_S = 2.0  # promise 6: no worker is live for longer after its last frame
@@ -39,11 +39,12 @@ def lacking_by_tag(spec, fresh_seats):
     return sum(max(0, share(spec.floor, len(seats)) - len(seats & fresh_seats)) for seats in tags)
 
 
-def unsettled_by(trouble, deadline_s):
+def unsettled_by(trouble, patience_s):
     """When a minority's fault may leave workers unjudged: a loss does so only as it begins and ends."""
     if trouble.harm == "lag" or trouble.overload or trouble.cut:
         return [(trouble.start, trouble.end)]
-    judged_at = min(trouble.end, trouble.start + LIVE_S + grace_s(deadline_s) * (trouble.harm == "loss"))
+    wait_s = min(patience_s, WAY_BACK_S) * (trouble.harm == "loss")
+    judged_at = min(trouble.end, trouble.start + LIVE_S + wait_s)
     return [(trouble.start, judged_at), (min(trouble.undone_at, trouble.end), trouble.end)]
 
 
@@ -101,8 +102,7 @@ class SealedRound:
             facts |= self._keeps_the_base() | {
                 "its running seats": seal.owed - seal.waiting - seal.unknown <= len(self._maybe_running()),
                 "its waiting seats": seal.waiting <= len(self._maybe_spare()),
-                "its unknown seats": seal.unknown <= len(self._maybe_forfeited())
-                or self._has_cause_for_doubt(),
+                "its unknown seats": seal.unknown <= self._most_unknown(),
                 "its unoffered seats": seal.unoffered <= len(self.open_seats - self._surely_offered()),
                 "its seats having failed for good": not self._gave_up_too_soon(),
                 "its seats waiting beside idle workers": not self._idle_beside_waiting_seats(),
@@ -115,8 +115,8 @@ class SealedRound:
         seen, spec, vacant = self.seen, self.plan.spec, self._vacant()
         held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
         lines = [
-            f"deadline {spec.deadline}, grace {grace_s(spec.deadline):.2f}, attempts {spec.attempts}, "
-            f"close {spec.close}, every {spec.every}; cause for unknown seats: {self._has_cause_for_doubt()}",
+            f"deadline {spec.deadline}, patience {self.plan.patience_s:.2f}, attempts {spec.attempts}, "
+            f"close {spec.close}, every {spec.every}; most unknown seats: {self._most_unknown()}",
             f"surely held: {sorted(held)}; in need of a worker: {sorted(vacant)}; workers surely spare: "
             f"{self._surely_spare}, maybe spare: {self._maybe_spare()}",
         ]
@@ -134,7 +134,9 @@ class SealedRound:
         maybe_retried = least_owed - len(held - self.failing) if self.plan.spec.attempts > 1 else 0
         waiting = min(len(self._vacant()), max(0, len(self._surely_spare) - maybe_retried))
         tally["held_seats"] += len(held)
-        tally["held_seats_in_a_grace"] += len(held) * self._in_an_outage_grace()
+        tally["held_seats_of_unheard_workers"] += sum(
+            one.work.seat in held and not self._may_be_live(one.work.worker) for one in self._holding
+        )
         tally["waiting_seats"] += waiting
         tally["seals_with_unknown_seats"] += seal.unknown > 0
         least_quorum = share(self.plan.spec.quorum, seal.fresh + least_owed + waiting)
@@ -151,11 +153,11 @@ class SealedRound:
         return is_known and not self._may_be_gone(worker)
 
     def _could_be_waited_for(self, worker):
-        return self.evidence.heard_between(worker, 0.0, self.at) and not self._may_be_benched(worker)
-
-    def _in_an_outage_grace(self):
-        outages = self.evidence.outages(self.plan.shard)
-        return any(start <= self.at <= end + MOST_GRACE_S for start, end in outages)
+        return (
+            self.evidence.heard_between(worker, 0.0, self.at)
+            and not self._may_be_benched(worker)
+            and not self.evidence.ground_against_spare(worker, self.plan, self.at)
+        )
 
     @cached_property
     def _holding(self):
@@ -181,7 +183,7 @@ class SealedRound:
         )
 
     def _vacant(self):
-        """Seats whose tasks, if they have had any, were lost on the way or went to workers with another."""
+        """Seats whose tasks, if any, were lost on the way, drained, or went to workers with another."""
         vacant = self.open_seats - self.failing - set(self._tries())
         if self.plan.spec.attempts == 1:
             vacant -= {one.work.seat for one in self.assignments}
@@ -189,14 +191,25 @@ class SealedRound:
 
     def _tries(self):
         """By seat: the tasks that a worker had or may have lost. Those that the coordinator lost are none."""
-        return Counter(
-            one.work.seat
-            for one in self.assignments
-            if (one.started and not one.second)
-            or one.declined
-            or self._may_be_gone(one.work.worker)
-            or self._was_cut_off(one)
+        return Counter(one.work.seat for one in self.assignments if self._may_be_a_try(one))
+
+    def _may_be_a_try(self, task):
+        if self.plan.spec.attempts > 1 and self._drained_at(task) < self.at - SETTLE_S:
+            return False
+        return (
+            (task.started and not task.second)
+            or task.declined
+            or self._may_be_gone(task.work.worker)
+            or self._was_cut_off(task)
         )
+
+    def _drained_at(self, task):
+        """When its worker surely gave it back by a drain, having done nothing else that could cost a try."""
+        worker = task.work.worker
+        at = self.evidence.surely_left_at(worker, ["drain"])
+        was_away = any(gap.start < at and task.issued_at < gap.known_at for gap in self.evidence.gaps(worker))
+        is_unspoilt = task.started and not was_away and at <= min(task.dropped_at, task.expired_at)
+        return at if is_unspoilt and task.work not in self.answers else math.inf
 
     @cached_property
     def _surely_spare(self):
@@ -208,7 +221,7 @@ class SealedRound:
         return [
             worker
             for worker in self._matching()
-            if worker not in seated and self._could_be_waited_for(worker) and not self._may_be_gone(worker)
+            if worker not in seated and self._could_be_waited_for(worker)
         ]
 
     def _has_seated(self, task):
@@ -266,20 +279,35 @@ class SealedRound:
         """Of a worker's two seats, the one that it had first is refused if it answers the other sooner."""
         return task.second or any(told == "second_seat" for _, told in self.seen.outcomes.get(task.work, []))
 
-    def _has_cause_for_doubt(self):
-        """A fault, an election or a reconnection was so recent that its grace had not long run out."""
-        seen, since = self.seen, self.at - grace_s(self.seal.deadline) - LIVE_S
-        visits = [visit for visits in seen.visits.values() for visit in visits]
+    def _most_unknown(self):
+        """Unless the cluster itself was in trouble, one seat for each worker that it may be patient with."""
+        if self._has_cause_for_doubt():
+            return self.seal.fanout
+        counted = {work.worker for work in self.fresh}
+        awaited = {
+            worker
+            for worker in self.fleet.matching(self.plan, ANY_VERSION)
+            if self.evidence.may_be_awaited(worker, self.plan, self.at, LIVE_S)
+        }
+        tasks = [one for one in self.assignments if one.work.worker in awaited]
+        seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
+        return len(seats) + len(
+            awaited - counted - {one.work.worker for one in tasks if one.work.seat in seats}
+        )
+
+    def _has_cause_for_doubt(self, most_s=math.inf):
+        """A fault, an election or a reconnection was so recent that patience had not long run out."""
+        seen, since = self.seen, self.at - min(self.plan.patience_s, most_s) - LIVE_S
         upsets = [span for t in seen.trouble + seen.relay_trouble for span in unsettled_by(t, 0.0)]
+        moves = [
+            (before.end, after.start) for visits in seen.visits.values() for before, after in pairwise(visits)
+        ]
+        moves += [(v.end, v.end) for visits in seen.visits.values() for v in visits if v.ended_by != "loss"]
         return (
-            any(start <= self.at and end >= since for start, end in upsets)
+            any(start <= self.at and end >= since for start, end in upsets + moves)
             or any(since <= at <= self.at for at in seen.elections)
             or self._may_have_been_deaf(since)
-            or not seen.calm(self.at - MOST_GRACE_S - ELECTION_S, self.at)
-            or any(
-                since <= visit.end <= self.at + SETTLE_S or since <= visit.start <= self.at
-                for visit in visits
-            )
+            or not seen.calm(self.at - WAY_BACK_S - ELECTION_S, self.at)
         )
 
     def _may_have_been_deaf(self, since):
@@ -329,7 +357,9 @@ class SealedRound:
 
     def _no_seat_can_add(self):
         """Each seat has answered or failed, or has no attempt left and no worker that surely has it."""
-        seal, tries = self.seal, Counter(one.work.seat for one in self.assignments)
+        seal, tries = self.seal, self._tries()
+        if self.plan.spec.attempts == 1:
+            tries = Counter(one.work.seat for one in self.assignments)
         if seal.fresh + seal.failed == seal.fanout:
             return True
         spent = {seat for seat in self.open_seats if tries[seat] >= self.plan.spec.attempts}
@@ -343,18 +373,32 @@ class SealedRound:
         }
 
     def _waited_for_nothing(self):
-        """It stayed open, though its last seats were forfeited and none could add to it."""
+        """It stayed open, though each seat that was left had lost its last attempt and could add nothing."""
         seen, seal, since = self.seen, self.seal, self.at - PROMPT_S - SETTLE_S
         if seen.held_until(seal) > since:
             return False
         answered_at = [seen.outcomes.get(work, [(math.inf,)])[0][0] for work in self.answers]
-        return (
-            self.plan.spec.attempts == 1
-            and self.plan.spec.close != "deadline"
-            and 0 < seal.unknown == seal.fanout - seal.fresh - seal.failed
-            and max(answered_at, default=seen.started_at(seal)) < since
-            and not self._has_cause_for_doubt()
-        )
+        if self.plan.spec.close == "deadline" or max(answered_at, default=seen.started_at(seal)) >= since:
+            return False
+        left = seal.fanout - seal.fresh - seal.failed
+        is_forfeited = self.plan.spec.attempts == 1 and 0 < seal.unknown == left and not self._awaits_anyone()
+        is_spent = 0 < left == len(self._surely_spent(since) - self.failing)
+        return (is_forfeited or is_spent) and not self._has_cause_for_doubt()
+
+    def _awaits_anyone(self):
+        workers = {one.work.worker for one in self.assignments if one.work.seat in self.open_seats}
+        return any(self.evidence.may_be_awaited(one, self.plan, self.at, LIVE_S) for one in workers)
+
+    def _surely_spent(self, since):
+        """Open seats with no attempt left, whose workers were all known to have ended by then."""
+        attempts, tasks = self.plan.spec.attempts, defaultdict(list)
+        told = ["drain", "exit"] if attempts == 1 else ["exit"]
+        for one in self.assignments:
+            ended_at = self.evidence.surely_left_at(one.work.worker, told)
+            is_known = one.started and not one.second and one.issued_at + SETTLE_S < ended_at < since
+            is_clear = is_known and not coordinators_faults(self.seen, one, since)
+            tasks[one.work.seat].append(is_clear and ended_at <= min(one.dropped_at, one.finished_at))
+        return {seat for seat in self.open_seats if all(tasks[seat]) and len(tasks[seat]) >= attempts}
 
     def _closed_on_an_open_vote(self):
         """It closed early, though its owed seats could have overturned the winner or made a tie."""
@@ -372,12 +416,14 @@ class SealedRound:
         return self.plan.spec.attempts == 1 and self.seal.owed == self.seal.unknown <= len(hopeless)
 
     def _idle_beside_waiting_seats(self):
-        """Workers that could long have taken a seat which never had a task. Failures may slow a job down."""
+        """Workers that could long have taken a seat which had no task left. Failures may slow a job down."""
         seen, since = self.seen, self.at - PROMPT_S - SETTLE_S
-        untried = self.open_seats - {one.work.seat for one in self.assignments}
+        is_spent = self.plan.spec.attempts == 1
+        tried = {one.work.seat for one in self.assignments if is_spent or self._drained_at(one) > since}
+        untried = self.open_seats - tried
         if not (self.seal.waiting and untried) or since < seen.started_at(self.seal):
             return []
-        if self._has_cause_for_doubt() or self.fleet.has_failed(self.plan, self.at):
+        if self._has_cause_for_doubt(WAY_BACK_S) or self.fleet.has_failed(self.plan, self.at):
             return []
         return [
             worker

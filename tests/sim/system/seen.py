@@ -9,6 +9,10 @@ from typing import Any, Literal, NamedTuple
 FRONT = "front", 0  # the part of a node that is halted only with its whole machine
 
 
+def default_patience_s(deadline_s):
+    return min(60, max(deadline_s / 10, min(deadline_s - 2, max(3, deadline_s / 4))))
+
+
 class Work(NamedTuple):
     job: int
     origin: int
@@ -57,6 +61,7 @@ class Visit:
     start: float
     end: float = math.inf
     ended_by: Literal["move", "reset", "loss"] = "loss"  # "loss" is of the gateway, or of the worker itself
+    closed: bool = False  # the worker's own connection closed, though its other end still ran
     gateway: object = None  # its process, for a direct worker
 
 
@@ -65,6 +70,7 @@ class Span:
     start: float
     end: float = math.inf
     is_cut: bool = False  # of an absence: the worker's machine is out of reach too
+    told: Literal["", "drain", "exit"] = ""  # of one for good: the worker said so, or its relay could see it
 
 
 @dataclass
@@ -110,6 +116,7 @@ class Plan:
     kind: str  # of aggregate
     spec: Any
     fanouts: set[int]
+    patience: float | None = None  # if it set one
     inputs: list = field(default_factory=list)  # standing ones
     rescheduled: bool = False  # its period was changed, or it was paused
     pauses: list[Span] = field(default_factory=list)
@@ -118,6 +125,10 @@ class Plan:
     ended_at: float = math.inf  # when a close or a delete was first asked for
     deleted: bool = False
     rounds: int | None = None  # as the reply to its close gave it
+
+    @property
+    def patience_s(self):
+        return default_patience_s(self.spec.deadline) if self.patience is None else self.patience
 
 
 _lists = partial(defaultdict, list)

@@ -39,8 +39,9 @@ def of_worker(seen, evidence, worker, plan, at):
         return f"{text}, and may be called gone: it {ground}"
     for gap in [gap for gap in evidence.gaps(worker) if gap.start <= at][-1:]:
         text += (
-            f"; it lost its way at {gap.start:.3f} ({gap.causes[0][1]}), had grace until "
-            f"{evidence.grace_ends(gap, plan):.3f}, and was back by {gap.back_at:.3f}"
+            f"; it lost its way at {gap.start:.3f} ({', '.join(cause.kind for cause in gap.causes)}), had "
+            f"patience until {evidence.patience_ends(gap, plan.shard, plan.patience_s):.3f}, and was back by "
+            f"{gap.back_at:.3f}"
         )
     return f"{text}; there is no ground against it"
 

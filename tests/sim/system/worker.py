@@ -92,14 +92,15 @@ class Worker(Machine):
                 task.note.dropped_at = self.clock.now
             self._follow()
 
-        self.seen.absences[self.name].append(Span(self.clock.now))
+        self.seen.absences[self.name].append(Span(self.clock.now, told="drain"))
         self.process.feed(hand_back)
         self.clock.after(LEAVE_S, self.die, True)
 
     def die(self, resets):
+        is_seen = resets and self.end and self.end.local
         self.powered = resets
         self.process.kill(resets)
-        self.seen.absences[self.name].append(Span(self.clock.now))
+        self.seen.absences[self.name].append(Span(self.clock.now, told="exit" if is_seen else ""))
         self._end_visit()
 
     def resend(self, most):
@@ -211,6 +212,8 @@ class Worker(Machine):
             moved = isinstance(self.core.hangup, Moved)
             cause = "move" if moved else "reset" if self.end.broken else "loss"
             self.visit.ended_by = how or ("reset" if moved and self._left_unannounced() else cause)
+            is_own = not how and self.visit.ended_by != "move" and self.powered
+            self.visit.closed = is_own and self.end.peer.process.alive
             self.visit.end, self.visit = self.clock.now, None
         for assignment in self._on_their_way:
             assignment.dropped_at = min(assignment.dropped_at, self.clock.now)

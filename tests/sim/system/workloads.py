@@ -27,6 +27,8 @@ class Workload(NamedTuple):
     relays: tuple = (0, 0, 0, 0, 0, 1, 2)
     slots: tuple = (1, 2, 8, 32)
     deadlines_s: tuple = (0.1, 0.3, 0.6, 1.0)
+    patiences_s: tuple = (None,) * 7 + (0.0, 0.4, 5.0)
+    attempts: tuple = (1, 2, 3, 3)
     periods_s: tuple = (None, 0.25, 0.4, 0.7)
     quorums: tuple = (0.5, 0.7, 0.9, 1.0)
     floors: tuple = (0.1, 0.5, 0.8, 1.0)
@@ -54,6 +56,7 @@ LONG = Workload(
     relays=(0, 0, 1, 1, 2),
     slots=(1, 2, 8, 8),
     deadlines_s=(4.0, 4.0, 6.0, 6.0, 10.0, 30.0),
+    patiences_s=(None,) * 6 + (0.5, 2.0, 8.0, 20.0),
     periods_s=(None, None, 1.5),
     quorums=(0.7, 0.9, 1.0, 1.0),
     floors=(0.1, 0.1, 0.3, 0.5),
@@ -69,6 +72,7 @@ FULL = LONG._replace(
     jobs=(1, 2),
     slots=(1, 2),
     deadlines_s=(6.0, 10.0, 30.0),
+    patiences_s=(None, None, None, 8.0),
     quorums=(1.0,),
     floors=(0.1,),
     closing_rules=("quorum",),
@@ -178,12 +182,14 @@ def plan_job(random, workload, number, shard, workers, versions):
         keep_values=random.random() < 0.3,
         priority=random.choice([0, 0, 0, 1]),
         weight=random.choice([1.0, 1.0, 3.0]),
-        attempts=random.choice([1, 2, 3, 3]),
+        attempts=random.choice(workload.attempts),
         **({} if is_default else {"close": close}),
     )
     if workload.panels:
         spec = replace(spec, fanout=0, panel=random.choice(workload.panels))
-    return Plan(number, shard, kind, spec, {spec.fanout})
+    if (patience := random.choice(workload.patiences_s)) is not None:
+        spec = replace(spec, patience=patience)
+    return Plan(number, shard, kind, spec, {spec.fanout}, patience)
 
 
 def answer(kind, random, flaws, value_bytes):
