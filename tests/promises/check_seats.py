@@ -1,8 +1,8 @@
 """Promise 4: each seal's seats, held to the tasks that workers wrote down and to the faults.
 
 A seat may leave the base when its worker has been stopped or away for the round's patience. Moving or
-reconnecting excuses nothing, and a time without a majority only makes the wait longer. Every way back must fit
-in 3 s, so a round with that much patience loses no seat of a live worker, whatever else fails.
+reconnecting excuses nothing, and a time without a majority only makes the wait longer. Every way back must
+fit in 3 s, so a round with that much patience loses no seat of a live worker, whatever else fails.
 """
 
 import math
@@ -121,11 +121,9 @@ class SealedRound:
         )
 
     def _is_awaited(self, worker):
-        """It was frozen or killed, but too lately to be given up. A relay sees a death, and so need not wait."""
-        fleet, is_relayed = (
-            worker.partition("-")[0],
-            any(len(way) > 1 for _, way in self.record.visits[worker]),
-        )
+        """It was frozen or killed, but too lately to be given up. A relay sees a death at once."""
+        fleet = worker.partition("-")[0]
+        is_relayed = any(len(way) > 1 for _, way in self.record.visits[worker])
         waits_s = {"freeze": self.patience_s, "kill": 0 if is_relayed else self.grace_s}
         ends = [
             at - LAST_FRAME_S + waits_s.get(action, 0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.seats.bench import Bench, counts
+from tests.seats.bench import Bench
 from tests.seats.test_roll_call import outcome
 
 

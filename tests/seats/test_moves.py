@@ -154,6 +154,7 @@ def test_a_worker_that_was_known_dead_stays_silent_while_another_gateway_lags():
     bench = Bench()
     [dead], _ = bench.hire("a"), bench.hire("bc")
     bench.submit()
+    bench.run(0.3)
     dead.freeze()
     bench.run(3.1)
     bench.nodes["b"].lag()

@@ -1,4 +1,4 @@
-"""A worker that stops being heard keeps its seat for the round's patience, and one that drains costs nothing."""
+"""A worker that stops being heard keeps its seat for the round's patience, and a drain is free."""
 
 import pytest
 
@@ -203,6 +203,17 @@ def test_the_patience_stands_still_while_another_gateway_hears_nobody(is_deaf):
     assert bool(bench.seals) != is_deaf
     bench.run(1)
     assert bench.seals
+
+
+def test_the_patience_stands_still_while_the_leader_does():
+    bench, slow = at_work(patience=1)
+    slow.node.kill()
+    bench.run(0.1)
+    bench.run(1.2, leaders=False)
+    bench.run(0.5)
+    slow.connect("b")
+    bench.run(0.3)
+    assert_it_counts_the_slow_worker(bench, slow)
 
 
 def test_a_seat_waits_for_a_busy_worker_that_pauses():

@@ -146,8 +146,8 @@ def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> Non
         at = seal.round
         where = (
             f"job {ledger.job.number} round {at}, from {schedule.start[at]:.3f} s with a patience of "
-            f"{patience_s(ledger.job.kind.deadline_s):g} s, {seal.status} at {schedule.earliest[at]:.3f} s with "
-            f"{seal.fresh} fresh, {seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), "
+            f"{patience_s(ledger.job.kind.deadline_s):g} s, {seal.status} at {schedule.earliest[at]:.3f} s "
+            f"with {seal.fresh} fresh, {seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), "
             f"{seal.silent} silent, {seal.failed} failed and {seal.unoffered} unoffered"
         )
         if schedule.timed[at]:

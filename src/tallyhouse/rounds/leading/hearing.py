@@ -2,7 +2,8 @@
 
 It runs no further than the greeted time (see outlook.py), and three things hold it back from that:
 
-- It leaves out the times in which some gateway heard none of its workers, or most nodes took none.
+- It leaves out the times in which some gateway heard none of its workers, most nodes took none, or the
+  leader stood still.
 - A patience that covers every way back also leaves out the times in which some gateway heard many of them
   late, as when its network loses packets. A shorter one cannot afford to, since a busy fleet looks the same.
 - After an **upset** it waits for a grace. A gateway was lost, or gave no welcome, so a worker that was back
