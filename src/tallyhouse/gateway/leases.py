@@ -162,7 +162,10 @@ class Leases:
             return None
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
-        self.silent_since = float(roster.detector.heard[silenced].max(initial=self.silent_since))
+        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
+        self.silent_since = float(
+            roster.detector.heard[silenced].max(initial=max(self.silent_since, stalled_until))
+        )
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
         draining = changed[roster.leaving[changed] & ~roster.moving[changed]]
