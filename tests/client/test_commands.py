@@ -43,7 +43,7 @@ def test_a_job_is_created_changed_watched_and_deleted(run, crew):
     assert json.loads(run(*create, "--json"))["id"] == json.loads(run(*create, "--json"))["id"]
     assert "fanout is 2, not 3" in run(*create, "--fanout", 3, status=1)
     assert f"{name}  paused" in run("job", "list")
-    run("job", "update", name, "--input", 4, "--late", "refuse", "--keep-values")
+    run("job", "update", name, "--input", 4, "--late", "refuse", "--keep-values", "--patience", 1.5)
     run("job", "resume", name)
     watched = lines(run("job", "watch", name, "--after", 0, "--count", 2, "--json"))
     assert [(seal["round"], seal["value"]["n"]["mean"]) for seal in watched] == [(1, 4), (2, 4)]
@@ -52,6 +52,7 @@ def test_a_job_is_created_changed_watched_and_deleted(run, crew):
     assert "complete" in run("job", "watch", name, "--after", 0)
     shown = json.loads(run("job", "show", name, "--json"))
     assert (shown["state"], shown["spec"]["late"], shown["spec"]["keep_values"]) == ("closed", "refuse", True)
+    assert shown["spec"]["patience"] == 1.5
     assert "Stats(lo=-1.0, hi=10.0" in run("job", "show", name)
     run("job", "delete", name, input="n\n", status=1)
     run("job", "delete", name, "--yes")

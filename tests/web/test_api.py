@@ -55,6 +55,8 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
 
     changed = api("PATCH", JOB, {"spec": {"deadline": 3}, "state": "paused"}, job=name)
     assert (changed["spec"]["deadline"], changed["spec"]["fanout"], changed["state"]) == (3, 4, "paused")
+    assert api("PATCH", JOB, {"spec": {"patience": 7}}, job=name)["spec"]["patience"] == 7
+    api("PATCH", JOB, {"spec": {"patience": -1}}, 400, job=name)
     api("PATCH", JOB, {"spec": {"handler": "other"}}, 400, job=name)
     api("PATCH", JOB, {"state": "closed"}, job=name)
     assert api("GET", ROUND, expect=409, job=name, round=3)["error"] == "JobClosed"
