@@ -3,9 +3,9 @@
 from itertools import pairwise
 
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import WAY_BACK_S, Evidence
+from tests.sim.system.evidence import SETTLE_S, WAY_BACK_S, Evidence
 from tests.sim.system.fleet import ANY_VERSION, Fleet
-from tests.sim.system.sealed_round import SealedPanel, SealedRound, coordinators_faults, share
+from tests.sim.system.sealed_round import LIVE_S, SealedPanel, SealedRound, coordinators_faults, share
 
 LATE_REFUSALS = "late_refused", "other_question"
 
@@ -31,7 +31,7 @@ def honest_status(seen):
         late_refusals = LATE_REFUSALS + ("job_closed",) * seen.jobs[work.job].deleted
         if fault and told not in (fault, "too_old", *late_refusals * is_late):
             yield f"a bad value was not failed: {work} should be {fault}, and was told {told}"
-    yield from _attempts(seen)
+    yield from _attempts(seen, evidence)
     yield from _versions(seen)
     yield from _ways_back(seen, evidence)
 
@@ -73,7 +73,15 @@ def _drain(seen, task, end):
     return {task.work.worker for span in spans if span.told == "drain" and span.start <= end}
 
 
-def _attempts(seen):
+def _lost_to_deafness(seen, evidence, task):
+    """Its acknowledgement was held up, while its node heard so few that the fault may be the node's."""
+    at, spans = task.issued_at, seen.absences[task.work.worker]
+    is_unacknowledged = any(span.start <= at + SETTLE_S and at <= span.end for span in spans)
+    is_doubtful = is_unacknowledged and evidence.may_have_been_deaf([task.node], at - LIVE_S, at + LIVE_S)
+    return {task.work} if is_doubtful else set()
+
+
+def _attempts(seen, evidence):
     """Each worker past the job's attempts must be explained by a drain, or by the coordinator's own fault."""
     for (job, number), assignments in seen.assignments.items():
         attempts = seen.jobs[job].spec.attempts
@@ -87,6 +95,7 @@ def _attempts(seen):
                 coordinators_faults(seen, one, last_at)
                 | _second_seat_after_a_move(seen, one)
                 | _drain(seen, one, last_at)
+                | _lost_to_deafness(seen, evidence, one)
                 for one in tasks
             ]
             explained = min(sum(map(bool, faults)), len(set().union(*faults))) if attempts > 1 else 0

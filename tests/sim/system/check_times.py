@@ -209,12 +209,16 @@ def _has_a_gateway_behind(seen, at):
         return True
     lately = seen.troubles(at - LIVE_S - CATCH_UP_S, at)
     ran_late = any(trouble.undone_at <= at or trouble.harm == "lag" for trouble in lately)
+    misses_workers = any(
+        s.start <= at and at - LIVE_S <= s.end for spans in seen.absences.values() for s in spans
+    )
+    catch_up_s = CATCH_UP_S + BEHIND_S * misses_workers  # which may have left it for another
     for node in seen.nodes:
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
         freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
         is_deserted = any(start + WAY_BACK_S < at < end for start, end in intervals.union(freezes))
-        if ran_late and not (is_silent or is_deserted) and _is_behind(freezes, at):
+        if ran_late and not (is_silent or is_deserted) and _is_behind(freezes, at, catch_up_s):
             return True
     return False
 
@@ -229,10 +233,10 @@ def _has_a_relay_behind(seen, at):
     return False
 
 
-def _is_behind(stalls, at):
+def _is_behind(stalls, at, catch_up_s=CATCH_UP_S):
     """Whether one of these has lasted long, and has not long ended."""
     return any(
-        start + BEHIND_S <= min(at, end) and at <= end + CATCH_UP_S for start, end in intervals.union(stalls)
+        start + BEHIND_S <= min(at, end) and at <= end + catch_up_s for start, end in intervals.union(stalls)
     )
 
 

@@ -10,6 +10,7 @@ A ground stands until the cluster has surely heard the worker again, since its l
 
 import math
 from bisect import bisect
+from collections import defaultdict
 from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -21,10 +22,13 @@ WAY_BACK_S = (
 )
 RECONNECT_S = 0.5  # what a worker takes to move, or to replace a broken connection
 NOTICED_S = 0.5  # a shorter freeze or cut of a majority cannot be told from an election
-QUIET_S = 0.5  # a worker that is heard more often than this has not stopped being heard
+BLACKOUT_S = 0.7  # to hear no worker for longer than this is just what the death of all would look like
+QUIET_S = 0.28  # a worker that is heard more often than this has missed no heartbeat
 HELLO_S = 0.05  # a worker whose hello arrives any nearer to the end of its patience may be too late
 REPORT_S = 0.3  # from a worker's welcome until the leader has been told
 SETTLE_S = 0.5  # in good order, after which the leader surely knows all about a worker
+LATE_S = 2.0  # between one worker's late frame and another's silence, that make a network look lossy
+MOST_RETURNS = 2  # in time, to gateways that were lost at once, for which patience must start again
 
 
 class Cause(NamedTuple):
@@ -33,13 +37,11 @@ class Cause(NamedTuple):
     kind: str  # "silent" or "closed" are its own. "loss", "move" and "reset" are its gateway's or relay's.
     at: float
     since: float  # when its patience began to run
+    knocked: float = math.inf  # when it had reached the gateway that it lost, if with no relay
 
     @property
     def is_own(self):
         return self.kind in ("silent", "closed")
-
-    def wait_s(self, patience_s):
-        return min(patience_s, WAY_BACK_S) if self.kind == "closed" else patience_s
 
 
 class Gap(NamedTuple):
@@ -65,17 +67,9 @@ class Evidence:
         return self._ground(worker, at, lambda gap: self.patience_ends(gap, plan.shard, plan.patience_s))
 
     def ground_against_spare(self, worker, plan, at):
-        """Why a seat that has no worker may not wait for this one.
-
-        Only a live worker is waited for. But the coordinator's trouble is no evidence, so one that is cut off
-        by that has the time to reconnect.
-        """
-
-        def ends(gap):
-            own = [c.at + RECONNECT_S * (c.kind == "closed") for c in gap.causes if c.is_own]
-            return min([self.patience_ends(gap, plan.shard, min(plan.patience_s, WAY_BACK_S)), *own])
-
-        return self._ground(worker, at, ends)
+        """Why a seat that has no worker need not wait for this one, which gets only the time to come back."""
+        patience_s = min(plan.patience_s, WAY_BACK_S)
+        return self._ground(worker, at, lambda gap: self.patience_ends(gap, plan.shard, patience_s))
 
     def _ground(self, worker, at, ends):
         for span in self._seen.absences[worker]:
@@ -100,7 +94,10 @@ class Evidence:
         causes = [cause for cause in gap.causes if cause.at <= at]
         is_closed = all(c.is_own for c in causes) and any(self._is_seen_to_close(c) for c in causes)
         wait_s = min(plan.patience_s, WAY_BACK_S) if is_closed else plan.patience_s
-        return max((cause.at for cause in causes), default=at) + wait_s * (1 + self._seen.drift)
+        seen = self._seen
+        upsets = [t.end for t in seen.troubles(gap.start, at) + seen.relay_troubles(gap.start, at)]
+        upsets += [elected_at for elected_at in seen.elections if elected_at <= at]
+        return max([gap.start, *upsets, *(cause.at for cause in causes)]) + wait_s * (1 + seen.drift)
 
     def _is_seen_to_close(self, cause):
         return cause.kind == "closed" and self._is_quiet(cause.at - SETTLE_S, cause.at + SETTLE_S)
@@ -125,6 +122,29 @@ class Evidence:
         elections = [at for at in seen.elections if start <= at <= end]
         return not (seen.troubles(start, end) or seen.relay_troubles(start, end) or elections)
 
+    def may_have_been_deaf(self, nodes, start, end):
+        """So many of a node's direct workers were silent at once that it cannot rule out its own network."""
+        starts = {span.start for spans in self._seen.absences.values() for span in spans}
+        return any(self._misses_many(node, at) for at in starts if start <= at <= end for node in nodes)
+
+    def _misses_many(self, node, at):
+        """Two that are all of their gateways', its only one if cut off, or one beside 30% that are late."""
+        gateways = defaultdict(list)  # the absences of each direct worker
+        for worker, visits in self._seen.visits.items():
+            for visit in visits:
+                if visit.node == node and visit.gateway and visit.start <= at <= visit.end:
+                    gateways[visit.gateway].append(self._seen.absences[worker])
+        unheard = []
+        for workers in gateways.values():
+            away = [[span for span in spans if span.start <= at < span.end] for spans in workers]
+            unheard += away if all(away) else []
+            late = sum(any(abs(span.end - at) < LATE_S for span in spans) for spans in workers)
+            for spans, is_away in zip(workers, away, strict=True):
+                others = late - any(abs(span.end - at) < LATE_S for span in spans)
+                if is_away and others >= max(1, 0.3 * (len(workers) - 1)):
+                    return True
+        return len(unheard) > 1 or (len(gateways) == len(unheard) == 1 and any(s.is_cut for s in unheard[0]))
+
     def heard_between(self, worker, start, end):
         return intervals.longest(intervals.within(self.audible(worker), start, end)) >= SETTLE_S - 1e-9
 
@@ -132,15 +152,25 @@ class Evidence:
         return self.heard_between(worker, at - SETTLE_S, at)
 
     def patience_ends(self, gap, shard, patience_s):
-        """The soonest that it may."""
-        ends = min(
-            max(cause.at, self._after_hearing(shard, cause.since, cause.wait_s(patience_s)))
-            for cause in gap.causes
-        )
+        """The soonest that it may. One that was back in time, and lost that gateway too, has more."""
+        ends, returns = math.inf, set()
+        for cause in gap.causes:
+            is_back = gap.start < cause.knocked < ends - HELLO_S and not cause.is_own and ends < math.inf
+            if is_back and cause.knocked not in returns and len(returns) < MOST_RETURNS:
+                ends = max(ends, self._after_hearing(shard, cause.at, min(patience_s, WAY_BACK_S)))
+                returns.add(cause.knocked)
+            else:
+                ends = min(ends, max(cause.at, self._ends(cause, shard, patience_s)))
         for began, ended in self.outages(shard):
             if began <= ends and gap.start <= ended:
                 ends = max(ends, self._after_hearing(shard, ended, WAY_BACK_S))
         return ends
+
+    def _ends(self, cause, shard, patience_s):
+        ends = self._after_hearing(shard, cause.since, patience_s)
+        return (
+            min(ends, cause.since + WAY_BACK_S * (1 - self._seen.drift)) if cause.kind == "closed" else ends
+        )
 
     def _after_hearing(self, shard, start, seconds):
         """When the cluster may have been able to hear for so many seconds, by its own clocks."""
@@ -152,10 +182,20 @@ class Evidence:
         return math.inf
 
     def _find_deaf(self, shard):
-        """When the shard surely had no majority, or no node had a gateway."""
+        """When the shard surely had no majority, or no node had a gateway or heard a worker."""
         halts = [(halt.start, halt.end, halt.node) for halt in self._gateway_halts()]
         unattended = intervals.where(lambda down: set(down) == set(self._seen.nodes), halts)
-        return intervals.union(self._leaderless(shard) + _noticeable(unattended))
+        return intervals.union(self._leaderless(shard) + _noticeable(unattended) + self._blackouts())
+
+    def _blackouts(self):
+        """Those in which no worker at all was heard, and every node ran to notice it."""
+        heard = self._seen.heard.values()
+        return [
+            (start, min(end, start + BLACKOUT_S))
+            for start, end in self._seen.blackouts
+            if self._is_quiet(start - SETTLE_S, end)
+            and all(bisect(at, start) == bisect(at, end) for at in heard)
+        ]
 
     def _leaderless(self, shard):
         halts = [halt for halt in self._seen.halts if halt.part == ("replica", shard)]
@@ -216,7 +256,7 @@ class Evidence:
             stranded = [(t.start, t.end) for t in self._relay_trouble(visit) if t.harm == "loss"]
             for start, end in intervals.within(self._lost(visit.node) + stranded, visit.knocked, visit.end):
                 back_at = end + REPORT_S * (end < visit.end)
-                yield Gap(start, back_at, end + REPORT_S, [Cause("loss", start, start)])
+                yield Gap(start, back_at, end + REPORT_S, [Cause("loss", start, start, _knocked(visit))])
             if after:
                 back_at = after.knocked + (REPORT_S if after.relay else HELLO_S)
                 yield Gap(visit.end, back_at, after.start + REPORT_S, [self._parting(worker, visit)])
@@ -231,7 +271,7 @@ class Evidence:
         )
         if is_dead:
             return Cause("silent", visit.end, self._last_frame(worker, visit.end))
-        return Cause(visit.ended_by, visit.end, visit.end)
+        return Cause(visit.ended_by, visit.end, visit.end, _knocked(visit))
 
     def _last_frame(self, worker, at):
         times = self._seen.heard[worker]
@@ -257,6 +297,7 @@ class Evidence:
         for start, known_at in intervals.union((piece.start, piece.known_at) for piece in pieces):
             joined = [piece for piece in pieces if start <= piece.start < known_at]
             causes = [cause for piece in joined for cause in piece.causes]
+            causes.sort(key=lambda cause: cause.at)
             gaps.append(Gap(start, max(piece.back_at for piece in joined), known_at, causes))
         return gaps
 
@@ -275,6 +316,10 @@ class Evidence:
             hurt += [(t.start, t.end) for t in self._relay_trouble(visit)]
             found += intervals.gaps(away + hurt, visit.start, visit.end)
         return found
+
+
+def _knocked(visit):
+    return math.inf if visit.relay else visit.knocked
 
 
 def _noticeable(spans):

@@ -18,6 +18,7 @@ GENTLE = (
     "failover", "two_failovers", "mid_ask", "sent_away", "terminate", "starve", "worker_deaths",
     "workers_leave", *worker_faults.PASSING,
 )  # fmt: skip
+AT_LEADERS = "fault_failover", "fault_two_failovers", "fault_mid_ask", "fault_mid_seal"
 OUTAGES = "no_majority", "half_thaw", "power_cut"
 LOSSES = "kill", "kill_gateway", "reboot", "pause", "freeze", "terminate", "isolate", "worker_deaths"
 MIXES = "any", "any", "any", "gentle", "gentle", "outages", "outages", "workers"  # a seed draws one,
@@ -65,6 +66,8 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
     def inject(self):
         nodes, kind = self.world.nodes, self.random.choice(self._kinds)
         node = self.random.choice(nodes + [node for node in nodes if node.leads(1)] * len(nodes))
+        if (target := self.world.target) and target.visit and kind not in AT_LEADERS:
+            node = next(node for node in nodes if node.name == target.visit.node)
         self.seen.tally[kind] += 1
         self.world.note(f"{kind} {node.name}")
         getattr(self, kind)(node)
@@ -193,7 +196,9 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
                 (self.world.nodes, gateways, self.random.choice([0.1, 0.3, 0.6, 0.6])),
             ]
         )
-        seconds = max(wait_s, self.random.uniform(0.5, 2.5))
+        self._lag(nodes, parts, wait_s, max(wait_s, self.random.uniform(0.5, 2.5)))
+
+    def _lag(self, nodes, parts, wait_s, seconds):
         if not any(trouble.harm == "lag" for trouble in self.seen.troubles(self.clock.now, math.inf)):
             self.world.note(f"    {parts} wait up to {wait_s}")
             for one in nodes:
@@ -224,7 +229,9 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         if gateway := node.gateway():
             direct = gateway.roster.live & ~gateway.relays.is_relayed[: len(gateway.roster.live)]
             connections = sorted(connection for connection in gateway.roster.hellos if direct[connection])
-            for connection in self._some(connections) if connections else ():
+            for connection in (
+                connections if self.world.target or not connections else self._some(connections)
+            ):
                 gateway.connections.move(connection, [], node.time())
 
     def fault_failover(self, node):
@@ -261,7 +268,8 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
     def fault_bridge(self, node):
         """One link, while no other fault lasts. It may outlast the connections, and the leader."""
         if not self.active:
-            other = self.random.choice([one.name for one in self.world.nodes if one is not node])
+            others = [one for one in self.world.nodes if one is not node]
+            other = self.random.choice(others + [one for one in others if one.leads(1)] * 2).name
             self._cut(node, [other], self.random.choice([None, 1.5, 6.0]))
 
     def _cut(self, node, others, seconds=None):

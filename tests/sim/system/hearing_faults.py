@@ -3,14 +3,28 @@
 These are part of `Faults`, in the mixes and workloads that name them.
 """
 
+from collections import Counter
 from functools import partial
 from itertools import permutations
 
 from tests.sim.system.network import RESEND_S, SYN_RETRY_S
 
-KINDS = "short_cut", "cut_from_workers", "gateways_thaw"
+KINDS = (
+    "short_cut",
+    "cut_from_workers",
+    "gateways_thaw",
+    "blackout",
+    "stall_through_blackout",
+    "gateway_lags",
+    "slow_greeting",
+    "two_losses",
+)
 SPLITS = "split", "strand"  # for clusters with more nodes than replicas
 WAKING_S = 1.7  # after a short cut, by which every connection has woken
+
+
+def _gateways(node):
+    return [part for part in node.parts if part[0] == "gateway"]
 
 
 class HearingFaults:
@@ -37,8 +51,62 @@ class HearingFaults:
             seconds = self.random.uniform(1.6, 2.3)
             for node in self.random.sample(self.world.nodes, len(self.world.nodes)):
                 seconds += self.random.uniform(0, 0.1)
-                node.pause([part for part in node.parts if part[0] == "gateway"], seconds)
+                node.pause(_gateways(node), seconds)
                 self._lasting(node, lambda: None, seconds=seconds)
+
+    def fault_blackout(self, _):
+        if not self.active:
+            self._busy_for(3.0)
+            self._black_out()
+
+    def fault_stall_through_blackout(self, _):
+        if not self.active:
+            self._busy_for(4.3)
+            self._pause_workers(self._victims(self._a_few)[:1], 3.2)
+            self.clock.after(1.3, self._black_out)
+
+    def _black_out(self):
+        """No node hears any worker that has no relay. One that had two or more can tell that it is deaf."""
+        direct = [worker for worker in self.world.workers if worker.end and not worker.end.local]
+        heard = [one for one in direct if one.visit and self.seen.heard[one.name][-1] > self.clock.now - 0.3]
+        seconds = self.random.uniform(0.9, 1.4)
+        if max(Counter(worker.visit.node for worker in heard).values(), default=0) > 1:
+            self.seen.blackouts.append((self.clock.now, self.clock.now + seconds))
+        self._cut_workers(direct, self.world.nodes, self.random.choice([[1, -1], [-1]]), seconds)
+
+    def _busy_for(self, seconds):
+        self.active += 1
+        self.clock.after(seconds, self._finished)
+
+    def fault_gateway_lags(self, node):
+        """Its workers stay, though it runs too seldom to vouch for them."""
+        self._lag([node], _gateways(node), 1.2, self.random.uniform(1.2, 2.5))
+
+    def fault_slow_greeting(self, node):
+        """A gateway sends its workers away, and all others are slow to welcome them."""
+        if not self.active:
+            for other in self.world.nodes:
+                if other is not node:
+                    other.hold_up(_gateways(other), 0.8)
+                    self._lasting(other, lambda: None, seconds=0.8, harm="lag", overload=True, wait_s=0.8)
+            self.fault_sent_away(node)
+
+    def fault_two_losses(self, node):
+        """A node's gateways are killed, and so are the next that welcome one of its workers."""
+
+        def welcomed(worker):
+            worker.on_welcome = None
+            if worker.visit and not self.world.closing:
+                self._blink(self.network.machines[worker.visit.node])
+
+        movers = [one for one in self._victims(self._some) if one.visit and one.visit.node == node.name]
+        if movers and not self.active:
+            movers[0].on_welcome = partial(self.clock.at, 0, welcomed, movers[0])
+            self._blink(node)
+
+    def _blink(self, node):
+        node.kill(_gateways(node))
+        self._lasting(node, node.start, seconds=0.05)
 
     def fault_split(self, _):
         """Each side has a shard's majority, and workers reach both."""

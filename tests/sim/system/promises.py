@@ -102,6 +102,8 @@ def _results(seen):
     for (job, number), reads in seen.contributors.items():
         if any(other != reads[0] for other in reads):
             yield f"round {job, number} has the contributors {reads}"
+        if not all(work in seen.sent for work in reads[0]):
+            continue  # which breaks promise 1
         plan, seal = seen.jobs[job], seen.seal(job, number)
         got = seal.result and _result(plan.kind, plan.spec.aggregate.read(seal.result, seal.names))
         if got != (wanted := _expected(plan.kind, [(w, seen.sent[w].value) for w in reads[0]])):

@@ -53,12 +53,13 @@ class Relay(Machine):
 
     def start(self):
         if self.process is None:
-            self.process = self.new_process()
+            self.process, self.powered = self.new_process(), True
             self.process.call_soon(self._serve)
 
-    def kill(self):
+    def kill(self, resets=True):
         if self.process:
-            self.process.kill()
+            self.powered = resets
+            self.process.kill(resets)
             self.process = self.server = None
 
     def terminate(self, done):

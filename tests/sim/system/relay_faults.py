@@ -34,6 +34,7 @@ class RelayFaults:
     def _a_relay(self):
         """One that runs, if there is any."""
         relays = [relay for relay in self.world.relays if relay.server]
+        relays = [relay for relay in relays if self.world.target in relay.workers] or relays
         return self.random.sample(relays, min(1, len(relays)))
 
     def fault_relay_kill(self, _):

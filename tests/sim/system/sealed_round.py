@@ -70,9 +70,6 @@ def waits_for_winner(plan):
     return plan.spec.close == "auto" and plan.kind == "vote" and plan.spec.every is None
 
 
-LATE_S = 2.0  # between one worker's late frame and another's silence, that make a network look lossy
-
-
 class SealedRound:
     """A round as it stood when its leader sealed it."""
 
@@ -183,19 +180,24 @@ class SealedRound:
         )
 
     def _vacant(self):
-        """Seats whose tasks, if any, were lost on the way, drained, or went to workers with another."""
-        vacant = self.open_seats - self.failing - set(self._tries())
+        """Seats whose tasks, if any, were lost on the way or went to workers with another."""
+        vacant = (
+            self.open_seats
+            - self.failing
+            - {one.work.seat for one in self.assignments if self._may_be_had(one)}
+        )
         if self.plan.spec.attempts == 1:
             vacant -= {one.work.seat for one in self.assignments}
         return vacant
 
     def _tries(self):
-        """By seat: the tasks that a worker had or may have lost. Those that the coordinator lost are none."""
-        return Counter(one.work.seat for one in self.assignments if self._may_be_a_try(one))
+        """By seat: the most attempts that it may have used. A drain costs none, unless there is only one."""
+        drained_by = self.at if self.plan.spec.attempts > 1 else 0.0
+        tasks = filter(self._may_be_had, self.assignments)
+        return Counter(one.work.seat for one in tasks if self._drained_at(one) > drained_by)
 
-    def _may_be_a_try(self, task):
-        if self.plan.spec.attempts > 1 and self._drained_at(task) < self.at - SETTLE_S:
-            return False
+    def _may_be_had(self, task):
+        """A worker had it, or may have lost it. One that the coordinator lost was not had."""
         return (
             (task.started and not task.second)
             or task.declined
@@ -250,9 +252,10 @@ class SealedRound:
         }
 
     def _told_of_drop_at(self, task):
-        """A worker's notice that it has given a task up waits behind any value that it is uploading."""
-        uploads, at = self.seen.uploads[task.work.worker], task.dropped_at
-        return max([at, *(span.end for span in uploads if span.start <= at + FLUSH_S)])
+        """A worker's notice that it has given a task up waits behind an upload, or a cut."""
+        worker, at = task.work.worker, task.dropped_at
+        waits = [*self.seen.uploads[worker], *(span for span in self.seen.absences[worker] if span.is_cut)]
+        return max([at, *(span.end for span in waits if span.start <= at + FLUSH_S)])
 
     def _surely_offered(self):
         """Seats whose tasks left well gateways long before, and were not handed back."""
@@ -283,7 +286,6 @@ class SealedRound:
         """Unless the cluster itself was in trouble, one seat for each worker that it may be patient with."""
         if self._has_cause_for_doubt():
             return self.seal.fanout
-        counted = {work.worker for work in self.fresh}
         awaited = {
             worker
             for worker in self.fleet.matching(self.plan, ANY_VERSION)
@@ -291,13 +293,15 @@ class SealedRound:
         }
         tasks = [one for one in self.assignments if one.work.worker in awaited]
         seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
-        return len(seats) + len(
-            awaited - counted - {one.work.worker for one in tasks if one.work.seat in seats}
-        )
+        return len(seats) + len(awaited - {one.work.worker for one in tasks if one.work.seat in seats})
 
     def _has_cause_for_doubt(self, most_s=math.inf):
-        """A fault, an election or a reconnection was so recent that patience had not long run out."""
-        seen, since = self.seen, self.at - min(self.plan.patience_s, most_s) - LIVE_S
+        """A fault, an election or a reconnection was so recent that patience had not long run out.
+
+        One from before the round cannot have lost any of its tasks, and so is a cause for 3 s at most.
+        """
+        seen, patient_since = self.seen, self.at - min(self.plan.patience_s, most_s) - LIVE_S
+        since = max(patient_since, min(self.at - WAY_BACK_S - LIVE_S, seen.started_at(self.seal) - GIVE_UP_S))
         upsets = [span for t in seen.trouble + seen.relay_trouble for span in unsettled_by(t, 0.0)]
         moves = [
             (before.end, after.start) for visits in seen.visits.values() for before, after in pairwise(visits)
@@ -306,33 +310,9 @@ class SealedRound:
         return (
             any(start <= self.at and end >= since for start, end in upsets + moves)
             or any(since <= at <= self.at for at in seen.elections)
-            or self._may_have_been_deaf(since)
+            or self.evidence.may_have_been_deaf(seen.nodes, patient_since - LIVE_S, self.at)
             or not seen.calm(self.at - WAY_BACK_S - ELECTION_S, self.at)
         )
-
-    def _may_have_been_deaf(self, since):
-        """So many of a node's direct workers were silent at once that it cannot rule out its own network."""
-        starts = [span.start for spans in self.seen.absences.values() for span in spans]
-        moments = [start for start in starts if since - LIVE_S <= start <= self.at]
-        return any(self._misses_many(node, at) for at in moments for node in self.seen.nodes)
-
-    def _misses_many(self, node, at):
-        """Two that are all of their gateways', its only one if cut off, or one beside 30% that are late."""
-        gateways = defaultdict(list)  # the absences of each direct worker
-        for worker, visits in self.seen.visits.items():
-            for visit in visits:
-                if visit.node == node and visit.gateway and visit.start <= at <= visit.end:
-                    gateways[visit.gateway].append(self.seen.absences[worker])
-        unheard = []
-        for workers in gateways.values():
-            away = [[span for span in spans if span.start <= at < span.end] for spans in workers]
-            unheard += away if all(away) else []
-            late = sum(any(abs(span.end - at) < LATE_S for span in spans) for spans in workers)
-            for spans, is_away in zip(workers, away, strict=True):
-                others = late - any(abs(span.end - at) < LATE_S for span in spans)
-                if is_away and others >= max(1, 0.3 * (len(workers) - 1)):
-                    return True
-        return len(unheard) > 1 or (len(gateways) == len(unheard) == 1 and any(s.is_cut for s in unheard[0]))
 
     def _maybe_forfeited(self):
         """Seats that may have lost their job's only attempt to a fault of the coordinator's.
@@ -396,7 +376,7 @@ class SealedRound:
         for one in self.assignments:
             ended_at = self.evidence.surely_left_at(one.work.worker, told)
             is_known = one.started and not one.second and one.issued_at + SETTLE_S < ended_at < since
-            is_clear = is_known and not coordinators_faults(self.seen, one, since)
+            is_clear = is_known and (attempts == 1 or not coordinators_faults(self.seen, one, since))
             tasks[one.work.seat].append(is_clear and ended_at <= min(one.dropped_at, one.finished_at))
         return {seat for seat in self.open_seats if all(tasks[seat]) and len(tasks[seat]) >= attempts}
 
@@ -416,11 +396,9 @@ class SealedRound:
         return self.plan.spec.attempts == 1 and self.seal.owed == self.seal.unknown <= len(hopeless)
 
     def _idle_beside_waiting_seats(self):
-        """Workers that could long have taken a seat which had no task left. Failures may slow a job down."""
+        """Workers that could long have taken a seat which never had a task. Failures may slow a job down."""
         seen, since = self.seen, self.at - PROMPT_S - SETTLE_S
-        is_spent = self.plan.spec.attempts == 1
-        tried = {one.work.seat for one in self.assignments if is_spent or self._drained_at(one) > since}
-        untried = self.open_seats - tried
+        untried = self.open_seats - {one.work.seat for one in self.assignments}
         if not (self.seal.waiting and untried) or since < seen.started_at(self.seal):
             return []
         if self._has_cause_for_doubt(WAY_BACK_S) or self.fleet.has_failed(self.plan, self.at):

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from tallyhouse import limits
+from tallyhouse.gateway import assignments
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.relay import server as relay_server
@@ -20,7 +21,7 @@ from tallyhouse.replica import anchor
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.archive import Archive
-from tallyhouse.rounds.leading import bystanders, gateways
+from tallyhouse.rounds.leading import bystanders, gateways, homes
 from tallyhouse.rounds.leading.pace import PACE_S, Pacer
 from tallyhouse.wire import link
 from tallyhouse.wire.mesh import job_of
@@ -30,7 +31,17 @@ from tests.sim.replica import SimReplica
 SHELLS = tuple(
     f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "relay.", "wire.link")
 )
-SLOTS = 256
+SLOTS = 1024
+AS_IF_LARGE = (
+    (bystanders, "SMALL_CLUSTER", 0),
+    (bystanders, "RECALL_S", 0.1),
+    (bystanders, "REVIEW_S", 0.02),
+    (gateways, "STAKE_S", 0.1),
+    (gateways, "SMALL_CLUSTER", 2),
+    (homes, "LEAST_WORKERS", 8),
+    (homes, "LEAST_RELAYS", 2),
+    (assignments, "GATHER_ROWS", 4),
+)
 
 here = asyncio.get_running_loop
 
@@ -151,12 +162,6 @@ class Sockets:
     def queued_since(self, now):
         return math.inf  # each poll opens every connection that waits
 
-    def is_unreachable(self, slot):
-        if slot not in self._open:
-            return False
-        end = self._open[slot].end
-        return bool(end.held or end.peer.held or not end.peer.process.machine.powered)
-
     def poll(self, now):
         reads = []
         for slot, socket in list(self._open.items()):
@@ -275,7 +280,7 @@ def _group_listener(where, group, factory, tls, handshake_s):
 def simulated(ticking=False, large=False):
     """While this lasts, the product's shells run only inside a Process.
 
-    `ticking` makes shards act busy, and `large` makes them quick to treat gateways as bystanders.
+    `ticking` makes shards act busy, and `large` makes a small cluster take the paths of a large one.
     """
     serials = itertools.count()
 
@@ -315,8 +320,7 @@ def simulated(ticking=False, large=False):
     if ticking:
         changes.append((Pacer, "pace", _busy_pace))
     if large:
-        changes += [(bystanders, "SMALL_CLUSTER", 0), (bystanders, "RECALL_S", 0.1)]
-        changes += [(bystanders, "REVIEW_S", 0.02), (gateways, "STAKE_S", 0.1)]
+        changes += AS_IF_LARGE
     for name, module in sys.modules.items():
         if name.startswith(SHELLS):
             changes += [(module, *change) for change in _stand_ins(module)]

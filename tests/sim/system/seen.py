@@ -162,6 +162,7 @@ class Seen:
     trouble: list[Trouble] = field(default_factory=list)
     relay_trouble: list[Trouble] = field(default_factory=list)  # each names a relay in place of a node
     halts: list[Halt] = field(default_factory=list)
+    blackouts: list = field(default_factory=list)  # (start, end) of times in which no node heard any worker
     elections: list = field(default_factory=list)  # when a shard had a new leader, as it may with no fault
     reboots: list = field(default_factory=list)  # (time, node)
     heard: dict = field(default_factory=_lists)  # by worker: when its bytes reached a gateway's machine

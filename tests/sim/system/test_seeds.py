@@ -5,46 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.sim.system.planted import BUGS
+from tallyhouse.rounds.leading import offers
+from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.leading.pace import Pacer
+from tests.sim.system.workloads import WORKLOADS
 from tests.sim.system.world import simulate
-
-# The promises by which each planted bug may be caught.
-PROMISES = {
-    "receipt_before_the_sync": {1},
-    "seal_by_a_deposed_leader": {1, 2},
-    "forgotten_refusal": {1},
-    "snapshot_without_outcomes": {1},
-    "old_resend_is_not_looked_up": {1},
-    "old_disk_is_trusted": {1, 2},
-    "slow_takeover": {3},
-    "deaths_lower_the_floor": {4},
-    "followers_never_relay": {4},
-    "late_work_joins_another_question": {5},
-    "silent_workers_stay_live": {6},
-}
-# Or the very words.
-FINDINGS = {
-    "worker_counts_twice": "counts twice",
-    "lagging_gateways_seats_are_silent": "the seats of the living",
-    "waiting_seats_leave_the_base": "the seats that wait for a worker",
-    "takeover_does_not_wait": "the seats of the living",
-    "no_grace_after_an_outage": "the seats of the living",
-    "no_grace_after_a_lost_gateway": "the seats of the living",
-    "moving_workers_are_silent": "the seats of the living",
-    "vacant_seats_stay_unknown": "its unknown seats",
-    "dead_workers_seats_are_running": "its running seats",
-    "attempts_have_no_limit": "too many attempts",
-    "votes_close_while_they_could_turn": "its winner being safe",
-    "every_round_settles": "could take late work",
-    "versions_are_mixed": "mixed versions",
-    "inputs_wait_for_absent_workers": "waited for no busy slot",
-    "wall_clock_is_believed": "early",
-    "a_gateway_is_taken_to_have_no_workers": "the seats that wait for a worker",
-    "a_seats_second_worker_is_forgotten": "the seats that wait for a worker",
-    "deaf_gateways_are_believed": "the seats of the living",
-    "splits_go_unnoticed": "the seats of the living",
-    "one_miss_benches": "the seats that wait for a worker",
-}
 
 # Each once showed a fault. Any change of timing moves what a seed does, so a direct test guards each fix too.
 ONCE_FAILED = [
@@ -70,7 +35,7 @@ def test_no_promise_breaks_through_outages(seed):
     simulate(seed, mix="outages")
 
 
-@pytest.mark.parametrize("workload", [None, "full"])
+@pytest.mark.parametrize("workload", [None, "full", "aimed"])
 @pytest.mark.parametrize("seed", [0, *slow(*range(1, 30), 140)])
 def test_no_promise_breaks_while_gateways_hear_badly(seed, workload):
     simulate(seed, mix="hearing", workload=workload)
@@ -81,17 +46,42 @@ def test_no_promise_breaks_through_splits_of_more_nodes_than_replicas(seed):
     simulate(seed, workload="split")
 
 
-@pytest.mark.slow
-@pytest.mark.timeout(600)
-@pytest.mark.parametrize("name", BUGS)
-def test_a_planted_bug_is_caught_by_the_checker_of_its_promise(name):
-    def is_its_own(promise, text):
-        return FINDINGS[name] in text if name in FINDINGS else promise in PROMISES[name]
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 20))])
+def test_no_promise_breaks_among_tens_of_workers(seed):
+    simulate(seed, workload="crowd")
 
-    bug = BUGS[name]
-    seed = next((n for n in range(300) if any(is_its_own(*finding) for finding in bug.findings(n))), None)
-    assert seed is not None
-    bug.run(seed)  # or it was some other fault that was caught
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_no_promise_breaks_among_hundreds_of_workers(seed):
+    simulate(seed, workload="throng")
+
+
+def test_a_crowd_has_homes_bystanders_and_ticks(monkeypatch):
+    used = set()
+
+    def watch(owner, name, what, is_used):
+        def spy(*arguments):
+            result = right(*arguments)
+            used.update([what] * is_used(arguments[0], result))
+            return result
+
+        right = getattr(owner, name)
+        monkeypatch.setattr(owner, name, spy)
+
+    watch(offers, "home", "homes", lambda _, gateways: bool(gateways))
+    watch(Session, "stand_by", "bystanders", lambda *_: True)
+    watch(Pacer, "proposed", "ticks", lambda pacer, _: pacer.tick is not None)
+    crowd = WORKLOADS["crowd"]._replace(
+        workers=(64,),
+        relays=(12,),
+        fanout_shares=(0.1,),
+        periods_s=(0.5,),
+        versions=((None,),),
+        nodes=("abc",),
+    )
+    simulate(3, workload=crowd, only=["duplicates"])  # every fourth seed's shards act as if busy
+    assert used == {"homes", "bystanders", "ticks"}
 
 
 def test_a_seed_replays_exactly_in_another_process():

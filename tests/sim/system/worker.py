@@ -18,7 +18,6 @@ from tests.sim.system.seen import Assignment, Profile, Sent, Span, Visit, Work
 from tests.sim.system.workloads import answer
 
 SLOW_S = 1.5, 4.5  # what a task takes a worker of the slow minority
-FAST_S = 1.0  # and, at most, any other worker
 RESENT_BYTES = 10_000  # a larger result is resent only by the core
 UPLOAD_S = 0.025  # a write that takes longer to leave is worth noting
 LEAVE_S = 0.1  # from a worker's polite notice until it exits
@@ -54,11 +53,13 @@ class Worker(Machine):
         self.seen, self.clock = world.seen, world.clock
         self.awaited = set()  # work that it has sent, or sent again, and not heard of since
         self.on_decline = None  # while this is set, it hands back each task that comes
-        self.end = self.visit = self._timer = None
+        self.on_welcome = self.end = self.visit = self._timer = None
         self._timer_at, self._knocked_at = math.inf, 0.0
         self._answers, self._finished, self._held, self._extra = {}, {}, set(), []
         self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice(world.workload.flaws)
-        self._always_slow = random.random() < world.workload.slow_minority
+        self.is_slow = random.random() < world.workload.slow_minority
+        if world.workload.is_aimed:
+            self.is_slow = not world.target
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
         self._expires = random.random() < 0.5
         self._uplink_bytes_per_s = random.choice(world.workload.uplinks_bytes_per_s)
@@ -75,7 +76,9 @@ class Worker(Machine):
         hello.tags = list(tags)
         self.core = WorkerCore(hello, self._welcomed)
         profile = {name: node.address for name, node in world.view.nodes.items()}
-        self._relay = random.choice([*world.relays * 4, None])
+        self._relay = random.choice(
+            world.relays * 4 + [None] * (not (world.workload.is_aimed and world.relays))
+        )
         self._dialer = Dialer(profile, random, self.process.time(), self._relay and self._relay.address)
         self._on_their_way = []  # tasks that have left a gateway
         self.process.call_soon(self._dial)
@@ -195,6 +198,8 @@ class Worker(Machine):
 
     def _welcomed(self, welcome):
         self._dialer.welcomed(welcome)
+        if self.on_welcome:
+            self.on_welcome()
         if self.visit:
             return
         if not self.end.local:
@@ -267,8 +272,8 @@ class Worker(Machine):
     def _duration_s(self, spec):
         random = self.random
         if self.world.workload.slow_minority:
-            fast_s = 0, min(FAST_S, spec.deadline / 2)
-            return random.uniform(*(SLOW_S if self._always_slow else fast_s))
+            fast_s = 0, min(self.world.workload.fast_s, spec.deadline / 2)
+            return random.uniform(*(SLOW_S if self.is_slow else fast_s))
         slow = random.random() < self._slowness
         return random.uniform(
             0, 1.5 * spec.deadline + min(spec.late_window, 0.5) if slow else spec.deadline / 2

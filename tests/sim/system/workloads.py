@@ -19,9 +19,23 @@ INVALID = {
 
 
 class Workload(NamedTuple):
-    """Each tuple holds the choices that a job or a worker draws from."""
+    """Each tuple holds the choices that the cluster, a job or a worker draws from."""
 
     share: int  # of the seeds, in percent
+    nodes: tuple = ("abc",) * 4 + ("abcde",)
+    shards: tuple = (1,) * 7 + (2,)
+    catalog_share: float = 0.3  # of the seeds, that have one and so a live count
+    drifts: tuple = (0.0, 0.0, 0.001, 0.001, 0.01, 0.01, 0.01, 0.3)  # the most by which a clock's rate is out
+    syncs_s: tuple = (0.001, 0.004, 0.01)
+    snapshot_entries: tuple = (15, 50, 20_000)
+    fault_gaps_s: tuple = (0.15, 0.4, 1.0, 2.0)
+    resends: tuple = (0.0, 0.05, 0.2)  # the share of a worker's frames that carry some
+    versions: tuple = ((None,),) * 4 + (("1",), ("1", "1", "2"), (None, "1"))  # of the fleet's handlers
+    late_policies: tuple = ("auto", "auto", "carry", "carry", "refuse")
+    late_windows_s: tuple = (0.0, 0.2, 0.8, 30.0)
+    late_shares: tuple = (0.0, 0.2, 1.0, 1.0)
+    workers: tuple = (3, 4, 5, 6, 7, 8)
+    gateways: tuple = (1,) * 9 + (2,)  # of a node
     jobs: tuple = (1, 2, 3)
     kinds: tuple = tuple(AGGREGATES)
     relays: tuple = (0, 0, 0, 0, 0, 1, 2)
@@ -37,6 +51,7 @@ class Workload(NamedTuple):
     bursts: tuple = (1,)  # inputs that a driver submits at once
     most_rounds: float = math.inf  # a driver then adds no more
     slow_minority: float = 0.0  # the share of workers that take seconds over every task
+    fast_s: float = 1.0  # the most that the others then take
     fanout_shares: tuple = (0.01, 0.25, 0.5, 0.8, 1.0, 1.5)  # of the fleet, rounded up
     quiet_s: float = 0.0  # before which a job with no period gets no input
     skills: tuple = (("answer",),)  # the handlers that a worker has. A job asks for any of them.
@@ -48,10 +63,12 @@ class Workload(NamedTuple):
     panels: tuple = ()  # that a job has in place of a fan-out
     first_job: tuple = ()  # (field, choices) in which the first job differs from the others
     groups: tuple = ()  # the nodes of the catalog and of each shard, if not every node has every group
+    is_aimed: bool = False  # just one worker is slow, and faults strike it, its relay or its node
+    is_large: bool = False  # the cluster acts as a large one does, whatever the seed
 
 
 LONG = Workload(
-    share=20,
+    share=17,
     jobs=(1, 1, 2),
     relays=(0, 0, 1, 1, 2),
     slots=(1, 2, 8, 8),
@@ -82,12 +99,42 @@ FULL = LONG._replace(
     slow_minority=0.2,
     fanout_shares=(1.0,),
 )
+# Most rounds wait for one worker alone, and so seal the moment that its seat leaves the base.
+AIMED = FULL._replace(
+    share=10,
+    is_aimed=True,
+    slots=(1, 32, 32),
+    deadlines_s=(4.0, 6.0, 6.0, 10.0),
+    patiences_s=(None, None, None, 0.0, 0.5, 1.0, 8.0),
+    periods_s=(None, 1.0, 1.0),
+    fast_s=0.3,
+    bursts=(1,),
+)
+# Enough workers, relays and gateways for deaths to come in crowds, and for rounds to have homes.
+CROWD = Workload(
+    share=3,
+    workers=(24, 40, 40, 64),
+    gateways=(1, 2, 2),
+    is_large=True,
+    jobs=(1, 2),
+    relays=(0, 6, 9, 12),
+    slots=(2, 8, 8),
+    deadlines_s=(1.0, 2.0, 2.0, 6.0),
+    periods_s=(None, 1.0, 2.0),
+    quorums=(0.7, 0.9, 1.0),
+    floors=(0.1, 0.1, 0.5),
+    flaws=(0, 0, 0, 0.05),
+    most_rounds=4,
+    slow_minority=0.1,
+    fanout_shares=(0.1, 0.1, 0.3, 1.0),
+    faults=("machines_die", "worker_stalls"),
+)
 TWO_HANDLERS = (("answer", "review"),) * 4 + (("answer",), ("review",))
 
 WORKLOADS = {
-    "brisk": Workload(share=38),
+    "brisk": Workload(share=30),
     "scarce": Workload(
-        share=18,
+        share=16,
         jobs=(2, 2, 3),
         slots=(1, 1, 2),
         deadlines_s=(0.6, 1.0, 2.0),
@@ -138,6 +185,9 @@ WORKLOADS = {
         uplinks_bytes_per_s=(None, 100_000, 100_000),
         faults=("sent_away", "kill_gateway"),
     ),
+    "aimed": AIMED,
+    "crowd": CROWD,
+    "throng": CROWD._replace(share=0, workers=(150, 250), relays=(0, 24, 24), slow_minority=0.02),
     "full": FULL,
     "overlapping": FULL._replace(jobs=(1,), relays=(0,), slots=(8,), deadlines_s=(6.0,), periods_s=(0.3,)),
     "straggling": Workload(
@@ -156,8 +206,10 @@ WORKLOADS = {
 }
 
 
-def choose_workload(random):
-    return random.choices(list(WORKLOADS), [workload.share for workload in WORKLOADS.values()])[0]
+def workload_of(random, wanted):
+    """The seed's own, unless one is wanted or named."""
+    drawn = random.choices(list(WORKLOADS), [workload.share for workload in WORKLOADS.values()])[0]
+    return wanted if isinstance(wanted, Workload) else WORKLOADS[wanted or drawn]
 
 
 def plan_job(random, workload, number, shard, workers, versions):
@@ -174,9 +226,9 @@ def plan_job(random, workload, number, shard, workers, versions):
         quorum=random.choice(workload.quorums),
         floor=random.choice(workload.floors),
         every=random.choice(workload.periods_s),
-        late=random.choice(["auto", "auto", "carry", "carry", "refuse"]),
-        late_window=random.choice([0.0, 0.2, 0.8, 30.0]),
-        late_share=random.choice([0.0, 0.2, 1.0, 1.0]),
+        late=random.choice(workload.late_policies),
+        late_window=random.choice(workload.late_windows_s),
+        late_share=random.choice(workload.late_shares),
         grace=random.choice([0.0, 0.0, 0.05]),
         keep=random.choice([None, 600.0]),
         keep_values=random.random() < 0.3,

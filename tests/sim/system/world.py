@@ -19,7 +19,7 @@ from tests.sim.system.seams import simulated
 from tests.sim.system.seen import Seen, Trouble
 from tests.sim.system.trace import tracing
 from tests.sim.system.worker import Worker
-from tests.sim.system.workloads import WORKLOADS, choose_workload, plan_job
+from tests.sim.system.workloads import WORKLOADS, plan_job, workload_of
 
 MEMORY = "/dev/shm"  # for the history's SQLite files
 FAULTS_S = 4.0
@@ -29,39 +29,50 @@ SETTLE_S = 15.0
 class World:
     def __init__(self, seed, folder, verbose, workload):
         self.random = random = Random(seed)
-        chosen = choose_workload(random)
-        self.workload = WORKLOADS[name := workload or chosen]
-        self.versions = random.choice([[None]] * 4 + [["1"], ["1", "1", "2"], [None, "1"]])  # of the handler
+        self.workload = workload_of(random, workload)
+        self.versions = random.choice(self.workload.versions)
         self.clock, self.folder, self.verbose = Clock(), folder, verbose
         self.processes, self.workers, self.closing = [], [], False
         self.on_entry = lambda node, entry: None  # a leader proposes it
-        self.delay_s, self.sync_s = random.choice([0.0003, 0.002, 0.005]), random.choice([0.001, 0.004, 0.01])
-        self.drift = random.choice([0.0, 0.0, 0.001, 0.001, 0.01, 0.01, 0.01, 0.3])
-        self.resends = random.choice([0.0, 0.05, 0.2])  # the share of a worker's frames that carry some
+        self.delay_s, self.sync_s = (
+            random.choice([0.0003, 0.002, 0.005]),
+            random.choice(self.workload.syncs_s),
+        )
+        self.drift = random.choice(self.workload.drifts)
+        self.resends = random.choice(self.workload.resends)
         self.tuning = replace(
             Tuning(),
-            snapshot_entries=random.choice([15, 50, 20_000]),
+            snapshot_entries=random.choice(self.workload.snapshot_entries),
             chunk_bytes=1 << 18 if self.workload.value_bytes else random.choice([300, 1 << 18]),
             memory_bytes=random.choice([500, 1 << 23]),
             rest_after_s=0.05 if seed % 2 else Tuning.rest_after_s,  # few seeds are ever idle for that long
         )
         self.hand_back_s = random.choice([0.5, 5.0])
         self.network = Network(self.clock, random, self.delay_s)
-        names = list(random.choice(["abc"] * 4 + ["abcde"]))
-        catalog, shards = names if random.random() < 0.3 else [], random.choice([1] * 7 + [2])
+        names = list(random.choice(self.workload.nodes))
+        catalog, shards = (
+            names if random.random() < self.workload.catalog_share else [],
+            random.choice(self.workload.shards),
+        )
         groups = list(map(list, self.workload.groups)) or [catalog] + [names] * shards
         names = sorted(set().union(*groups))
         self.view = View(1, {name: NodeInfo(f"{name}:0") for name in names}, groups)
         self.seen = Seen(names, self.drift)
+        name = next((name for name, each in WORKLOADS.items() if each is self.workload), "special")
         self.seen.tally[f"seeds_{name}"] = 1
         self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
-        self.nodes = [Node(self, name, 2 if random.random() < 0.1 else 1) for name in names]
+        self.nodes = [Node(self, name, random.choice(self.workload.gateways)) for name in names]
         self.relays = [Relay(self, f"r{number}") for number in range(random.choice(self.workload.relays))]
         self.seen.tally["seeds_with_relays"] = int(bool(self.relays))
 
     def note(self, text):
         if self.verbose:
             print(f"{self.clock.now:8.3f} {text}")
+
+    @property
+    def target(self):
+        """The worker at which faults are aimed, if there is one."""
+        return next((worker for worker in self.workers if worker.is_slow and self.workload.is_aimed), None)
 
     def add_worker(self):
         self.workers.append(Worker(self, f"w{len(self.seen.workers)}"))
@@ -79,13 +90,14 @@ class World:
         jobs = self._found()
         self.clock.after(self.hand_back_s, self._hand_back)
         faults, random = Faults(self, only, mix), self.random
-        gap_s, ends = random.choice([0.15, 0.4, 1.0, 2.0]), self.clock.now + FAULTS_S
+        gap_s, ends = random.choice(self.workload.fault_gaps_s), self.clock.now + FAULTS_S
         while self.clock.now < ends:
             self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5, ends - self.clock.now + 1e-6))
             faults.inject()
         self._await("the nodes", lambda: not faults.active and all(node.whole for node in self.nodes))
         self.closing = True
         self._await("the jobs' last seals", lambda: all(task.done() for job in jobs for task in job.tasks))
+        self.resends = 0.0  # or some worker of a large fleet would always await an outcome
         for worker in self.workers:
             worker.resend(3)
         for job in jobs:
@@ -130,7 +142,7 @@ class World:
             if self.view.groups[0]:
                 node.front.run(watch_count(self, node))
         self._await("the relays", lambda: all(relay.serving for relay in self.relays))
-        for _ in range(self.random.randint(3, 8)):
+        for _ in range(self.random.choice(self.workload.workers)):
             self.add_worker()
         self.seen.jobs = {plan.id: plan for plan in self.plan_jobs()}
         jobs = [Clients(self, plan) for plan in self.seen.jobs.values()]
@@ -152,10 +164,11 @@ class World:
 def simulate(seed, verbose=False, only=(), workload=None, mix=None, trace=None):
     """Returns what was seen. Raises Broken, or whatever the product raised.
 
-    `only` names kinds of fault, and `mix` one of faults.MIXES. `trace` is a job's id and a round's number.
+    `workload` is one or its name. `only` names kinds of fault, and `mix` one of faults.MIXES. `trace` is a
+    job's id and a round's number.
     """
     with (
-        simulated(ticking=seed % 4 == 3, large=seed % 3 == 2),
+        simulated(ticking=seed % 4 == 3, large=workload_of(Random(seed), workload).is_large or seed % 3 == 2),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
         world = World(seed, Path(folder), verbose, workload)

@@ -1,0 +1,282 @@
+"""Bugs against promise 4. Most switch off one of the mechanisms that guard it."""
+
+import math
+
+from tallyhouse.gateway import roster
+from tallyhouse.gateway.assignment import Assignment
+from tallyhouse.gateway.benching import Benching
+from tallyhouse.gateway.leases import Cause, Leases
+from tallyhouse.liveness.detector import Detector
+from tallyhouse.model.job import ANY_VERSION, JobSpec
+from tallyhouse.replica.forwarding import Forwarder
+from tallyhouse.rounds.leading.attempts import Attempts
+from tallyhouse.rounds.leading.ballots import Ballots
+from tallyhouse.rounds.leading.gateways import NO_SUPPLY, Session
+from tallyhouse.rounds.leading.hearing import Hearing
+from tallyhouse.rounds.leading.offers import Offers
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.outages import Outages
+from tallyhouse.rounds.leading.outlook import Outlook
+from tallyhouse.rounds.leading.roll_call import RollCall
+from tallyhouse.rounds.leading.seat_table import SeatTable
+from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.splits import Splits
+from tallyhouse.rounds.leading.tending import Tending
+from tallyhouse.rounds.leading.waits import Waits
+from tests.sim.system.planted.bug import bug
+from tests.sim.system.planted.stories import (
+    BRISK,
+    CHURN,
+    IDLE,
+    LONE_SEAT,
+    PANEL,
+    QUEUE,
+    SPLIT,
+    UNLIKE,
+    no_candidates,
+    slow_dials,
+    slow_moves,
+)
+
+HELD = "the seats of the living"
+WAITING = "the seats that wait for a worker"
+UNKNOWN = "its unknown seats"
+
+
+# A worker that stops being heard keeps its seats.
+
+
+@bug(SeatTable, "hear", PANEL.but("worker_stalls"), HELD)
+def a_silent_worker_is_not_awaited(hear, table, session, report, clock, witness):
+    return hear(table, session, report, clock, witness._replace(silent_since=-math.inf))
+
+
+@bug(SeatTable, "__init__", PANEL.but("machines_die", deadlines_s=(10.0,), patiences_s=(8.0,)), HELD)
+def a_long_patience_is_cut_to_a_grace(init, table, fanout, attempts, patience):
+    init(table, fanout, attempts, min(patience, 3.0))
+
+
+@bug(Waits, "await_closed", PANEL.but("worker_moves"), HELD)
+def a_closed_connection_is_a_death(*_):
+    pass
+
+
+@bug(Leases, "close", PANEL.but("sent_away"), HELD)
+def moving_workers_are_silent(close, leases, connection, cause, *more):
+    close(leases, connection, Cause.DEATH, *more)
+
+
+@bug(OpenRounds, "lose", PANEL.but("kill_gateway"), HELD)
+def no_patience_after_a_lost_gateway(lose, rounds, session, lost_at):
+    lose(rounds, session, -math.inf)
+
+
+@bug(Leases, "note_lag", IDLE.but("relay_freeze", relays=(3,), late_policies=("refuse",)), WAITING)
+def a_lagging_relays_workers_are_silent(note_lag, leases, lost_since, now):
+    note_lag(leases, None, now)
+
+
+@bug(SeatTable, "inherit", PANEL.but("worker_stalls", "failover", fault_gaps_s=(0.4,)), HELD)
+def a_new_leader_awaits_nobody(inherit, table, *arguments):
+    inherit(table, *arguments)
+    table.waits = Waits(table.waits.patience)
+
+
+@bug(SeatTable, "evidence", PANEL.but("failover", patiences_s=(0.0,)), HELD)
+def takeover_does_not_wait(evidence, table, outlook):
+    return evidence(table, Outlook() if outlook.taking_over else outlook)
+
+
+@bug(Waits, "deal", LONE_SEAT.but("stand_in_dies", patiences_s=(20.0,), attempts=(2,), relays=(3,)), HELD)
+def a_seats_second_worker_ends_the_wait_for_its_first(*_):
+    pass
+
+
+# Patience is counted only while the cluster can hear.
+
+
+@bug(Sessions, "judge", PANEL.but("gateway_lags", patiences_s=(0.0,)), HELD)
+def lagging_gateways_seats_are_silent(judge, sessions, *arguments):
+    judge(sessions, *arguments)
+    for session in sessions.outlook.lagging:
+        for key, open_round in sessions._rounds.by_key.items():
+            if share := open_round.seats.shares.get(session):
+                share.running, open_round.seats._union = 0, None
+                sessions._rounds.touch([key])
+
+
+@bug(Sessions, "judge", PANEL.but("slow_greeting", patiences_s=(0.4,)), HELD)
+def patience_runs_while_workers_wait_for_a_greeting(judge, sessions, read_until, clock):
+    judge(sessions, read_until, clock)
+    sessions.outlook = sessions.outlook._replace(greeted=clock, horizon=clock)
+
+
+@bug(Hearing, "stop", PANEL.but("stall_through_blackout"), HELD)
+def the_clock_of_patience_never_stops(*_, **__):
+    pass
+
+
+@bug(
+    Hearing, "upset", PANEL.but("two_losses", patiences_s=(1.0,), fault_gaps_s=(0.4,)).under(slow_dials), HELD
+)
+def a_second_lost_gateway_renews_no_patience(*_):
+    pass
+
+
+@bug(Sessions, "_note_deafness", PANEL.but("blackout", patiences_s=(1.0,)), HELD)
+def deaf_gateways_are_believed(note_deafness, sessions, session, cut_off_at):
+    session.deaf_at = -math.inf
+
+
+@bug(Outages, "grace_ends", PANEL.but("no_majority", patiences_s=(0.2,)).under(slow_moves), HELD)
+def no_patience_after_an_outage(*_):
+    return -math.inf
+
+
+@bug(Splits, "judge", SPLIT, HELD)
+def splits_go_unnoticed(*_):
+    pass
+
+
+@bug(Forwarder, "to_leader", PANEL.but("bridge", patiences_s=(0.2,)), "promise 4")
+def followers_never_relay(*_):
+    pass
+
+
+# A seat that has no worker stays in the base while one could take it.
+
+
+@bug(Tending, "_begin_sealing", QUEUE, WAITING)
+def waiting_seats_leave_the_base(begin_sealing, tending, open_round, labels, *more):
+    labels = labels._replace(waiting=0, unoffered=labels.unoffered | labels.waiting)
+    return begin_sealing(tending, open_round, labels, *more)
+
+
+@bug(Sessions, "unheard", QUEUE.but("worker_stalls"), WAITING)
+def no_seat_waits_for_a_silent_worker(*_):
+    return 0
+
+
+@bug(Sessions, "excused", QUEUE.but("sent_away"), WAITING)
+def no_seat_waits_for_a_moving_worker(*_):
+    return 0
+
+
+@bug(
+    Outlook,
+    "expects_workers",
+    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.2,)).under(slow_dials),
+    WAITING,
+)
+def no_seat_waits_for_a_lost_gateways_workers(*_):
+    return False
+
+
+@bug(Session, "offers", QUEUE, WAITING)
+def a_gateway_is_taken_to_have_no_workers(offers, session, need):
+    return NO_SUPPLY if session.name[1] == "a" else offers(session, need)
+
+
+@bug(
+    RollCall,
+    "check",
+    QUEUE.but(periods_s=(1.0,)).under(no_candidates, excused="unknown seats|beside idle workers"),
+    WAITING,
+)
+def the_roll_is_not_called(check, roll_call, seating, labels):
+    return labels
+
+
+@bug(Assignment, "unseat", CHURN, WAITING)
+def a_seats_second_worker_is_forgotten(unseat, round_, worker, seat):
+    round_.end_hold(worker, seat)
+
+
+@bug(Benching, "strike_overdue", UNLIKE, WAITING)
+def one_miss_benches(strike_overdue, benching, need, connections, now, key):
+    for _ in range(4):
+        strike_overdue(benching, need, connections, now)
+
+
+# No seat stays in the base for longer than it should.
+
+
+@bug(Waits, "end", PANEL.but("holders_drain"), UNKNOWN)
+def a_drained_worker_is_awaited(end, waits, seats):
+    waits.await_silent(seats, math.inf)
+
+
+@bug(
+    Waits,
+    "await_closed",
+    PANEL.but(
+        "holders_die",
+        deadlines_s=(10.0,),
+        patiences_s=(20.0,),
+        periods_s=(0.5,),
+        late_policies=("refuse",),
+        attempts=(1,),
+    ),
+    UNKNOWN,
+)
+def a_closed_connection_gets_the_whole_patience(await_closed, waits, seats, since):
+    waits.await_silent(seats, since)
+
+
+@bug(Hearing, "ran_out", PANEL.but("holders_die", patiences_s=(0.5,), fault_gaps_s=(2.0,)), UNKNOWN)
+def patience_never_runs_out(*_, **__):
+    return -math.inf
+
+
+@bug(Outlook, "expects_workers", PANEL.but(fanout_shares=(1.5,)), UNKNOWN)
+def vacant_seats_stay_unknown(*_):
+    return True
+
+
+@bug(Detector, "judge", PANEL.but("machines_die"), "its running seats")
+def dead_workers_seats_are_running(judge, detector, connected, live, now):
+    judge(detector, connected, live, now)
+    detector.heard[: len(connected)][connected] = now
+    return connected.copy()
+
+
+@bug(Offers, "forfeited", LONE_SEAT.but("holders_drain", attempts=(1,)), "anything to wait for")
+def a_round_waits_for_seats_that_are_spent(*_):
+    return 0
+
+
+# Attempts, floors, votes and versions.
+
+
+@bug(Attempts, "hear", LONE_SEAT.but("holders_drain", attempts=(2,)), "being exhausted")
+def a_drain_uses_an_attempt(hear, attempts, progress):
+    is_news = hear(attempts, progress)
+    attempts.drained = 0
+    return is_news
+
+
+@bug(
+    SeatTable, "__init__", BRISK.but(attempts=(1,), floors=(1.0,), fanout_shares=(0.5,)), "too many attempts"
+)
+def attempts_have_no_limit(init, table, fanout, attempts, patience):
+    init(table, fanout, 100, patience)
+
+
+@bug(JobSpec, "quorum_count", BRISK.but("worker_deaths", floors=(1.0,)), "its floor")
+def deaths_lower_the_floor(quorum_count, spec, base):
+    return min(quorum_count(spec, base), max(base, 1))
+
+
+@bug(
+    Ballots,
+    "are_decided",
+    PANEL.but(kinds=("vote",), closing_rules=("decided",), quorums=(0.5,)),
+    "its winner being safe",
+)
+def votes_close_while_they_could_turn(*_):
+    return True
+
+
+@bug(roster, "meets", BRISK.but(versions=(("1", "2"),)), "mixed versions")
+def versions_are_mixed(meets, worker, need):
+    return meets(worker, need.at(ANY_VERSION))

@@ -1,0 +1,15 @@
+import pytest
+
+from tests.sim.system.planted import BUGS
+
+SEEDS = 40  # each story shows its bug in a quarter of all seeds or more, so no change of timing can hide it
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught_in_its_story(name):
+    bug = BUGS[name]
+    seed = next(filter(bug.is_caught, range(SEEDS)), None)
+    assert seed is not None, f"see how often it is: python -m tests.sim.system.planted {name}"
+    assert not bug.story.findings(seed)  # or it was some other fault that was caught
