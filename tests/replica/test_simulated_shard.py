@@ -101,7 +101,7 @@ class Story:
         for node in self.nodes:
             node.start()
         self.world.clock.run(1)
-        self.until(lambda: self.is_whole)
+        self.until(lambda: self.world.is_applied_by_all(1))
 
     def stored(self, node):
         return self.finish(

@@ -68,8 +68,12 @@ class Evidence:
 
     def ground_against_spare(self, worker, plan, at):
         """Why a seat that has no worker need not wait for this one, which gets only the time to come back."""
-        patience_s = min(plan.patience_s, WAY_BACK_S)
-        return self._ground(worker, at, lambda gap: self.patience_ends(gap, plan.shard, patience_s))
+
+        def ends(gap):
+            closings = [cause.at + RECONNECT_S for cause in gap.causes if cause.kind == "closed"]
+            return min([self.patience_ends(gap, plan.shard, min(plan.patience_s, WAY_BACK_S)), *closings])
+
+        return self._ground(worker, at, ends)
 
     def _ground(self, worker, at, ends):
         for span in self._seen.absences[worker]:

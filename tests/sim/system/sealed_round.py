@@ -348,9 +348,13 @@ class SealedRound:
 
     def _surely_able_to_add(self):
         """A worker whose clock is fast may give a task up as too old before its round's deadline."""
-        return {
-            one.work.seat for one in self._holding if self._is_surely_owed(one) and one.expired_at > self.at
-        }
+        tasks = [one for one in self._holding if self._is_surely_owed(one) and one.expired_at > self.at]
+        return {one.work.seat for one in tasks if not self._may_be_written_off(one)}
+
+    def _may_be_written_off(self, task):
+        """It was the seat's only attempt, and for 3 s nothing has shown that it arrived."""
+        is_overdue = task.issued_at + min(self.plan.patience_s, WAY_BACK_S) < self.at
+        return self.plan.spec.attempts == 1 and is_overdue and self._may_be_unacknowledged(task)
 
     def _waited_for_nothing(self):
         """It stayed open, though each seat that was left had lost its last attempt and could add nothing."""

@@ -105,7 +105,7 @@ class World:
         self._await("the last reads", lambda: all(task.done() for job in jobs for task in job.tasks))
         self._await("the last outcomes", lambda: not any(worker.awaited for worker in self.workers))
         groups = [group for group, nodes in enumerate(self.view.groups) if nodes]
-        self._await("the last entries", lambda: all(map(self._is_applied_by_all, groups)))
+        self._await("the last entries", lambda: all(map(self.is_applied_by_all, groups)))
 
     def _hand_back(self):
         """In place of the steward: each group's leadership goes back to one node, whenever that is whole."""
@@ -120,7 +120,7 @@ class World:
     def _holders(self, group):
         return [node for node in self.nodes if group in node.hosts]
 
-    def _is_applied_by_all(self, group):
+    def is_applied_by_all(self, group):
         if not all(node.whole for node in self.nodes):
             return False
         statuses = [node.hosts[group].status() for node in self._holders(group)]

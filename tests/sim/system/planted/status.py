@@ -31,6 +31,7 @@ from tests.sim.system.planted.stories import (
     LONE_SEAT,
     PANEL,
     QUEUE,
+    RELAYED,
     SPLIT,
     UNLIKE,
     no_candidates,
@@ -71,7 +72,7 @@ def no_patience_after_a_lost_gateway(lose, rounds, session, lost_at):
     lose(rounds, session, -math.inf)
 
 
-@bug(Leases, "note_lag", IDLE.but("relay_freeze", relays=(3,), late_policies=("refuse",)), WAITING)
+@bug(Leases, "note_lag", RELAYED.but("relay_freeze", patiences_s=(1.0,)), WAITING)
 def a_lagging_relays_workers_are_silent(note_lag, leases, lost_since, now):
     note_lag(leases, None, now)
 
@@ -87,7 +88,7 @@ def takeover_does_not_wait(evidence, table, outlook):
     return evidence(table, Outlook() if outlook.taking_over else outlook)
 
 
-@bug(Waits, "deal", LONE_SEAT.but("stand_in_dies", patiences_s=(20.0,), attempts=(2,), relays=(3,)), HELD)
+@bug(Waits, "share", LONE_SEAT.but("stand_in_dies", patiences_s=(20.0,), attempts=(2,), relays=(3,)), HELD)
 def a_seats_second_worker_ends_the_wait_for_its_first(*_):
     pass
 
