@@ -133,6 +133,8 @@ def test_a_file_is_finished_through_an_outage_a_killed_driver_poison_and_a_new_v
         team.start("up", output="up")
         eventually(lambda: "are up" in team.read("up"), timeout=60)
         settings = f"--handler mark --version rubric-1 --needs judge --fanout 5 --deadline 5 --floor {floor}"
+        if floor < 1:  # or a thin panel whose judges died in its last 3 s would rightly be partial
+            settings += " --patience 0.75"
         team.run("job", "create", "marks", "--aggregate", AGGREGATE, *settings.split())
         judges, began = team.hire("rubric-1"), time.monotonic()
 

@@ -57,6 +57,7 @@ def test_the_handler_is_blamed_only_when_every_owed_seat_ran_from_the_start(owed
         ({"silent": 4, "owed": 6, "unknown": 6, "retried": 7}, "kept dying"),
         ({"silent": 3, "unoffered": 7, "eligible": 3}, "kept dying."),
         ({"failed": 10, "failures": {"handler_error": 10}, "retried": 10}, "kept failing"),
+        ({"owed": 10, "unknown": 10, "retried": 10}, "were lost or failed on every seat"),
     ],
 )
 def test_an_input_whose_workers_keep_dying_or_failing_is_named_first(fields, told):
@@ -68,7 +69,7 @@ def test_an_input_whose_workers_keep_dying_or_failing_is_named_first(fields, tol
     [
         {"fresh": 4, "silent": 6, "retried": 2},
         {"fresh": 5, "silent": 5, "retried": 6, "status": "complete"},
-        {"owed": 10, "unknown": 10, "retried": 10},
+        {"owed": 10, "unknown": 10, "retried": 9},
         {"owed": 8, "silent": 2},
     ],
 )

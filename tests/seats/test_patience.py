@@ -231,7 +231,7 @@ def test_a_seat_waits_for_a_busy_worker_that_pauses():
     assert [counts(seal) for seal in bench.seals if seal.job_id == 3] == [{"fresh": 3}]
 
 
-@pytest.mark.parametrize(("usual_s", "offered_at"), [(1, 15), (8, 10)])
+@pytest.mark.parametrize(("usual_s", "offered_at"), [(1, 12), (8, 7)])
 def test_a_seat_is_offered_again_once_waiting_would_leave_too_little_time(usual_s, offered_at):
     bench = Bench(fanout=1, deadline=20, patience=30)
     [first] = bench.hire("a", work_s=usual_s)
@@ -261,7 +261,7 @@ def test_a_worker_is_still_awaited_when_the_one_that_took_over_its_seat_has_ende
 
 @pytest.mark.parametrize("upset", ["election", "new route", "late death"])
 def test_the_end_of_a_seats_earlier_worker_does_not_end_the_wait_for_its_next(upset):
-    bench, first = at_work(floor=1.0, patience=5, attempts=2)
+    bench, first = at_work(600, 5, floor=1.0, attempts=2)
     [second] = bench.hire("b")
     first.freeze() if upset == "late death" else drain(bench, first)
     bench.run(5.5)

@@ -117,7 +117,7 @@ class Leases:
         is_silent = not (roster.live[connection] or roster.unsure[connection])
         is_own, is_draining = cause is Cause.OWN, roster.leaving[connection] and not roster.moving[connection]
         if cause is not Cause.DEATH and is_silent and heard < self._reviewed - BEAT_S:
-            cause, self.silent_since = Cause.SILENCE, max(self.silent_since, heard)
+            cause = Cause.SILENCE
         since = min(since, float(self.missed_since[connection]))
         self.closings[lease] = Closing(
             cause, since, roster.acknowledged(connection), is_own, bool(is_draining)

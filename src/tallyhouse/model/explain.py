@@ -133,6 +133,11 @@ def _suspect_input(seal: SealRecord) -> Iterator[str]:
             f"The workers that took {the_input} kept failing{tried}. "
             "Unless other rounds fail too, look at the input."
         )
+    elif seal.unknown == seal.retried == seal.fanout:  # the last to take it were still awaited
+        yield (
+            f"The workers that took {the_input} were lost or failed on every seat, and the next went quiet. "
+            "Unless other rounds lost workers at the same time, try it alone, on a handler with isolate=True."
+        )
 
 
 def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
@@ -154,7 +159,7 @@ def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
         advice = hangs if _may_hang(seal) else "Raise the deadline, or speed up the handler."
         yield running, f"still running: the workers were slower than {deadline}, or began late. {advice}"
     yield seal.waiting, f"still waiting for a free slot: {_why_waiting(seal)}"
-    such_as = "as when one has just gone quiet, a link lags or the leader is new"
+    such_as = "as when one is unheard within the patience, a link lags or the leader is new"
     yield (
         seal.unknown,
         f"unknown: the cluster could not judge the workers, {such_as}. See `tallyhouse status`.",
