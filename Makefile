@@ -55,7 +55,8 @@ TEST_TOOLS := hypothesis jsonschema pytest pytest-timeout pytest-xdist
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \
 	tests/web --ignore tests/web/test_dashboard.py \
-	tests/client/test_commands.py tests/client/test_users_data.py tests/client/test_whole_files.py
+	tests/client/test_commands.py tests/client/test_users_data.py tests/client/test_whole_files.py \
+	tests/worker/test_own_modules.py tests/worker/test_sharing.py
 test-lowest: build/lowest/.built
 	build/lowest/bin/$(PYTEST) -n $(SPARING) $(LIBRARY_TESTS)
 

@@ -14,6 +14,18 @@ rows were lost with no error. That design had eight known issues, and needed `os
 | Execute a new interpreter for each process | Not built. The library's imports alone take 0.2 s and 46 MB, so a first burst on 32 slots would cost 6 s of CPU. |
 | Execute one for each handler, which imports only the library, and fork that | Chosen. It never opens the parcel, so it has none of the program's state to search. It also ends process groups when the worker dies. |
 
+Old and new ran alternately against a scripted gateway, with 8 slots and a hook that makes a 200 MB array, on three cores of a busy machine. Each figure is one run.
+
+| | A fork of the worker | Fresh |
+| --- | --- | --- |
+| From the start to the greeting, s | 0.30, 0.41 | 0.94, 0.83, 0.81 |
+| A task's round trip, ms | 0.24, 0.30 | 0.25, 0.31, 0.32 |
+| The task after a crash, ms | 15, 16 | 2, 2, 5 |
+| The same with a `per_process` hook of 1 s, ms | 1,015; 1,013 | 7, 8, 5 |
+| Memory of all processes (PSS), MiB | 267, 267 | 472, 472, 471 |
+
+So a start costs half a second more, and arrays are held twice: by the worker, and by the launcher for all its processes. The spare is what makes a crash cheap.
+
 ## What cloudpickle alone gets wrong
 
 Each of these is silent or common, and has a test in `tests/worker/test_sharing.py`.

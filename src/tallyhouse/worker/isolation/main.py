@@ -30,6 +30,7 @@ from tallyhouse.worker.process import flush_output, ignore_sigterm, log, no_serv
 from tallyhouse.worker.results import Result, of_exception, of_text
 from tallyhouse.worker.task import Task
 
+_ORPHAN_S = 1.0  # for its threads, if the worker has died and the launcher has yet to kill it
 _DESCRIPTOR_ADVICE = "If the worker opened it, do that in a hook with @worker.on_start(per_process=True)."
 
 
@@ -69,7 +70,7 @@ class Process:
         while not error:
             failure = self._run_hooks()
             size = int.from_bytes(self._requests.read(messages.LENGTH_BYTES), "little")
-            match messages.decode_request(self._requests.read(size)) if size else Leave(0):
+            match messages.decode_request(self._requests.read(size)) if size else Leave(_ORPHAN_S):
                 case Run() as run:
                     self._run(run, failure)
                 case Leave(wait_s):
