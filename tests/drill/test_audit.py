@@ -207,9 +207,9 @@ def test_a_complete_bought_by_calling_the_living_silent(history, truth):
 
 
 def test_seats_owed_by_the_long_dead(history, truth):
-    number, seal = next((at, seal) for at, seal in enumerate(history.copies["a"], 1) if seal.silent > 3)
-    reseal(history, number, owed=seal.owed + seal.silent, silent=0, elapsed=2.95)
-    history.readings[0].held[number - 1] = history.job.first + (number - 1) * 0.5 + 2.95
+    assert any(seal.owed for seal in history.copies["a"])
+    assert "seats were owed by workers gone for over 2 s" not in broken(history, truth)
+    truth.gone = Spans(spells_of(np.arange(len(truth.ids)), -5, np.inf))
     assert broken(history, truth)["seats were owed by workers gone for over 2 s"] == 4
 
 
