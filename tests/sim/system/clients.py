@@ -108,7 +108,8 @@ class Clients:
 
     async def _submit(self):
         random, request = self.random, self.random.randbytes(8)
-        key, value = request.hex() if random.random() < 0.4 else None, random.randrange(2)
+        workload = self.world.workload
+        key, value = request.hex() if random.random() < workload.key_share else None, random.randrange(2)
         call = Submit(job=self.plan.id, input=values.encode(value), request=request, key=key)
         rounds = self.seen.submits[self.plan.id, key, request, value]
         rounds.append(decode(await self._call(call)))
@@ -116,8 +117,8 @@ class Clients:
         if random.random() < 0.3:
             node = random.choice(self.world.nodes)
             self._spawn(node, self._submit_again(node, call, rounds))
-        elif key and random.random() < 0.15:
-            await asyncio.sleep(random.uniform(0, 0.3))
+        elif key and random.random() < workload.cancel_share:
+            await asyncio.sleep(random.uniform(0, workload.cancel_within_s))
             stop = self.plan.stopped[rounds[0]] = Span(self.world.clock.now)
             await self._change(cancel=[key], running=True)
             stop.end = self.world.clock.now

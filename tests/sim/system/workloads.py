@@ -48,6 +48,9 @@ class Workload(NamedTuple):
     floors: tuple = (0.1, 0.5, 0.8, 1.0)
     closing_rules: tuple = ("default", "default", "quorum", "deadline", "decided")
     flaws: tuple = (0, 0.05, 0.3)  # the share of a worker's answers that fail
+    key_share: float = 0.4  # of submitted inputs
+    cancel_share: float = 0.15  # of those, running or not,
+    cancel_within_s: float = 0.3  # so soon after
     bursts: tuple = (1,)  # inputs that a driver submits at once
     most_rounds: float = math.inf  # a driver then adds no more
     slow_minority: float = 0.0  # the share of workers that take seconds over every task
@@ -132,7 +135,7 @@ CROWD = Workload(
 TWO_HANDLERS = (("answer", "review"),) * 4 + (("answer",), ("review",))
 
 WORKLOADS = {
-    "brisk": Workload(share=30),
+    "brisk": Workload(share=26),
     "scarce": Workload(
         share=16,
         jobs=(2, 2, 3),
@@ -142,6 +145,18 @@ WORKLOADS = {
         floors=(0.1, 0.1, 0.5, 1.0),
         bursts=(1, 1, 4),
         most_rounds=8,
+    ),
+    "cancels": Workload(
+        share=4,
+        periods_s=(None,),
+        deadlines_s=(1.0, 2.0),
+        slots=(2, 8, 32),
+        quorums=(0.9, 1.0),
+        fanout_shares=(0.5, 1.0, 1.0),
+        key_share=0.9,
+        cancel_share=0.7,
+        cancel_within_s=0.6,
+        bursts=(1, 4),
     ),
     "long": LONG,
     "panels": LONG._replace(

@@ -17,9 +17,10 @@ from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.store import Store
+from tallyhouse.wire.cursor import Cursor
 from tallyhouse.wire.mesh import RESULT, job_of
 from tests.sim.system.planted.bug import bug
-from tests.sim.system.planted.stories import BRISK, PANEL, second_seats
+from tests.sim.system.planted.stories import BRISK, CANCELS, PANEL, second_seats
 
 
 @bug(Leader, "propose", BRISK.but("isolate", flaws=(0,), workers=(24,)), "promise 1")
@@ -145,3 +146,18 @@ def wall_clock_is_believed(init, self, *arguments):
 )
 def every_round_settles(*_):
     return False
+
+
+@bug(Tending, "_seal_cancelled", CANCELS, "has a receipt for round")
+def a_cancel_drops_receipts(seal_cancelled, tending, open_round, *more):
+    machine, round_ = tending._machine, open_round.round
+    blank = bytes(len(machine.sheets[round_.key].cells))
+    machine.sheets[round_.key] = sheets.new_sheet(round_, sheets.Image(), blank)
+    open_round.seats.fresh = 0
+    return seal_cancelled(tending, open_round, *more)
+
+
+@bug(Cursor, "take", CANCELS, "settled and sealed as")
+def a_settled_answer_is_read_twice(take, cursor, rounds):
+    take(cursor, rounds)
+    cursor.skip &= cursor.skip - 1

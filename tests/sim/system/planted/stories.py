@@ -88,4 +88,5 @@ CHURN = PANEL.but(
     fault_gaps_s=(0.15,),
 )
 SPLIT = Story(WORKLOADS["split"]._replace(**PLAIN), ("split",))
+CANCELS = Story(WORKLOADS["cancels"]._replace(**PLAIN), (NO_FAULT,))
 UNLIKE = Story(WORKLOADS["unlike"]._replace(**PLAIN | {"jobs": (2,)}), (NO_FAULT,))
