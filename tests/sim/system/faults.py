@@ -408,6 +408,6 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         node.kill(REPLICA)
         self._lasting(node, node.start, harm="replica")
 
-    def _freeze(self, node):
-        node.pause(REPLICA, seconds := self._duration())
+    def _freeze(self, node, seconds=None):
+        node.pause(REPLICA, seconds := seconds or self._duration())
         self._lasting(node, lambda: None, seconds=seconds, harm="replica")

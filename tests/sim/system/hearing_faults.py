@@ -15,6 +15,7 @@ KINDS = (
     "gateways_thaw",
     "blackout",
     "stall_through_blackout",
+    "stall_through_outage",
     "gateway_lags",
     "slow_greeting",
     "two_losses",
@@ -60,10 +61,21 @@ class HearingFaults:
             self._black_out()
 
     def fault_stall_through_blackout(self, _):
+        self._stall_through(self._black_out)
+
+    def fault_stall_through_outage(self, _):
+        def freeze_replicas():
+            for node in self.world.nodes:
+                self._freeze(node, 0.9)
+
+        self._stall_through(freeze_replicas)
+
+    def _stall_through(self, strike):
+        """A worker stalls for over 3 s, for a part of which the cluster cannot hear."""
         if not self.active:
             self._busy_for(4.3)
             self._pause_workers(self._victims(self._a_few)[:1], 3.2)
-            self.clock.after(1.3, self._black_out)
+            self.clock.after(1.3, strike)
 
     def _black_out(self):
         """No node hears any worker that has no relay. One that had two or more can tell that it is deaf."""
