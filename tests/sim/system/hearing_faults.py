@@ -18,6 +18,7 @@ KINDS = (
     "stall_through_outage",
     "gateway_lags",
     "slow_greeting",
+    "slow_welcome",
     "two_losses",
 )
 SPLITS = "split", "strand"  # for clusters with more nodes than replicas
@@ -101,6 +102,20 @@ class HearingFaults:
                 if other is not node:
                     other.hold_up(_gateways(other), 0.8)
                     self._lasting(other, lambda: None, seconds=0.8, harm="lag", overload=True, wait_s=0.8)
+            self.fault_sent_away(node)
+
+    def fault_slow_welcome(self, node):
+        """A gateway sends its workers away, and one's next welcome is held up on its way."""
+
+        def hold(worker):
+            worker.on_dial, pairs = None, [(worker.end.peer.process.machine.name, worker.name)]
+            if pairs[0][0] in self.seen.nodes and not self.world.closing:
+                self.network.block(pairs)
+                self._lasting(None, partial(self.network.unblock, pairs), seconds=0.2, harm="lag")
+
+        if not self.active:
+            worker = self._victims(self._a_few)[0]
+            worker.on_dial = partial(hold, worker)
             self.fault_sent_away(node)
 
     def fault_two_losses(self, node):

@@ -304,7 +304,9 @@ class SealedRound:
         since = max(patient_since, min(self.at - WAY_BACK_S - LIVE_S, seen.started_at(self.seal) - GIVE_UP_S))
         upsets = [span for t in seen.trouble + seen.relay_trouble for span in unsettled_by(t, 0.0)]
         moves = [
-            (before.end, after.start) for visits in seen.visits.values() for before, after in pairwise(visits)
+            (before.end, self._greeted_at(worker, after))
+            for worker, visits in seen.visits.items()
+            for before, after in pairwise(visits)
         ]
         moves += [(v.end, v.end) for visits in seen.visits.values() for v in visits if v.ended_by != "loss"]
         return (
@@ -313,6 +315,11 @@ class SealedRound:
             or self.evidence.may_have_been_deaf(seen.nodes, patient_since - LIVE_S, self.at)
             or not seen.calm(self.at - WAY_BACK_S - ELECTION_S, self.at)
         )
+
+    def _greeted_at(self, worker, visit):
+        """Its inventory ends with the values that it has yet to upload."""
+        uploads = intervals.union((span.start, span.end) for span in self.seen.uploads[worker])
+        return max([visit.start, *(end for start, end in uploads if start <= visit.start + SETTLE_S)])
 
     def _maybe_forfeited(self):
         """Seats that may have lost their job's only attempt to a fault of the coordinator's.

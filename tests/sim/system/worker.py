@@ -53,7 +53,7 @@ class Worker(Machine):
         self.seen, self.clock = world.seen, world.clock
         self.awaited = set()  # work that it has sent, or sent again, and not heard of since
         self.on_decline = None  # while this is set, it hands back each task that comes
-        self.on_welcome = self.end = self.visit = self._timer = None
+        self.on_dial = self.on_welcome = self.end = self.visit = self._timer = None
         self._timer_at, self._knocked_at = math.inf, 0.0
         self._answers, self._finished, self._held, self._extra = {}, {}, set(), []
         self._slowness, self._flaws = random.choice([0.05, 0.15, 0.5]), random.choice(world.workload.flaws)
@@ -115,6 +115,8 @@ class Worker(Machine):
 
     def connection_made(self, end):
         self.end, end.splits, self._tap = end, True, Splitter(1 << 30)
+        if self.on_dial:
+            self.on_dial()
         end.peer.on_arrival = self._note_heard
         end.local = end.peer.local = self._dialer.dial.node == RELAY
         if not end.local:

@@ -1,6 +1,7 @@
 """Bugs against promise 4. Most switch off one of the mechanisms that guard it."""
 
 import math
+from unittest.mock import patch
 
 from tallyhouse.gateway import roster
 from tallyhouse.gateway.assignment import Assignment
@@ -9,6 +10,7 @@ from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.replica.forwarding import Forwarder
+from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading.attempts import Attempts
 from tallyhouse.rounds.leading.ballots import Ballots
 from tallyhouse.rounds.leading.gateways import NO_SUPPLY, Session
@@ -134,6 +136,18 @@ def no_patience_after_an_outage(*_):
     return -math.inf
 
 
+@bug(Sessions, "judge", PANEL.but("stall_through_outage"), HELD)
+def patience_runs_while_the_leader_is_frozen(judge, sessions, read_until, clock):
+    with patch.object(leading.sessions, "DEAF_STALL_S", math.inf):
+        judge(sessions, read_until, clock)
+
+
+@bug(Sessions, "judge", PANEL.but("slow_welcome", patiences_s=(0.15,)), HELD)
+def patience_runs_until_a_workers_inventory_comes(judge, sessions, read_until, clock):
+    judge(sessions, read_until, clock)
+    sessions.outlook = sessions.outlook._replace(greeted=sessions.outlook.horizon)
+
+
 @bug(Splits, "judge", SPLIT, HELD)
 def splits_go_unnoticed(*_):
     pass
@@ -171,6 +185,18 @@ def no_seat_waits_for_a_moving_worker(*_):
 )
 def no_seat_waits_for_a_lost_gateways_workers(*_):
     return False
+
+
+@bug(
+    SeatTable,
+    "hear",
+    IDLE.but("cut_from_workers", workers=(3,), periods_s=(0.2,), late_policies=("refuse",)),
+    WAITING,
+)
+def a_task_that_was_never_acknowledged_is_not_dealt_again(hear, table, *arguments):
+    news = hear(table, *arguments)
+    table._unacknowledged = 0
+    return news
 
 
 @bug(Session, "offers", QUEUE, WAITING)
