@@ -5,7 +5,7 @@ from bisect import bisect
 from itertools import product
 
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import RECONNECT_S, WAY_BACK_S, Evidence
+from tests.sim.system.evidence import QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
 from tests.sim.system.fleet import Fleet
 from tests.sim.system.sealed_round import (
     ELECTION_S,
@@ -209,10 +209,7 @@ def _has_a_gateway_behind(seen, at):
         return True
     lately = seen.troubles(at - LIVE_S - CATCH_UP_S, at)
     ran_late = any(trouble.undone_at <= at or trouble.harm == "lag" for trouble in lately)
-    misses_workers = any(
-        s.start <= at and at - LIVE_S <= s.end for spans in seen.absences.values() for s in spans
-    )
-    catch_up_s = CATCH_UP_S + BEHIND_S * misses_workers  # which may have left it for another
+    catch_up_s = CATCH_UP_S + BEHIND_S * _misses_workers(seen, at)  # which may have left it for another
     for node in seen.nodes:
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
@@ -225,12 +222,21 @@ def _has_a_gateway_behind(seen, at):
 
 def _has_a_relay_behind(seen, at):
     """Whether one was catching up after a long stall, or was in another just after it had run late."""
+    head_start_s = QUIET_S * _misses_workers(seen, at)  # whose last news is older than the stall
     for relay in {trouble.node for trouble in seen.relay_trouble}:
         troubles = [trouble for trouble in seen.relay_trouble if trouble.node == relay]
         ran_late = any(at - LIVE_S - CATCH_UP_S <= trouble.undone_at <= at for trouble in troubles)
-        if ran_late and _is_behind([(t.start, t.undone_at) for t in troubles if t.harm == "loss"], at):
+        stalls = [
+            (t.start - head_start_s, t.undone_at) for t in troubles if t.harm == "loss" and t.start <= at
+        ]
+        if ran_late and _is_behind(stalls, at):
             return True
     return False
+
+
+def _misses_workers(seen, at):
+    spans = [span for spans in seen.absences.values() for span in spans if span.end < math.inf]
+    return any(span.start <= at and at - LIVE_S <= span.end for span in spans)
 
 
 def _is_behind(stalls, at, catch_up_s=CATCH_UP_S):
