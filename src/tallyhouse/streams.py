@@ -4,6 +4,7 @@ import io
 import os
 import select
 import sys
+from collections.abc import Iterator
 from typing import Any, TextIO
 
 from tallyhouse.errors import TallyhouseError
@@ -20,12 +21,10 @@ def fill_closed_descriptors() -> None:
             os.set_inheritable(os.open(os.devnull, os.O_RDWR), True)  # it takes the lowest free number
 
 
-def read_standard_input() -> bytes:
+def standard_input() -> Iterator[bytes]:
     """All that is left of it. Opening /dev/stdin would start a file again, and fails for a socket."""
-    chunks = []
     while select.select([0], [], []) and (chunk := os.read(0, _CHUNK_BYTES)):  # it may be non-blocking
-        chunks.append(chunk)
-    return b"".join(chunks)
+        yield chunk
 
 
 def write_output_whole() -> None:

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse.client.map_calls import MapCalls
+from tallyhouse.client.retries import Retries
 from tests.client.test_questions import raises, release  # noqa: F401
 from tests.worker.hosts import eventually
 
@@ -18,18 +20,20 @@ BOTH = [("k", DRAFT), ("k", CORRECTED)]
 
 
 @pytest.mark.parametrize("by", ["the same map", "another driver"])
-def test_a_draft_that_an_outage_spoils_does_not_undo_its_correction(crew, release, by):
+def test_a_draft_that_an_outage_spoils_does_not_undo_its_correction(crew, release, by, monkeypatch):
     async def grade(task):
         while task.round == 1 and not (workers.inputs[CORRECTED] and len(news) > 2):
             await asyncio.sleep(0.02)
         return raises(task) if task.round == 1 else task.input
 
-    async def in_an_outage(call):
+    async def in_an_outage(calls, call, seen):
         news.append(call)
-        return replace(await submit_many(call), lacks_workers="it has no workers")
+        return replace(await submit(calls, call, seen), slowdown="it starts only probes")
 
     workers, job = release("r1", grade), crew.job(th.Sum(), fanout=1, attempts=1, deadline=30)
-    news, submit_many, job._job._submit_many = [], job._job._submit_many, in_an_outage
+    news, submit = [], MapCalls.submit
+    monkeypatch.setattr(MapCalls, "submit", in_an_outage)
+    monkeypatch.setattr(Retries, "_met_slowdown", lambda self, item: True)
     with ThreadPoolExecutor(1) as pool:
         seals = pool.submit(list, job.map(BOTH if by == "the same map" else BOTH[:1], replace=True))
         eventually(lambda: workers.inputs[DRAFT], 30)

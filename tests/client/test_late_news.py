@@ -1,14 +1,11 @@
 """An outage can fail all of a run's rounds before `map` has heard that their job is slowed."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
-from tallyhouse.client.judges import Named
-from tallyhouse.client.mapping import Mapper, Options
-from tallyhouse.client.window import Window
-from tallyhouse.wire.calls import Taken, Versions
+from tallyhouse.wire.calls import Taken
+from tests.client.scripted import add, scripted_map
 from tests.model.test_explain import sealed
 from tests.seats.test_bad_rows import ask, bench_that_fails
 
@@ -16,10 +13,7 @@ from tests.seats.test_bad_rows import ask, bench_that_fails
 @pytest.mark.parametrize(("slowdown", "last_round"), [("it starts only probes", 3), ("", 2)])
 def test_a_failed_round_is_judged_by_news_from_after_its_seal(slowdown, last_round):
     async def run():
-        window, keys, seals = Window(16), [], []
-
-        async def find_versions(call, reply):
-            return Versions(["v"], "v", (), 0)
+        keys, seals = [], []
 
         async def submit(call):
             first = len(keys) + 1
@@ -27,22 +21,16 @@ def test_a_failed_round_is_judged_by_news_from_after_its_seal(slowdown, last_rou
             answers = list(range(first, len(keys) + 1))
             return Taken(answers, len(keys), len(seals), len(keys), "", slowdown if seals else "")
 
-        async def read(after, limit):
+        async def read(after):
             for number, key in enumerate(keys[len(seals) :], len(seals) + 1):
                 status, seats = ("short", {"failed": 10}) if number == 2 else ("complete", {"fresh": 10})
                 seals.append(sealed(round=number, key=key, version="v", status=status, eligible=10, **seats))
             return seals[after:]
 
-        ramp = SimpleNamespace(room=lambda now: 16, spend=lambda rounds: None)
-        options = Options(Named("v"), True, False, b"", [])
-        mapper = Mapper(1, "job", window, ramp, options, find_versions, submit, read)
-        for key in "quick", "slow":
-            mapper.add(window.add((key, 0)))
-        running = asyncio.create_task(mapper.run())
-        async with asyncio.timeout(10):
-            await mapper.until(lambda: all(item.outcome for item in window.items))
-        running.cancel()
-        return [item.outcome.round for item in window.items]
+        async with scripted_map(submit, read) as mapper:
+            items = [add(mapper, key) for key in ("quick", "slow")]
+            await mapper.until(lambda: all(item.outcome for item in items))
+        return [item.outcome.round for item in items]
 
     assert asyncio.run(run()) == [1, last_round]
 

@@ -1,6 +1,7 @@
 """No fault, slow source or bad row moves a graded file to another version, through a real cluster."""
 
 import asyncio
+import itertools
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -71,21 +72,11 @@ def test_later_keys_find_the_version_that_graded_the_smaller_file(crew, release,
     assert grades(seals) == {("r1", 1): 80} and set(other.inputs) == {1000}
 
 
-def test_keys_that_were_read_ahead_do_not_go_to_a_version_on_trial(crew, release):
-    release("r1", lambda task: asyncio.sleep(0 if task.input < 0 else 0.5, 1), slots=32)
-    job = panel(crew, deadline=20)
-    list(job.map({"first": -1}))
-    release("r2", gives(2))
-    submit_many, on_trial = job._job._submit_many, []
-
-    async def noting(call):
-        taken = await submit_many(call)
-        on_trial.extend(call.submits if taken.sealed <= 16 else ())
-        return taken
-
-    job._job._submit_many = noting
-    assert grades(job.map((str(n), n) for n in range(60))) == {("r1", 1): 60}
-    assert len(on_trial) <= 16
+def test_a_slow_canary_does_not_hold_up_a_new_jobs_first_run(crew, release):
+    for version in "r1", "r2":
+        release(version, lambda task: asyncio.sleep(60 if task.input == 0 else 0, 1), slots=8)
+    answers = panel(crew, deadline=100).map(ITEMS, ordered=False)
+    assert sum(grades(itertools.islice(answers, 59)).values()) == 59
 
 
 def broken_if_asked_first(release):
@@ -99,13 +90,15 @@ def broken_if_asked_first(release):
 
 
 @pytest.mark.parametrize("keys", [list("abcdefgh"), [None] * 8], ids=["keys", "no keys"])
-def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(shared, crew, release, keys):
+def test_the_next_http_batch_leaves_a_broken_version_for_a_sound_one(shared, crew, release, keys):
     job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
-    rounds = [{"key": key, "input": n} for n, key in enumerate(keys)]
-    batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
-    seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
-    assert [(seal.key, seal.status) for seal in seals] == [(key, "complete") for key in keys]
-    assert {seal.version for seal in seals} == {batch["version"]} and not is_broken[batch["version"]]
+    rounds = [{"key": key, "input": n, "retry": True} for n, key in enumerate(keys)]
+    for status in "short", "complete":
+        batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
+        seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
+        assert [(seal.key, seal.status) for seal in seals] == [(key, status) for key in keys]
+        assert {seal.version for seal in seals} == {batch["version"]}
+    assert not is_broken[batch["version"]]
 
 
 def test_an_http_batch_without_keys_runs_nothing_twice_in_a_job_of_one_attempt(shared, crew, release):
@@ -115,7 +108,7 @@ def test_an_http_batch_without_keys_runs_nothing_twice_in_a_job_of_one_attempt(s
     assert batch["rounds"] == [1] and sum(each.inputs[0] for each in both) == job.info().submitted == 1
 
 
-@pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 11)])
+@pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 8)])
 def test_bad_rows_on_top_of_an_http_batch_cost_no_second_grade(shared, crew, release, bad, rounds):
     both = [release(name, lambda task: raises(task) if task.input < bad else 1) for name in ("r1", "r2")]
     job, inputs = panel(crew, deadline=20), [{"key": str(n), "input": n} for n in range(8)]
@@ -152,7 +145,7 @@ def test_only_bad_rows_are_tried_on_the_other_version(crew, release, retry):
         assert sum(seal.status == "short" for seal in job.map(ITEMS, retry=retry)) == 3
         rounds.append(job.info().submitted)
     assert sorted(len(each.inputs) for each in both) == [3, 60]
-    assert rounds == ([63, 69, 75] if retry else [63] * 3)
+    assert rounds == ([63, 66, 69] if retry else [63] * 3)
 
 
 def test_scattered_bad_rows_are_neither_an_outage_nor_a_broken_version_on_a_rerun(crew, release):

@@ -7,12 +7,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tallyhouse.client.retries import ASKS, Item, Retries
+from tallyhouse.client.items import Item
+from tallyhouse.client.retries import ASKS, Retries
 
 
 def seal(status="short", closed_by="deadline", **counts):
     """Of a round with three seats and a floor of two."""
-    usual = dict.fromkeys(["silent", "failed", "unoffered", "waiting", "unknown"], 0) | {"eligible": 9}
+    usual = dict.fromkeys(["silent", "failed", "unoffered", "waiting", "unknown"], 0)
+    usual |= {"eligible": 9, "retried": 0, "panel": None, "started": 0, "elapsed": 1}
     return SimpleNamespace(status=status, closed_by=closed_by, fanout=3, floor=2, **usual | counts)
 
 
@@ -30,17 +32,26 @@ def run(count, outcome, at_once=64):
     return {item.key for item in items if item.outcome.status != "complete"}, asked
 
 
-@given(st.sets(st.integers(0, 199).map(str), max_size=5), st.sampled_from([0, 9]))
-def test_only_poison_stays_short_even_if_it_takes_all_its_company_along(poison, live_workers):
+@given(
+    st.sets(st.integers(0, 199).map(str), max_size=5),
+    st.sampled_from([0, 9]),
+    st.sampled_from(["exhausted", "deadline"]),
+)
+def test_only_poison_stays_short_even_if_it_takes_all_its_company_along(poison, live_workers, closed_by):
     def outcome(key, company):
-        return seal(silent=3, eligible=live_workers) if poison & company else seal("complete")
+        return (
+            seal(silent=3, eligible=live_workers, closed_by=closed_by)
+            if poison & company
+            else seal("complete")
+        )
 
     short, asked = run(200, outcome)
     assert short == poison and max(asked.values()) <= ASKS
 
 
 def test_an_input_that_alone_used_up_its_attempts_is_not_asked_again():
-    short, asked = run(50, lambda key, _: seal("complete") if key != "7" else seal(silent=3))
+    poison = seal(silent=3, closed_by="exhausted")
+    short, asked = run(50, lambda key, _: seal("complete") if key != "7" else poison)
     assert short == {"7"} and set(asked.values()) == {1}
 
 
@@ -88,3 +99,47 @@ def test_poison_is_told_apart_even_if_rounds_seal_before_its_workers_are_known_d
 def test_a_round_that_could_not_be_judged_does_not_use_up_the_excuse_of_an_outage():
     seals = iter([seal(unknown=3), seal(silent=3, eligible=0), seal("complete")])
     assert run(1, lambda key, company: next(seals)) == (set(), {"0": 3})
+
+
+def test_a_round_that_lost_workers_late_holds_back_no_new_input():
+    retries, (lost, new) = Retries(True), (Item(key, b"", b"") for key in "ab")
+    retries.add(lost)
+    retries.take(1, 1)
+    retries.add(new)
+    retries.sealed(lost, seal(silent=2))
+    assert retries.take(2, 1) == [new, lost]
+
+
+def slowed_run(count, fails):
+    """Inputs run four at a time in a slowed job. `fails(number, clock)`; a batch takes two ticks."""
+    retries, items, asked = Retries(True), [Item(str(n), b"", b"") for n in range(count)], Counter()
+    retries.note_pace(is_slowed=True)
+    retries.add_first(items)
+    for clock in range(0, 1000, 2):
+        for item in retries.take(4, 1):
+            asked[number := int(item.key)] += 1
+            counts = {"failed": 3} if fails(number, clock) else {"status": "complete"}
+            retries.sealed(item, seal(started=clock, **counts))
+        retries.advance()
+    return [n for n, item in enumerate(items) if item.outcome.status == "short"], asked
+
+
+@pytest.mark.parametrize("bad", [range(8, 24), range(48, 64)], ids=["among the rest", "last"])
+def test_adjacent_bad_inputs_are_asked_twice(bad):
+    short, asked = slowed_run(64, lambda number, _: number in bad)
+    assert short == list(bad) and asked == {n: 1 + (n in bad) for n in range(64)}
+
+
+@pytest.mark.parametrize("outage", [range(4, 20), range(24, 50)], ids=["among the rest", "last"])
+def test_an_outage_costs_no_input(outage):
+    assert slowed_run(64, lambda _, clock: clock in outage)[0] == []
+
+
+@pytest.mark.parametrize(("lost", "is_asked_again"), [({}, False), ({"unknown": 1}, True)])
+def test_a_reported_outage_counts_only_if_the_seal_shows_lost_seats(lost, is_asked_again):
+    retries = Retries(True)
+    retries.add(item := Item("a", b"", b""))
+    retries.take(1, 1)
+    retries.note_outage()
+    retries.sealed(item, seal("partial", **lost))
+    assert bool(retries.sendable) == is_asked_again

@@ -85,7 +85,7 @@ SURVEY_ROUTES = {
     *("/v1/jobs", "/v1/live", "/v1/capacity", "/v1/audit", "/v1/status", "/v1/overview"),
     *("/metrics", "/healthz", "/readyz"),
 }
-BODIES = {"change_job": {"state": "paused"}, "cancel_inputs": {}, "submit": {"input": 0}}
+BODIES = {"change_job": {"state": "paused"}, "cancel_inputs": {}, "list_answers": {}, "submit": {"input": 0}}
 BODIES["submit_batch"] = {"rounds": [{"input": 0}]}
 
 

@@ -76,6 +76,8 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     assert api("GET", ROUND + "/progress", job=name, round=2)["state"] == "queued"
     api("POST", JOB + "/cancel", {}, job=name)
     assert api("GET", ROUND, job=name, round=3, wait=10)["cancelled"]
+    assert len(api("POST", JOB + "/answers", {}, job=name)["seals"]) == 3
+    api("POST", JOB + "/answers", {"cursor": "1-2-x"}, 400, job=name)
     assert verify(api("GET", ROUND + "/export", job=name, round=3, contributors="false")) == ["digest"]
     described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
     assert api.answered == described
@@ -123,7 +125,11 @@ def test_each_operation_needs_the_role_that_it_names(shared):
                     callers["reader"](*ask, 401, headers={"Authorization": header}, **arguments)
                 callers["worker"](*ask, 403, **arguments)
                 status, _ = callers["reader"].send(*ask, **arguments)
-                assert (status == 403) == (role == "submitter") == (method != "get")
+                assert (
+                    (status == 403)
+                    == (role == "submitter")
+                    == (method != "get" and not path.endswith("/answers"))
+                )
 
 
 def test_arrays_and_bytes_cross_as_tagged_json_up_to_the_limit(api, crew):

@@ -5,11 +5,10 @@ import datetime
 import enum
 
 import numpy as np
+import pydantic
 import pytest
 
 from tallyhouse.values import decode, encode
-
-pydantic = pytest.importorskip("pydantic")
 
 
 class Verdict(enum.Enum):

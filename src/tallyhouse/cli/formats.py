@@ -2,10 +2,8 @@
 
 import codecs
 from collections.abc import Collection
-from pathlib import Path
 from typing import NamedTuple
 
-from tallyhouse.cli.archives import unpacked
 from tallyhouse.cli.json_files import each_value, json_records, json_values, records_at
 from tallyhouse.cli.records import Record
 from tallyhouse.cli.tables import Dialect, Hints, has_delimiter, table_records
@@ -14,7 +12,7 @@ from tallyhouse.errors import Invalid
 
 FORMATS = "jsonl", "json", "csv", "tsv", "parquet"
 
-_END_OF_FILE = "\x1a"  # which `copy` on Windows adds
+END_OF_FILE = "\x1a"  # which `copy` on Windows adds
 _BY_EXTENSION = {f".{format}": format for format in FORMATS} | {".ndjson": "jsonl"}
 
 
@@ -28,29 +26,35 @@ class Layout(NamedTuple):
     fields: Collection[str] = ()  # that each record has
 
 
-def read_records(path: Path, layout: Layout) -> tuple[str, list[Record]]:
+def read_records(data: bytes, suffix: str, layout: Layout) -> tuple[str, list[Record]]:
     """The file's format and its records. An error leaves the file's name to the caller."""
-    name, data = unpacked(path)
-    named = _BY_EXTENSION.get(name.suffix.lower())
+    named = named_format(suffix)
     format = layout.format or named
     if format == "parquet":
-        _check_options(format, layout)
+        check_options(format, layout)
         return format, _parquet_records(data)
     try:
-        text = decode_text(data, layout.encoding).removesuffix(_END_OF_FILE)
+        text = decode_text(data, layout.encoding).removesuffix(END_OF_FILE)
     except Invalid as error:
         raise Invalid(f"{error}. Name its --encoding, such as cp1252, or check its file extension") from None
     format = format or _format_of(text)
-    _check_options(format, layout)
+    check_options(format, layout)
     if format in ("csv", "tsv"):
         is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-        hints = Hints("\t" if "tsv" in (format, named) else ",", is_utf16, layout.fields)
-        return format, table_records(text, layout.dialect, hints)
+        return format, table_records(text, layout.dialect, hints_for(format, named, is_utf16, layout))
     if layout.records_path is not None:
         return format, records_at(text, layout.records_path)
     if layout.format == "jsonl":
         return format, each_value(text)
     return format, json_records(text, is_document=format == "json", is_lines=named == format == "jsonl")
+
+
+def named_format(suffix: str) -> str | None:
+    return _BY_EXTENSION.get(suffix.lower())
+
+
+def hints_for(format: str, named: str | None, is_utf16: bool, layout: Layout) -> Hints:
+    return Hints("\t" if "tsv" in (format, named) else ",", is_utf16, layout.fields)
 
 
 def _format_of(text: str) -> str:
@@ -66,7 +70,7 @@ def _format_of(text: str) -> str:
     return "jsonl"
 
 
-def _check_options(format: str, layout: Layout) -> None:
+def check_options(format: str, layout: Layout) -> None:
     if layout.dialect != Dialect() and format not in ("csv", "tsv"):
         raise Invalid(f"it is read as {format}, but options for a table were given. Add --format csv or tsv")
     if layout.records_path is not None and format not in ("json", "jsonl"):

@@ -1,25 +1,33 @@
-"""Turns a file's records into keyed inputs. All of it is checked before any of it is submitted."""
+"""Turns a file's records into keyed inputs. All of it is checked, or skimmed, before any is submitted."""
 
 import hashlib
-from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+import os
+import weakref
+from array import array
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 import click
+import numpy as np
 
 from tallyhouse import values
 from tallyhouse.cli.archives import STANDARD_INPUT, unpacked
 from tallyhouse.cli.formats import FORMATS, Layout, read_records
 from tallyhouse.cli.json_files import json_values
+from tallyhouse.cli.large_files import LargeFile, NeedsWholeFile
+from tallyhouse.cli.records import Record
 from tallyhouse.cli.tables import Dialect
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
 from tallyhouse.text import counted
+from tallyhouse.wire.calls import FIRST_KEYS
 
 COLUMNS_SHOWN = 30
+WHOLE_BYTES = 2 << 20  # of a file that is read at once
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -32,6 +40,7 @@ class Input(NamedTuple):
     place: str  # such as "line 3"
     key: str
     value: Any
+    data: bytes  # the value, encoded
 
 
 def file_options(command: F) -> F:
@@ -80,44 +89,119 @@ def read_inputs(
     quotes: bool | None = None,
     columns: str | None = None,
     header: bool = False,
-) -> list[Input]:
+) -> "list[Input] | LargeInputs":
     """Without a key field an input's key is its hash, so that editing the file repeats nothing else."""
     dialect = Dialect(delimiter, quotes, None if columns is None else columns.split(","), header)
-    fields = [field for field in (key_field, input_field) if field]
-    inputs: dict[str, Input] = {}
-    copies: Counter[str] = Counter()
-    with _naming(path):
-        format, records = read_records(path, Layout(format, encoding, records_field, dialect, fields))
-        for place, record, name in records:
-            try:
-                value = record if input_field is None else _field(record, input_field)
-                if format in ("json", "jsonl"):
-                    value = values.from_json(value)
-                data = encode_input(value)
-                if key_field is not None:
-                    key = _key(_field(record, key_field))
-                else:
-                    key = _hashed(data, copies) if name is None else _key(name)
-                if key in inputs:
-                    raise Invalid(f"key {key!r} is also on {inputs[key].place}")
-            except ValueError as error:
-                raise Invalid(f"{place}: {error}") from None
-            inputs[key] = Input(place, key, value)
+    layout = Layout(
+        format, encoding, records_field, dialect, [name for name in (key_field, input_field) if name]
+    )
+    with _naming(path), ExitStack() as cleanup:
+        suffix, file = unpacked(path)
+        cleanup.enter_context(file)
+        if os.fstat(file.fileno()).st_size > WHOLE_BYTES:
+            with suppress(NeedsWholeFile):
+                large = LargeInputs(path, LargeFile(file, suffix, layout), key_field, input_field)
+                weakref.finalize(large, cleanup.pop_all().close)
+                return large
+        file.seek(0)
+        format, records = read_records(file.read(), suffix, layout)
+        inputs = list(_unique(_Keying(format, key_field, input_field).inputs(records)))
         if not inputs:
             raise Invalid("it has no inputs")
-    noun = "field" if format in ("json", "jsonl") else "column"
-    _show_columns(noun, [each.value for each in records], input_field)
-    return list(inputs.values())
+    _show_columns(format, len(records), records, input_field)
+    return inputs
 
 
-def _show_columns(noun: str, records: list[Any], input_field: str | None) -> None:
+class LargeInputs:
+    """Its first piece is checked in full, and the rest are skimmed. Each pass reads the file again."""
+
+    def __init__(self, path: Path, file: LargeFile, key_field: str | None, input_field: str | None) -> None:
+        self._path, self._file, self._fields = path, file, (key_field, input_field)
+        self.first_keys: list[str] = []
+        self._count, hashes, first = 0, array("q"), list[Record]()
+        keying = _Keying(file.format, key_field, input_field)
+        for number, piece in enumerate(file.pieces()):
+            keys = piece.skim(key_field, input_field) if number else None
+            if keys is None:
+                first = first or piece.records()
+                keys = [each.key for each in keying.inputs(piece.records() if number else first)]
+                self.first_keys += keys[: FIRST_KEYS - len(self.first_keys)]
+            self._count += keys if isinstance(keys, int) else len(keys)
+            if key_field and not isinstance(keys, int):
+                hashes.extend(map(hash, map(str.strip, keys)))
+        ordered = np.sort(hashes)
+        if repeated := set(ordered[1:][ordered[1:] == ordered[:-1]].tolist()):
+            deque(_unique(each for each in self._read() if hash(each.key) in repeated), maxlen=0)
+        _show_columns(file.format, self._count, first, input_field)
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __iter__(self) -> Iterator[Input]:
+        with _naming(self._path):
+            try:
+                yield from self._read()
+            except NeedsWholeFile:
+                raise Invalid("it changed while it was being read") from None
+
+    def _read(self) -> Iterator[Input]:
+        keying = _Keying(self._file.format, *self._fields)
+        for piece in self._file.pieces():
+            yield from keying.inputs(piece.records())
+
+
+class _Keying:
+    def __init__(self, format: str, key_field: str | None, input_field: str | None) -> None:
+        self._is_json, self._key_field, self._input_field = (
+            format in ("json", "jsonl"),
+            key_field,
+            input_field,
+        )
+        self._hashes: set[int] = set()
+        self._copies: Counter[int] = Counter()
+
+    def inputs(self, records: list[Record]) -> Iterator[Input]:
+        for place, record, name in records:
+            try:
+                value = record if self._input_field is None else _field(record, self._input_field)
+                if self._is_json:
+                    value = values.from_json(value)
+                data = encode_input(value)
+                if self._key_field is not None:
+                    key = _key(_field(record, self._key_field))
+                else:
+                    key = self._hashed(data) if name is None else _key(name)
+            except ValueError as error:
+                raise Invalid(f"{place}: {error}") from None
+            yield Input(place, key, value, data)
+
+    def _hashed(self, data: bytes) -> str:
+        number = int.from_bytes(hashlib.sha256(values.canonical(data)).digest()[:8])
+        if number not in self._hashes:
+            self._hashes.add(number)
+            return f"{number:016x}"
+        self._copies[number] += 1
+        return f"{number:016x}-{self._copies[number] + 1}"
+
+
+def _unique(inputs: Iterable[Input]) -> Iterator[Input]:
+    places: dict[str, str] = {}
+    for each in inputs:
+        if each.key in places:
+            raise Invalid(f"{each.place}: key {each.key!r} is also on {places[each.key]}")
+        places[each.key] = each.place
+        yield each
+
+
+def _show_columns(format: str, count: int, records: list[Record], input_field: str | None) -> None:
     """So that the user can see how the file was read before the first seal."""
-    names = list(dict.fromkeys(name for record in records if isinstance(record, dict) for name in record))
+    noun = "field" if format in ("json", "jsonl") else "column"
+    names = list(dict.fromkeys(name for _, value, _ in records if isinstance(value, dict) for name in value))
     if names:
         listed = ", ".join(map(values.shown, names[:COLUMNS_SHOWN])) + (
             ", ..." if names[COLUMNS_SHOWN:] else ""
         )
-        read = f"Read {counted(len(records), 'record')} with {counted(len(names), noun)}: {listed}."
+        read = f"Read {counted(count, 'record')} with {counted(len(names), noun)}: {listed}."
         sent = "" if input_field is None else f" Only {values.shown(input_field)} is sent."
         click.echo(read + sent, err=True)
 
@@ -125,8 +209,9 @@ def _show_columns(noun: str, records: list[Any], input_field: str | None) -> Non
 def json_lines(path: Path) -> Iterator[tuple[int, Any]]:
     """Each value with its line's number."""
     with _naming(path):
-        _, data = unpacked(path)
-        yield from ((each.first_line, each.value) for each in json_values(decode_text(data)))
+        with unpacked(path)[1] as file:
+            text = decode_text(file.read())
+        yield from ((each.first_line, each.value) for each in json_values(text))
 
 
 @contextmanager
@@ -135,12 +220,6 @@ def _naming(place: object) -> Iterator[None]:
         yield
     except ValueError as error:
         raise Invalid(f"{place}: {error}") from None
-
-
-def _hashed(data: bytes, copies: Counter[str]) -> str:
-    key = hashlib.sha256(values.canonical(data)).hexdigest()[:16]
-    copies[key] += 1
-    return key if copies[key] == 1 else f"{key}-{copies[key]}"
 
 
 def _key(value: object) -> str:

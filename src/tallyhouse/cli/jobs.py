@@ -107,8 +107,23 @@ def _add_action(action: str, text: str) -> None:
 
 _add_action("pause", "Open no more rounds until `job resume`.")
 _add_action("resume", "Let a paused job open rounds again.")
-_add_action("cancel", "Withdraw the inputs that have not started. Their keys can be submitted again.")
 _add_action("close", "End a job for good, once its inputs have run. To drop queued ones, pause it first.")
+
+
+@job.command()
+@name_argument
+@click.option("--key", "keys", multiple=True, help="Only this key. It may be given several times.")
+@click.option(
+    "--running", is_flag=True, help="Also close open rounds with what they hold, and stop their tasks."
+)
+@profile_option
+@json_option
+def cancel(name: str, keys: tuple[str, ...], running: bool, profile: str | None, as_json: bool) -> None:
+    """Withdraw the inputs that have not started. Their keys can be submitted again."""
+    with connected(profile) as client:
+        found = attach(client, name)
+        found.cancel(keys or None, running=running)
+        _report(found, as_json)
 
 
 @job.command()

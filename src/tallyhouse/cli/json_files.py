@@ -44,14 +44,16 @@ class JsonValue(NamedTuple):
     value: Any
 
 
-def json_values(text: str) -> Iterator[JsonValue]:
+def json_values(text: str, line: int = 1) -> Iterator[JsonValue]:
     """Values that each start on a new line: JSON Lines, one JSON document, or what `jq` prints."""
-    line, end = 1, 0
+    lines_before, end = line - 1, 0
     while (start := _skip_space(text, end)) < len(text):
         first_line = line + text.count("\n", end, start)
         try:
             value, end = values.JSON.raw_decode(text, start)
         except (ValueError, RecursionError) as error:
+            if isinstance(error, json.JSONDecodeError):
+                error.lineno += lines_before
             names_its_line = isinstance(error, json.JSONDecodeError) and error.lineno == first_line
             place = "" if names_its_line else f"line {first_line}: "
             raise Invalid(place + values.json_fault(error)) from None
@@ -68,8 +70,8 @@ def _skip_space(text: str, position: int) -> int:
     return space.end()
 
 
-def each_value(text: str) -> list[Record]:
-    return _one_each(list(json_values(text)))
+def each_value(text: str, line: int = 1) -> list[Record]:
+    return _one_each(list(json_values(text, line)))
 
 
 def _one_each(found: list[JsonValue]) -> list[Record]:

@@ -4,8 +4,8 @@ import csv
 import io
 import re
 import sys
-from collections.abc import Iterator
-from typing import Final, NamedTuple
+from collections.abc import Iterable, Iterator
+from typing import Any, Final, NamedTuple
 
 from tallyhouse.errors import Invalid
 from tallyhouse.values import shown
@@ -20,11 +20,8 @@ class Row(NamedTuple):
 
 def split_rows(text: str, delimiter: str, quotes: bool) -> Iterator[Row]:
     """Every row but the empty ones. In a table of one column, `""` is a row with an empty cell."""
-    csv.field_size_limit(sys.maxsize)
     lines = io.StringIO(text, newline="").readlines()
-    quoting: Final = csv.QUOTE_MINIMAL if quotes else csv.QUOTE_NONE
-    padded = _is_padded(text, delimiter)
-    reader = csv.reader(lines, delimiter=delimiter, quoting=quoting, skipinitialspace=padded, strict=True)
+    reader = csv_reader(lines, delimiter, quotes, is_padded(text, delimiter))
     number, one_column = 1, None
     try:
         for cells in reader:
@@ -35,13 +32,23 @@ def split_rows(text: str, delimiter: str, quotes: bool) -> Iterator[Row]:
                 yield Row(number, cells)
             number = reader.line_num + 1
     except csv.Error as error:
-        raise Invalid(
-            f"line {number}: a quoted cell is not closed properly ({error}), in {shown(lines[number - 1])}. "
-            'Inside quotes, write a quote as "". If quotes are ordinary characters here, give --no-quotes'
-        ) from None
+        raise unclosed_cell(f"line {number}", error, f", in {shown(lines[number - 1])}") from None
 
 
-def _is_padded(text: str, delimiter: str) -> bool:
+def csv_reader(lines: Iterable[str], delimiter: str, quotes: bool, padded: bool = False) -> Any:
+    csv.field_size_limit(sys.maxsize)
+    quoting: Final = csv.QUOTE_MINIMAL if quotes else csv.QUOTE_NONE
+    return csv.reader(lines, delimiter=delimiter, quoting=quoting, skipinitialspace=padded, strict=True)
+
+
+def unclosed_cell(place: str, error: csv.Error, where: str = "") -> Invalid:
+    return Invalid(
+        f"{place}: a quoted cell is not closed properly ({error}){where}. "
+        'Inside quotes, write a quote as "". If quotes are ordinary characters here, give --no-quotes'
+    )
+
+
+def is_padded(text: str, delimiter: str) -> bool:
     """Whether the space after a delimiter belongs to it, as in `1, "a, b"`, and not to the next cell.
 
     It does where it comes before a quoted cell or after every delimiter, unless some cell is indented.

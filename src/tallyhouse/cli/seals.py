@@ -41,9 +41,8 @@ def seal_line(seal: Seal, job: Job, as_json: bool) -> str:
     )
 
 
-def echo_seal(seal: Seal, job: Job, as_json: bool) -> None:
-    line = seal_line(seal, job, as_json)
-    click.echo(line.encode() if as_json else line)  # JSON is UTF-8 whatever the locale
+def echo_lines(text: str, as_json: bool) -> None:
+    click.echo(text.encode() if as_json else text)  # JSON is UTF-8 whatever the locale
 
 
 @click.command()
@@ -60,7 +59,7 @@ def watch(name: str, after: int | None, count: int | None, profile: str | None, 
         if not as_json:
             click.echo(HEADING)
         for seal in islice(seals, count):
-            echo_seal(seal, job, as_json)
+            echo_lines(seal_line(seal, job, as_json), as_json)
 
 
 @click.command()
@@ -111,10 +110,10 @@ def explain(name: str, round: int | None, key: str | None, profile: str | None, 
 def _account(job: Job, round: int | None, key: str | None = None) -> Explanation | Progress:
     """A round may seal between any two calls, so its seal is looked for again at the end."""
     with suppress(NotFound):
-        return job.seal(round, timeout=0, key=key).explain()
+        return job.seal(round, timeout=0, key=key, ordered=False).explain()
     with suppress(NotFound):
         return job.progress(round, key=key)
-    return job.seal(round, timeout=0, key=key).explain()
+    return job.seal(round, timeout=0, key=key, ordered=False).explain()
 
 
 def _most_telling(job: Job) -> list[Explanation | Progress]:

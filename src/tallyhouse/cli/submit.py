@@ -3,26 +3,29 @@
 import shlex
 import sys
 from collections import Counter
-from collections.abc import Generator, Iterable
-from contextlib import closing
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import closing, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, cast
+from typing import TYPE_CHECKING, Any, cast
 
 import click
-from rich.console import Console
-from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeRemainingColumn
 
 from tallyhouse import limits
 from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs
-from tallyhouse.cli.seals import HEADING, echo_seal, seal_line
+from tallyhouse.cli.seals import HEADING, echo_lines, seal_line
 from tallyhouse.client.sync import Job, Run, Seal
+from tallyhouse.client.window import Encoded, Pair, known_keys
 from tallyhouse.errors import Conflict
-from tallyhouse.model.job import describe_version, encode_input
+from tallyhouse.model.job import describe_version
 from tallyhouse.text import counted
 
+if TYPE_CHECKING:
+    from rich.progress import Progress
+
+FLUSH_CHARS = 1 << 16
 SOME_SHORT = 3  # the exit status
 INTERRUPTED = 130
 KEYS_SHOWN = 10
@@ -64,6 +67,15 @@ class _Tally:
     help="Ask again for keys that were short, or also for those with few results. Default: short.",
 )
 @click.option("--no-retry", is_flag=True, help="Ask no key again.")
+@click.option(
+    "--unordered", is_flag=True, help="Print each answer as it settles, and not in the file's order."
+)
+@click.option(
+    "--timeout",
+    type=click.FloatRange(0, min_open=True),
+    metavar="SECONDS",
+    help="Then start no more, and stop the unfinished rounds.",
+)
 @click.option("--window", type=int, help="Inputs to keep in hand. Default: as many as keep the fleet busy.")
 @profile_option
 @json_option
@@ -74,12 +86,14 @@ def submit(
     replace: bool,
     retry: str,
     no_retry: bool,
+    unordered: bool,
+    timeout: float | None,
     window: int | None,
     profile: str | None,
     as_json: bool,
     **reading: Any,
 ) -> None:
-    """Run a round for each record of a JSON, CSV, TSV or Parquet file, and print the seals in order.
+    """Run a round for each record of a JSON, CSV, TSV or Parquet file, and print the seals.
 
     It waits while too few workers are live, and exits with status 3 if any round was short. Run it again to
     finish a file: only new and short keys are asked. Ctrl-C withdraws the inputs that have not started.
@@ -87,22 +101,29 @@ def submit(
     """
     inputs, tally = read_inputs(file, **reading), _Tally()
     with connected(profile) as client:
-        job = Run(attach(client, name))
-        _check_sizes(file, inputs, job.spec.fanout)
-        if job.info().state == "paused":
+        found = attach(client, name)
+        if isinstance(inputs, list):
+            keys = known_keys(list(_pairs(file, inputs, found.spec.fanout)))
+        else:
+            keys = inputs.first_keys
+        if found.info().state == "paused":
             resume = shlex.join(["tallyhouse", "job", "resume", name])
             click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
+        output = _Output(found, len(inputs), as_json, tally)
+        job = Run(found, keys, output.flush)
         seals = job.map(
-            [(each.key, each.value) for each in inputs],
+            _pairs(file, inputs, job.spec.fanout),
+            ordered=not unordered,
+            timeout=timeout,
             window=window,
             retry=not no_retry and ("thin" if retry == "thin" else True),
             replace=replace,
             version=version,
-            on_conflict=lambda key, _: tally.changed_keys.append(key),
+            on_conflict=lambda key, _: tally.changed_keys.append(str(key)),
         )
         try:
             with closing(cast(Generator[Seal, None, None], seals)):
-                _print(job, seals, len(inputs), as_json, tally)
+                output.print(seals)
         except KeyboardInterrupt:
             _withdraw(job, tally)
             raise SystemExit(INTERRUPTED) from None
@@ -112,33 +133,53 @@ def submit(
             f"{counted(len(tally.changed_keys), 'record')} got no grade, as the key has a round with "
             f"another input: {_some(tally.changed_keys)}. To grade the new input, add --replace"
         )
-    if tally.short_keys:
+    if left := len(inputs) - tally.statuses.total():
+        click.echo(f"Time ran out before {counted(left, 'record')}. Run the same command to go on.", err=True)
+    if tally.short_keys or left:
         raise SystemExit(SOME_SHORT)
 
 
-def _check_sizes(file: Path, inputs: list[Input], fanout: int) -> None:
-    """Each is within the limit on an input, so only a large fan-out needs a second look."""
-    if limits.INPUT_BYTES * fanout > limits.FANNED_INPUT_BYTES:
-        for each in inputs:
-            what = (
-                f"{file}: {each.place}: the input of key {each.key!r} times the job's fan-out of {fanout:,}"
-            )
-            limits.check_size(what, len(encode_input(each.value)) * fanout, limits.FANNED_INPUT_BYTES)
+def _pairs(file: Path, inputs: Iterable[Input], fanout: int) -> Iterator[Pair]:
+    for place, key, _, data in inputs:
+        if len(data) * fanout > limits.FANNED_INPUT_BYTES:
+            what = f"{file}: {place}: the input of key {key!r} times the job's fan-out of {fanout:,}"
+            limits.check_size(what, len(data) * fanout, limits.FANNED_INPUT_BYTES)
+        yield key, Encoded(data)
 
 
-def _print(job: Job, seals: Iterable[Seal], total: int, as_json: bool, tally: _Tally) -> None:
-    if not as_json:
-        click.echo(HEADING)
-    with _progress() as progress:
-        shares_terminal = sys.stdout.isatty() and not progress.disable
-        task = progress.add_task("", total=total, short=0)
-        for seal in seals:
-            if shares_terminal:
-                progress.console.out(seal_line(seal, job, as_json))
-            else:
-                echo_seal(seal, job, as_json)
-            tally.add(seal)
-            progress.update(task, advance=1, short=len(tally.short_keys))
+class _Output:
+    """Lines are written together, but none is held while the run waits."""
+
+    def __init__(self, job: Job, total: int, as_json: bool, tally: _Tally) -> None:
+        self._job, self._as_json, self._tally = job, as_json, tally
+        self._bar = _progress() if sys.stderr.isatty() else None
+        self._task = self._bar.add_task("", total=total, short=0) if self._bar else None
+        self._lines: list[str] = []
+        self._chars = 0
+
+    def print(self, seals: Iterable[Seal]) -> None:
+        if not self._as_json:
+            click.echo(HEADING)
+        with self._bar or nullcontext():
+            try:
+                for seal in seals:
+                    self._lines.append(seal_line(seal, self._job, self._as_json))
+                    self._chars += len(self._lines[-1])
+                    self._tally.add(seal)
+                    if self._chars > FLUSH_CHARS:
+                        self.flush()
+            finally:
+                self.flush()
+
+    def flush(self) -> None:
+        text, self._lines, self._chars = "\n".join(self._lines), [], 0
+        if text and self._bar and sys.stdout.isatty():
+            self._bar.console.out(text)
+        elif text:
+            echo_lines(text, self._as_json)
+        if self._bar and self._task is not None:
+            tally = self._tally
+            self._bar.update(self._task, completed=tally.statuses.total(), short=len(tally.short_keys))
 
 
 def _withdraw(job: Run, tally: _Tally) -> None:
@@ -175,14 +216,17 @@ def _some(keys: list[str]) -> str:
     return ", ".join(map(repr, keys[:KEYS_SHOWN])) + (f" and {more:,} more" if more > 0 else "")
 
 
-def _progress() -> Progress:
+def _progress() -> "Progress":
+    """Only a terminal needs `rich`, which is slow to import."""
+    from rich.console import Console
+    from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeRemainingColumn
+
     return Progress(
         BarColumn(),
         MofNCompleteColumn(),
         TextColumn("{task.fields[short]} short"),
         TimeRemainingColumn(),
         console=Console(stderr=True, highlight=False),
-        disable=not sys.stderr.isatty(),
         redirect_stdout=False,
         transient=True,
     )

@@ -49,25 +49,53 @@ class Hints(NamedTuple):
 class Reading(NamedTuple):
     rows: list[Row]  # the header too
     names: dict[int, str]  # by position
+    delimiter: str
+    quotes: bool | None  # None if the text has not shown it
 
 
 def table_records(text: str, dialect: Dialect, hints: Hints) -> list[Record]:
     """Each row as a dict by the columns' names. Cells stay text, as only the handler knows their types."""
-    _check_no_zeros(text)
+    reading, _ = read_table(text, dialect, hints)
+    return _records(
+        reading.rows if dialect.columns and not dialect.header else reading.rows[1:], reading.names
+    )
+
+
+def read_table(text: str, dialect: Dialect, hints: Hints, is_whole: bool = True) -> tuple[Reading, Dialect]:
+    """And its dialect, with what the text has shown of it."""
+    if "\0" in first_line(text).strip("\0"):
+        raise Invalid(
+            f"its first line has zero bytes, in {shown(first_line(text))}. If it is UTF-16, give --encoding"
+        )
+    check_no_zeros(text)
     if declared := _DECLARATION.match(text):
         text, dialect = text[declared.end() :], dialect._replace(delimiter=dialect.delimiter or declared[1])
     if dialect.delimiter is None:
-        rows, names = _only_reading(text, dialect, hints)
+        reading = _only_reading(text, dialect, hints)
     else:
-        rows, names = _reading(text, dialect.delimiter, dialect, hints)
-    if not rows:
-        return []
-    is_named = {field.casefold() for field in hints.fields} & {name.casefold() for name in names.values()}
-    if not (dialect.columns or dialect.header or is_named):
-        check_header(rows)
-    _check_names(names)
-    _check_rows(rows, list(names.values()), dialect)
-    body = rows if dialect.columns and not dialect.header else rows[1:]
+        reading = _reading(text, dialect.delimiter, dialect, hints)
+    if rows := reading.rows:
+        names = list(reading.names.values())
+        is_named = {field.casefold() for field in hints.fields} & {name.casefold() for name in names}
+        if not (dialect.columns or dialect.header or is_named):
+            check_header(rows)
+        _check_names(reading.names)
+        _check_rows(rows, names, dialect)
+        if is_whole:
+            stray_rows.check_no_totals(rows if dialect.columns and not dialect.header else rows[1:])
+    return reading, dialect._replace(delimiter=reading.delimiter, quotes=reading.quotes)
+
+
+def further_records(body: list[Row], head: Reading, dialect: Dialect) -> list[Record]:
+    """Of any rows of a table with several columns, whose first have been read."""
+    rows = _fitted(head.rows[:1] + body, head.delimiter, dialect).rows
+    _check_not_repeated(rows[0], body, list(head.names.values()), dialect)
+    if not (dialect.header or dialect.columns):
+        stray_rows.check_no_second_file(rows)
+    return _records(body, head.names)
+
+
+def _records(body: list[Row], names: dict[int, str]) -> list[Record]:
     return [Record(f"line {line}", {name: cells[at] for at, name in names.items()}) for line, cells in body]
 
 
@@ -76,14 +104,10 @@ def has_delimiter(text: str) -> bool:
     return any(delimiter in first_line(text) for delimiter in _DELIMITERS)
 
 
-def _check_no_zeros(text: str) -> None:
+def check_no_zeros(text: str, first: int = 1) -> None:
     """A download or a copy that was cut short leaves zeros where the rest was to go."""
-    if "\0" in first_line(text).strip("\0"):
-        raise Invalid(
-            f"its first line has zero bytes, in {shown(first_line(text))}. If it is UTF-16, give --encoding"
-        )
     if zeros := _UNWRITTEN.search(text):
-        line = text.count("\n", 0, zeros.start()) + 1
+        line = text.count("\n", 0, zeros.start()) + first
         raise Invalid(
             f"line {line}: it has zero bytes in place of text, so it was cut short or damaged. Copy it again"
         )
@@ -171,10 +195,11 @@ def _reading(text: str, delimiter: str, dialect: Dialect, hints: Hints) -> Readi
     if True not in readings:
         if False not in readings or _may_be_damaged(readings[False].rows):
             raise refusals[0]
-        return readings[False]
+        return readings[False]._replace(quotes=False)
     if False in readings and readings[True] != readings[False]:
         _check_quotes_wrap_cells(readings[False].rows, hints)
-    return readings[True]
+        return readings[True]._replace(quotes=True)
+    return readings[True]._replace(quotes=None if False in readings else True)
 
 
 def _may_be_damaged(unquoted: list[Row]) -> bool:
@@ -210,7 +235,7 @@ def _check_quotes_wrap_cells(unquoted: list[Row], hints: Hints) -> None:
 def _fitted(rows: list[Row], delimiter: str, dialect: Dialect) -> Reading:
     """Only the first column may go without a name, as the index that pandas and R write does."""
     if not rows:
-        return Reading([], {})
+        return Reading([], {}, delimiter, dialect.quotes)
     header = dialect.columns or rows[0].cells
     names = {at: name.strip() for at, name in enumerate(header) if at == 0 or name.strip()}
     width = max(names) + 1
@@ -226,7 +251,7 @@ def _fitted(rows: list[Row], delimiter: str, dialect: Dialect) -> Reading:
             )
     if delimiter != "\t":
         _check_ends(rows if dialect.columns else rows[1:], len(header), delimiter)
-    return Reading(rows, names)
+    return Reading(rows, names, delimiter, dialect.quotes)
 
 
 def _check_ends(body: list[Row], width: int, delimiter: str) -> None:
@@ -261,12 +286,15 @@ def _check_rows(rows: list[Row], names: list[str], dialect: Dialect) -> None:
     has_header = dialect.header or not dialect.columns
     body = rows[1:] if has_header else rows
     if len(names) > 1:
-        stray_rows.check_not_repeated(names, body, dialect.header)
-        if dialect.columns and dialect.header:
-            stray_rows.check_not_repeated(rows[0].cells, body, dialect.header)
+        _check_not_repeated(rows[0], body, names, dialect)
     elif not dialect.header:  # a list of words may have its column's name
         stray_rows.check_not_repeated(names, body if has_header else body[:1], dialect.header)
     if has_header and not dialect.header:
         stray_rows.check_one_header_row(rows)
         stray_rows.check_no_second_file(rows)
-    stray_rows.check_no_totals(body)
+
+
+def _check_not_repeated(first: Row, body: list[Row], names: list[str], dialect: Dialect) -> None:
+    stray_rows.check_not_repeated(names, body, dialect.header)
+    if dialect.columns and dialect.header:
+        stray_rows.check_not_repeated(first.cells, body, dialect.header)

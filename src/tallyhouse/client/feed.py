@@ -15,17 +15,16 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from tallyhouse.client.mapping import Mapper
-from tallyhouse.client.window import Window, log
+from tallyhouse.client.window import Pair, log
 from tallyhouse.errors import Invalid
 
 QUICK_S = 0.25  # for which a seal waits for a read, until one has taken longer
-IDLE_S = 2.0  # after which a version is chosen from the keys so far, as the source may be waiting for a grade
 LOOK_S = 0.02  # between looks at whether the program has dropped a generator
 OWN_REFERENCES = (
     3  # to a generator that is being read: its source's, the read's, and that of the count itself
 )
 
-Pairs = AsyncIterable[tuple[str, Any]]
+Pairs = AsyncIterable[Pair]
 
 
 class _Source:
@@ -33,13 +32,13 @@ class _Source:
 
     def __init__(self) -> None:
         self.mappers: set[Mapper] = set()
-        self.arrived: deque[tuple[str, Any]] = deque()
-        self.unsent: deque[tuple[str, Any]] = deque()  # of the job that last read it
+        self.arrived: deque[Pair] = deque()
+        self.unsent: deque[Pair] = deque()  # of the job that last read it
         self.task: asyncio.Task[None] | None = None
         self.wanted = asyncio.Event()
         self._inputs: Any = None
 
-    def take_up(self, unsent: deque[tuple[str, Any]]) -> None:
+    def take_up(self, unsent: deque[Pair]) -> None:
         """An input that came between two maps goes to the second, unless the program has taken it back."""
         if self.arrived and len(self.mappers) == 1:
             if kept := [at for at, pair in enumerate(self.unsent) if pair is self.arrived[0]]:
@@ -98,8 +97,8 @@ _generators = WeakKeyDictionary[Pairs, _Source]()
 
 
 class Feed:
-    def __init__(self, inputs: Pairs, window: Window, mapper: Mapper, unsent: deque[tuple[str, Any]]) -> None:
-        self._inputs, self._window, self._mapper = inputs, window, mapper
+    def __init__(self, inputs: Pairs, mapper: Mapper, unsent: deque[Pair]) -> None:
+        self._inputs, self._window, self._mapper = inputs, mapper.window, mapper
         self._is_generator = inspect.isasyncgen(inputs)
         self._source = _generators.setdefault(inputs, _Source()) if self._is_generator else _Source()
         self._source.mappers.add(mapper)
@@ -108,21 +107,28 @@ class Feed:
 
     async def step(self) -> bool:
         """Wait for one more input or a seal to hand over. False once the inputs have ended."""
-        source, loop = self._source, asyncio.get_running_loop()
+        source, window, loop = self._source, self._window, asyncio.get_running_loop()
+        if window.has_ended and not source.arrived:
+            return False
         task = source.ask(self._inputs)
-        timers = loop.call_later(QUICK_S, self._note_slow), loop.call_later(IDLE_S, self._mapper.stall)
+        timer = loop.call_later(QUICK_S, self._note_slow)
         try:
             await self._mapper.until(
-                lambda: task.done() or not source.wanted.is_set() or (self._is_slow and self._window.has_due)
+                lambda: (
+                    task.done()
+                    or not source.wanted.is_set()
+                    or window.has_ended
+                    or (self._is_slow and window.has_due)
+                )
             )
         finally:
-            for timer in timers:
-                timer.cancel()
+            timer.cancel()
         if not source.arrived and not task.done():
             return True
         with self._window.reading():
             if source.arrived:
-                self._mapper.add(self._window.add(source.arrived.popleft()))
+                if self._mapper.add(window.add(source.arrived.popleft())):
+                    self._mapper.nudge()
                 return True
             source.task = None
             task.result()

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import itertools
-from collections import deque
+import math
+import os
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Iterable
 from functools import partial
+from numbers import Real
 from time import monotonic
 from types import EllipsisType
 from typing import Any, Unpack
@@ -16,21 +18,22 @@ from numpy.typing import NDArray
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, plain, seconds_until
 from tallyhouse.client.feed import Feed
+from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.judges import Named
-from tallyhouse.client.mapping import PAGE, Mapper, Options, check_retry
+from tallyhouse.client.map_calls import MapCalls
+from tallyhouse.client.mapping import Mapper, Options
+from tallyhouse.client.maps import Maps
 from tallyhouse.client.ramp import Ramp
-from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.waiters import Waiters
-from tallyhouse.client.window import Keyed, Window, known_keys, log
+from tallyhouse.client.waiters import PAGE, SettledWaiters, Waiters
+from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
-from tallyhouse.model.job import JobInfo, JobSpec, check_name, encode_input
+from tallyhouse.model.job import JobInfo, JobSpec, encode_input
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import hashes_of_input, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
-from tallyhouse.text import counted
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
@@ -45,8 +48,6 @@ from tallyhouse.wire.calls import (
     ReadSeals,
     Seals,
     Submit,
-    SubmitMany,
-    Taken,
     as_resent,
     new_request,
 )
@@ -57,17 +58,7 @@ IDLE_S = 0.75  # a reader that waited this long, and has as long until the next 
 CLOCK_READS = 3
 DETAILS_AT_ONCE = 64
 BATCH_KEYS = 1000  # in one cancel
-CLOSING_TURNS = (
-    3  # of the event loop, after which Python has begun to close an async generator that was dropped
-)
-
-_mappers: dict[Mapper, tuple[Connection, int]] = {}  # that are running, each with its client and job
-_tasks: set[asyncio.Task[None]] = set()  # theirs, which the loop alone would not keep
-
-
-async def leave_maps(connection: Connection) -> None:
-    """Before it is closed."""
-    await asyncio.gather(*(each.leave() for each, (of, _) in list(_mappers.items()) if of is connection))
+TURN_ITEMS = 1024  # that an async map handles before other tasks have a turn
 
 
 class Job:
@@ -80,8 +71,12 @@ class Job:
         self._shard = info.shard
         self._namings = [named]  # with one more for each update that changes the judges
         self._connection, self._caller = connection, Caller(info.id)
-        self._waiters = Waiters(self._poll, self.info, connection.deadline(None))
-        self._unsent: deque[tuple[str, Any]] = deque()
+        unlimited = connection.deadline(None)
+        self._waiters = Waiters(self._next, self.info, unlimited)
+        self._settled = SettledWaiters(
+            self.id, self.name, self._poll, partial(self._forward, deadline=unlimited)
+        )
+        self._maps = Maps(connection, info.id, info.name)
         self._owner = b""  # of the inputs that it maps: see sync.Run
 
     def __repr__(self) -> str:
@@ -91,7 +86,7 @@ class Job:
         self,
         input: Any,
         *,
-        key: str | None = None,
+        key: Key | None = None,
         after: int | None = None,
         retry: AskAgain = False,
         replace: bool = False,
@@ -102,59 +97,66 @@ class Job:
         `retry` asks again if that round was short, or thin, and `replace` if the key has another input.
         With `after`, a new key raises Conflict unless that is the latest round, so of two drivers one stops.
         """
-        if key is not None:
-            check_name("a key", key)
+        key = None if key is None else key_text(key)
         data = encode_input(input)
         call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
         call.input_hash, call.raw_hash = hashes = hashes_of_input(data)
-        call.retry, call.replace = check_retry(retry), bool(replace)
+        call.retry, call.replace = _check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
-        await _after_those_left(self._own_mappers())
+        await self._maps.after_those_left()
         return Round(self, await self._caller.submit(call, self._in_time()), key, hashes, named)
 
     async def map(
         self,
-        inputs: Keyed | AsyncIterable[tuple[str, Any]],
+        inputs: Keyed | AsyncIterable[Pair],
         *,
+        ordered: bool = True,
+        timeout: float | None = None,
         window: int | None = None,
         retry: AskAgain = True,
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
     ) -> AsyncIterator["Seal"]:
-        """One version's seal for each (key, input), in order. It waits while the job lacks workers or room.
+        """One version's seal for each (key, input): in order, or else as they settle.
 
-        It takes `window` inputs ahead of the reader, or by default as many as keep the fleet busy. With
-        `retry` it asks again for a key that was short in an earlier run, or is let down by the fleet in this.
+        It takes `window` inputs ahead of the reader, or by default as many as keep the fleet busy, and waits
+        while the job lacks workers or room. After `timeout` it takes no more, and stops the unfinished ones.
+        With `retry` it asks again for a key that was short in an earlier run, or that the fleet lets down.
         A key that has another input raises Conflict, unless there is `replace` or `on_conflict`.
         """
-        taken = Window(window)
-        mapper = self._mapper(inputs, taken, retry, replace, version)
+        taken = Window(window, ordered, on_conflict)
+        mapper = self._mapper(known_keys(inputs), taken, retry, replace, version, timeout)
 
         async def due() -> AsyncIterator[Seal]:
             for item in taken.due():
                 if item is None:
                     await mapper.wait()
-                elif record := mapper.take_seal(item, on_conflict):
-                    seal = await self._whole(record)
-                    seal.reused = item.reused
+                else:
+                    assert isinstance(item.outcome, SealRecord)
+                    seal = Seal(await self._whole(item.outcome, patient=True), self)
+                    seal.key, seal.reused = item.given_key, item.reused
                     yield seal
 
-        self._start(mapper)
+        self._maps.start(mapper)
         is_cancelled = False
         try:
             if isinstance(inputs, AsyncIterable):
-                with contextlib.closing(Feed(inputs, taken, mapper, self._unsent)) as feed:
+                with contextlib.closing(Feed(inputs, mapper, self._maps.unsent)) as feed:
                     while await feed.step():
                         async for seal in due():
                             yield seal
             else:
                 for item in taken.read(inputs):
-                    mapper.add(item)
-                    async for seal in due():
-                        yield seal
-            taken.end()
+                    if mapper.add(item):
+                        mapper.nudge()
+                    if item.place % TURN_ITEMS == TURN_ITEMS - 1:
+                        await asyncio.sleep(0)
+                    if taken.has_due or taken.must_wait:
+                        async for seal in due():
+                            yield seal
+            taken.has_ended = True
             async for seal in due():
                 yield seal
         except asyncio.CancelledError:
@@ -169,28 +171,31 @@ class Job:
             ):  # a timeout must not be held up, so that hands in its inputs in the background
                 await mapper.wait_if_left()
 
-    async def unsent(self) -> list[tuple[str, Any]]:
+    async def unsent(self) -> list[Pair]:
         """Take back the (key, input) pairs that maps took from iterators, and left without a round.
 
         Also those that were queued while the job lacked workers. Give them to another `map`.
         """
-        await _after_those_left(self._own_mappers())
-        return self._take_unsent()
-
-    def _take_unsent(self) -> list[tuple[str, Any]]:
-        return [self._unsent.popleft() for _ in range(len(self._unsent))]
+        await self._maps.after_those_left()
+        return self._maps.take_unsent()
 
     async def seal(
-        self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
+        self,
+        round: int | None = None,
+        timeout: float | EllipsisType | None = ...,
+        *,
+        key: Key | None = None,
+        ordered: bool = True,
     ) -> "Seal":
         """The seal of a round, or of a key's current input under the job's version and needs.
 
-        It waits as long as any call does; with timeout=0 it raises NotFound.
+        It waits as long as any call does; with timeout=0 it raises NotFound. Unless `ordered`, it waits only
+        until the round has settled, and not for earlier ones.
         """
         if key is not None and round is None:
             namings = [named.filled_from(self._named) for named in self._namings]
-            seal = await self.seal(await self._find(key), timeout)
-            if seal.key != key:
+            seal = await self.seal(await self._find(key), timeout, ordered=ordered)
+            if seal.key != key_text(key):
                 raise Conflict(lost_round(seal.record))
             return _checked(seal, namings)
         if key is not None or round is None:
@@ -198,21 +203,22 @@ class Job:
         if round < 1:
             raise Invalid(f"rounds are numbered from 1, not {round}")
         if timeout == 0:
-            page = await self._page(round - 1, 1, 0.0)
-            if not page.seals:
+            call = ReadSeals(job=self.id, after=int(round) - 1, limit=1, ordered=ordered, until=int(round))
+            records = (await self._forward(call, Seals)).seals
+            if not records:
                 raise NotFound(f"round {round} of {self.name!r} has not sealed")
-            return await self._whole(page.seals[0])
-        deadline = self._to_seal(round, self._connection.timeout if timeout is ... else timeout)
-        records = await self._waiters.seal(round, deadline)
-        if not records:
-            raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
-        return await self._whole(records[0])
+        else:
+            deadline = self._to_seal(round, self._connection.timeout if timeout is ... else timeout)
+            records = await (self._waiters if ordered else self._settled).seal(int(round), deadline)
+            if not records:
+                raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
+        return Seal(await self._whole(records[0]), self)
 
     async def latest_short(self) -> "Seal":
         """The seal of the latest short round. NotFound if there has been none."""
         return await self.seal(await self._forward(FindShort(job=self.id), int))
 
-    async def progress(self, round: int | None = None, *, key: str | None = None) -> Progress:
+    async def progress(self, round: int | None = None, *, key: Key | None = None) -> Progress:
         """How far an open or queued round has got, by default the oldest. NotFound for any other."""
         if key is not None and round is not None:
             raise Invalid("give either a round's number or key=")
@@ -220,9 +226,10 @@ class Job:
         progress: Progress = await self._forward(DescribeRound(job=self.id, round=number), Progress)
         return progress
 
-    async def _find(self, key: str) -> int:
-        check_name("a key", key)
-        number: int = await self._forward(FindKey(job=self.id, key=key, **self._named._asdict()), int)
+    async def _find(self, key: Key) -> int:
+        number: int = await self._forward(
+            FindKey(job=self.id, key=key_text(key), **self._named._asdict()), int
+        )
         return number
 
     async def seals(
@@ -237,7 +244,7 @@ class Job:
             caught_up = follow and monotonic() - asked > IDLE_S
             unhurried_until = monotonic() + (self.spec.every or 0) - records[-1].elapsed - IDLE_S
             for record in records:
-                yield await self._whole(record)
+                yield Seal(await self._whole(record), self)
             if caught_up and monotonic() < unhurried_until:
                 await self._connection.company()
             after, asked = records[-1].round, monotonic()
@@ -296,33 +303,36 @@ class Job:
             state="running", start_at=None if start_at is None else await self._on_clock(start_at)
         )
 
-    async def cancel(self, keys: Iterable[str] | None = None) -> None:
-        """Withdraw the inputs that have not started, or only those with these keys. Open rounds finish.
+    async def cancel(self, keys: Iterable[Key] | None = None, *, running: bool = False) -> None:
+        """Withdraw the inputs that have not started, or only those with these keys.
 
-        Their rounds seal as `cancelled`, and their keys can be submitted again.
+        Their rounds seal as `cancelled`, and their keys can be submitted again. With `running`, open rounds
+        also close, with the results that they hold, and their tasks are cancelled. Otherwise those finish.
         """
         if keys is None:
-            await self._cancel(None)
+            await self._cancel(None, running)
             return
-        if isinstance(keys, str):
+        if isinstance(keys, str | int):
             raise Invalid("keys must be a list of keys, not one key")
-        keys = list(keys)
-        for key in keys:
-            check_name("a key", key)
-        for at in range(0, len(keys), BATCH_KEYS):
-            await self._cancel(keys[at : at + BATCH_KEYS])
+        texts = list(map(key_text, keys))
+        for at in range(0, len(texts), BATCH_KEYS):
+            await self._cancel(texts[at : at + BATCH_KEYS], running)
 
-    async def _cancel(self, keys: list[str] | None) -> None:
+    async def _cancel(self, keys: list[str] | None, running: bool) -> None:
         """Also the inputs that this client's maps have taken and have yet to submit."""
-        ask, mappers = self._in_time(), self._own_mappers()
+        deadline, mappers = self._connection.deadline(self._connection.timeout), self._maps.running
         for mapper in mappers:
             mapper.withdraw(None if keys is None else set(keys))
-        await asyncio.gather(*(mapper.flush() for mapper in mappers))
-        await self._caller.cancel(keys, ask)
+        try:
+            async with deadline.limit():
+                await asyncio.gather(*(mapper.flush() for mapper in mappers))
+        except TimeoutError:
+            raise deadline.error() from None
+        await self._caller.cancel(keys, partial(self._forward, deadline=deadline), bool(running))
 
     async def close(self) -> None:
         """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
-        await _after_those_left(self._own_mappers())
+        await self._maps.after_those_left()
         await self._change(state="closed")
 
     async def delete(self) -> None:
@@ -334,75 +344,61 @@ class Job:
         return self._namings[-1]
 
     def _mapper(
-        self, inputs: object, window: Window, retry: AskAgain, replace: bool, version: str | None
+        self,
+        keys: list[str],
+        window: Window,
+        retry: AskAgain,
+        replace: bool,
+        version: str | None,
+        timeout: float | None,
     ) -> Mapper:
-        options = Options(
-            self._named.at(version), check_retry(retry), bool(replace), self._owner, known_keys(inputs)
-        )
-        ramp, read = Ramp(self.spec.fanout), partial(self._next, timeout=None)
-        ask, submit = self._forward, self._submit_many
-        return Mapper(self.id, self.name, window, ramp, options, ask, submit, read, lambda: self._caller.seen)
-
-    def _start(self, mapper: Mapper) -> None:
-        earlier = partial(_after_those_left, self._own_mappers())
-        _mappers[mapper] = self._connection, self.id
-        _tasks.add(task := asyncio.create_task(mapper.run(earlier, partial(self._end, mapper))))
-        task.add_done_callback(_tasks.discard)
-
-    def _end(self, mapper: Mapper, unsent: list[tuple[str, Any]]) -> None:
-        del _mappers[mapper]
-        if unsent:
-            self._unsent += unsent
-            log.warning(
-                "map of job %r took %s that may not run, from key %r; job.unsent() gives them back",
-                *(self.name, counted(len(unsent), "input"), unsent[0][0]),
-            )
-
-    def _own_mappers(self) -> list[Mapper]:
-        return [each for each, job in list(_mappers.items()) if job == (self._connection, self.id)]
-
-    async def _submit_many(self, call: SubmitMany) -> Taken:
-        return await self._caller.submit_many(call, self._in_time())
+        if timeout is not None and (
+            isinstance(timeout, bool) or not isinstance(timeout, Real) or not timeout > 0
+        ):
+            raise Invalid(f"timeout must be a number of seconds above 0, not {timeout!r:.80}")
+        timeout = None if timeout is None or timeout == math.inf else float(timeout)
+        owner = self._owner or (b"" if timeout is None else os.urandom(16))
+        named, retry = self._named.at(version), _check_retry(retry)
+        options = Options(named, retry, bool(replace), owner, keys, timeout, self._connection.timeout)
+        calls = MapCalls(self.id, self.name, self._caller, self._forward, self._connection.deadline)
+        return Mapper(calls, window, Ramp(self.spec.fanout), options)
 
     async def _withdraw(self) -> None:
         await self._caller.withdraw(self._owner, self._in_time())
 
-    async def _whole(self, record: SealRecord) -> "Seal":
+    async def _whole(self, record: SealRecord, patient: bool = False) -> SealRecord:
         """A large result is fetched only now, so that a page of seals never holds more than one."""
-        if record.is_stored_apart:
-            stored = await self._pages(record.round)
-            record = await asyncio.to_thread(pages.with_result, record, self.spec.aggregate, stored)
-        return Seal(record, self)
+        if not record.is_stored_apart:
+            return record
+        stored = await self._pages(record.round, self._connection.deadline(None) if patient else None)
+        return await asyncio.to_thread(pages.with_result, record, self.spec.aggregate, stored)
 
-    async def _pages(self, round: int) -> list[bytes]:
+    async def _pages(self, round: int, deadline: Deadline | None = None) -> list[bytes]:
         def read(page: int) -> Awaitable[bytes]:
-            return self._forward(ReadPage(job=self.id, round=round, page=page), bytes)
+            return self._forward(ReadPage(job=self.id, round=round, page=page), bytes, deadline)
 
         return [body async for body in read_all(read)]
 
     async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
         if follow:
-            return await self._next(after, PAGE, timeout)
-        return (await self._page(after, PAGE, 0.0)).seals
+            return await self._next(after, PAGE, self._to_seal(after + 1, timeout))
+        page: Seals = await self._forward(ReadSeals(job=self.id, after=int(after), limit=PAGE), Seals)
+        return page.seals
 
-    async def _next(self, after: int, limit: int, timeout: float | None) -> list[SealRecord]:
-        return await self._poll(after, limit, self._to_seal(after + 1, timeout))
+    async def _next(self, after: int, limit: int, deadline: Deadline) -> list[SealRecord]:
+        return await self._poll(ReadSeals(job=self.id, after=int(after), limit=limit), deadline)
 
     def _to_seal(self, round: int, timeout: float | None) -> Deadline:
         return self._connection.deadline(timeout, f"round {round} of {self.name!r} did not seal")
 
-    async def _poll(self, after: int, limit: int, deadline: Deadline) -> list[SealRecord]:
+    async def _poll(self, call: ReadSeals, deadline: Deadline) -> list[SealRecord]:
         """The next seals, or none if there will never be any."""
+        call.wait = POLL_S
         while True:
-            page = await self._page(after, limit, POLL_S, deadline)
+            page: Seals = await self._forward(call, Seals, deadline)
             if page.seals or page.ended:
                 return page.seals
             deadline.cause = ""
-
-    async def _page(self, after: int, limit: int, wait: float, deadline: Deadline | None = None) -> Seals:
-        call = ReadSeals(job=self.id, after=int(after), limit=limit, wait=wait)
-        page: Seals = await self._forward(call, Seals, deadline)
-        return page
 
     async def _on_clock(self, unix_time: float) -> float:
         """That moment on the shard's clock. A reading is late by its way there, so the lowest is the best."""
@@ -439,13 +435,10 @@ class Job:
         return await self._connection.call(forward, reply, deadline)
 
 
-async def _after_those_left(mappers: list[Mapper]) -> None:
-    """Their inputs came first. After a `break`, an async map is closed only in the background."""
-    if mappers:
-        for _ in range(CLOSING_TURNS):
-            await asyncio.sleep(0)
-        for mapper in mappers:
-            await mapper.wait_if_left()
+def _check_retry(retry: AskAgain) -> AskAgain:
+    if isinstance(retry, str) and retry != "thin":
+        raise Invalid(f"retry must be True, False or 'thin', not {retry!r:.80}")
+    return retry if retry == "thin" else bool(retry)
 
 
 def _checked(seal: "Seal", namings: list[Named]) -> "Seal":
@@ -466,12 +459,12 @@ class Round:
     def __repr__(self) -> str:
         return f"<Round {self.round} of {self._job.name!r}>"
 
-    async def result(self, timeout: float | None = None) -> "Seal":
+    async def result(self, timeout: float | None = None, *, ordered: bool = True) -> "Seal":
         """Conflict if another driver changed the job's judges while the input was queued.
 
-        Also if a forced recovery lost the round.
+        Also if a forced recovery lost the round. Unless `ordered`, it does not wait for earlier rounds.
         """
-        seal = await self._job.seal(self.round, timeout)
+        seal = await self._job.seal(self.round, timeout, ordered=ordered)
         if not is_seal_of(seal.record, self.key, *self._hashes):
             raise Conflict(lost_round(seal.record))
         return _checked(seal, [self._named, *self._job._namings[self._namings_before :]])

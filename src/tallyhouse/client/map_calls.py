@@ -1,30 +1,86 @@
-"""Why a `map` is waiting."""
+"""The calls of one `map`. They wait for the cluster for as long as it takes, and say so."""
 
+import asyncio
+from collections.abc import Awaitable, Callable
 from time import monotonic
+from typing import Any
 
+from msgspec.structs import replace
+
+from tallyhouse.client.connection import Deadline
 from tallyhouse.client.window import log
+from tallyhouse.wire.caller import Caller
+from tallyhouse.wire.calls import SubmitMany, Taken
 
 QUIET_S = 1.0  # a shorter wait is not worth a message
+SLOW_CALL_S = 2.0
 REMIND_S = 60.0
 
 
-class WaitNotice:
-    """Tells the user why a map is waiting, through the `tallyhouse` logger."""
-
-    def __init__(self, job: str) -> None:
-        self._job = job
-        self._since: float | None = None
+class MapCalls:
+    def __init__(
+        self,
+        job_id: int,
+        name: str,
+        caller: Caller,
+        forward: Callable[[Any, Any, Deadline], Awaitable[Any]],
+        deadline: Callable[[float | None], Deadline],
+    ) -> None:
+        self.job_id, self.name = job_id, name
+        self._caller, self._forward, self._deadline = caller, forward, deadline
+        self._waiting_since: float | None = None
         self._told_at: float | None = None
+        self._is_cut_off = False
 
-    def update(self, reason: str) -> None:
-        """With no reason, it is not waiting."""
+    @property
+    def seen(self) -> int:
+        return self._caller.seen
+
+    async def poll(self, call: Any, reply: Any) -> Any:
+        return await self._forward(call, reply, self._deadline(None))
+
+    async def ask(self, call: Any, reply: Any) -> Any:
+        """For a call that should be answered at once."""
+        deadline, loop = self._deadline(None), asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def tell() -> None:
+            nonlocal timer
+            timer = loop.call_later(SLOW_CALL_S, tell)
+            if not self._is_cut_off:
+                self._is_cut_off, self._told_at = True, None
+            cause = deadline.cause and f" ({deadline.cause})"
+            self.note_wait(f"the cluster does not answer{cause}. It goes on when that does")
+
+        timer = loop.call_later(SLOW_CALL_S, tell)
+        try:
+            return await self._forward(call, reply, deadline)
+        finally:
+            timer.cancel()
+            if self._is_cut_off:
+                self._is_cut_off, self._told_at = False, None
+
+    async def submit(self, call: SubmitMany, seen: int | None = None) -> Taken:
+        """With `seen`, an input is refused as Stale if it has been cancelled since."""
+        if seen is None:
+            return await self._caller.submit_many(call, self.ask)
+        taken: Taken = await self.ask(
+            replace(call, submits=[replace(s, seen=seen) for s in call.submits]), Taken
+        )
+        return taken
+
+    async def stop(self, owner: bytes) -> None:
+        await self._caller.withdraw(owner, self.ask, running=True)
+
+    def note_wait(self, reason: str) -> None:
+        """Tells the user why the map waits, through the `tallyhouse` logger. With no reason, it does not."""
         now = monotonic()
         if not reason:
-            self._since = self._told_at = None
+            self._waiting_since = self._told_at = None
             return
-        if self._since is None:
-            self._since = now
+        if self._waiting_since is None:
+            self._waiting_since = now
         is_news = self._told_at is None or now - self._told_at > REMIND_S
-        if is_news and now - self._since > QUIET_S:
+        if is_news and now - self._waiting_since > QUIET_S:
             self._told_at = now
-            log.warning("job %r is waiting: %s", self._job, reason)
+            log.warning("job %r is waiting: %s", self.name, reason)

@@ -1,4 +1,4 @@
-"""The cluster's side of `map`: one task submits inputs in batches, and another reads seals in pages.
+"""The cluster's side of `map`: it submits inputs in batches, and judges the answers that `awaited` reads.
 
 One batch is in flight at a time, so rounds are numbered in the inputs' order, and a driver that is refused
 sends less and not more. Each reply also says how many rounds are open and whether the job has its workers.
@@ -8,37 +8,36 @@ While it only waits, the driver asks for that news with an empty batch. Every ba
 import asyncio
 import contextlib
 import random
+from collections import deque
 from collections.abc import Awaitable, Callable, Container
 from time import monotonic
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from tallyhouse.client.corrections import Corrections
+from tallyhouse.client.awaited import Answers, Awaited
+from tallyhouse.client.choice import Choice
+from tallyhouse.client.items import Item
 from tallyhouse.client.judges import Named
-from tallyhouse.client.map_calls import WaitNotice
+from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.ramp import Ramp
-from tallyhouse.client.retries import Item, OnConflict, Retries
-from tallyhouse.client.trial import Trial
-from tallyhouse.client.window import Window, sample_of
+from tallyhouse.client.retries import Retries
+from tallyhouse.client.window import Pair, Window, known_keys
 from tallyhouse.errors import (
     Cancelled,
     Conflict,
     Expired,
     Invalid,
-    JobClosed,
+    NotFound,
     Overloaded,
+    Stale,
     TallyhouseError,
     Unavailable,
 )
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, is_seal_of
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
-    FIRST_KEYS,
     AskAgain,
     FindVersions,
     Refusal,
@@ -46,15 +45,15 @@ from tallyhouse.wire.calls import (
     SubmitMany,
     Taken,
     Versions,
-    new_request,
     new_requests,
 )
 
-PAGE = 256
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
 FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
-LOOK_AHEAD_S = 2.0  # for more keys of an iterator whose first are new
+TRANSIT_S = 0.25  # of answers, for which the window has as many more inputs on their way
+READ_AHEAD = 240  # more of an iterator's keys, if its first are new and several versions are served,
+READ_AHEAD_S = 2.0  # for which it waits so long at most
 LEAVE_S = 5.0  # to submit the inputs in hand, once the reader has gone
 
 
@@ -64,58 +63,51 @@ class Options(NamedTuple):
     replace: bool
     owner: bytes
     known_keys: list[str]  # none for an iterator, which cannot give its inputs again
-
-
-def check_retry(retry: AskAgain) -> AskAgain:
-    if isinstance(retry, str) and retry != "thin":
-        raise Invalid(f"retry must be True, False or 'thin', not {retry!r:.80}")
-    return retry if retry == "thin" else bool(retry)
+    timeout: float | None = None
+    call_timeout: float | None = None  # for which it waits for the cluster after that
 
 
 class Mapper:
-    def __init__(
-        self,
-        job_id: int,
-        name: str,
-        window: Window,
-        ramp: Ramp,
-        options: Options,
-        ask: Ask,
-        submit: Callable[[SubmitMany], Awaitable[Taken]],
-        read: Callable[[int, int], Awaitable[list[SealRecord]]],
-        seen: Callable[[], int] = int,
-    ) -> None:
-        """`read(after, limit)` waits for the next seals, and gives none if there will never be any."""
-        self._job_id, self._name, self._window, self._ramp = job_id, name, window, ramp
-        self._options, self._ask, self._submit, self._read = options, ask, submit, read
-        self._retries, self._seen = Retries(options.retry), seen
-        self._trial = Trial(options.known_keys, bool(options.retry))
-        self._corrections = Corrections()
+    """Only `add` may be called from another thread than the loop's."""
+
+    def __init__(self, calls: MapCalls, window: Window, ramp: Ramp, options: Options) -> None:
+        self.window, self._calls, self._ramp, self._options = window, calls, ramp, options
+        self._inbox: deque[Item] = deque()
+        self._next, self._wants_wake = 0, False  # the place of the inbox's first item
+        self._retries, self._choice = Retries(options.retry, self._finish), Choice(options.replace)
+        self._awaited = Awaited[Item](calls.job_id, calls.name, calls.poll, self._judge, self._stop)
+        self._needs = options.named.needs
+        self._must_choose, self._is_replaying = True, False
         self._batch_bytes = FIRST_BATCH_BYTES
-        self._sending = asyncio.Lock()
-        self._judges = Named(UNDECIDED, None)  # of the rounds that it is submitting
         self._rounds_before: int | None = None  # how many the job had when the run began
         self._submitted_keys: set[str] = set()  # under retry="thin", which asks each again only once
-        self._notice = WaitNotice(name)
-        self._awaited: dict[int, list[Item]] = {}  # by round
-        self._reader: asyncio.Task[None] | None = None
-        self._reading_from = 0
-        self._has_work = asyncio.Event()
-        self._progressed = asyncio.Event()
-        self._error: Exception | None = None
+        self._answered: deque[tuple[float, int]] = deque()  # recent times, each with a count
+        self._sending = asyncio.Lock()
+        self._has_work, self._progressed = asyncio.Event(), asyncio.Event()
         self._left, self._ended = asyncio.Event(), asyncio.Event()
+        self._error: Exception | None = None
         self._seen_before_cancel: int | None = None
+        self._is_out_of_time = self._must_stop_rounds = False
 
-    def add(self, item: Item) -> None:
-        item.seen = self._seen()
-        if self._trial.add(item):
-            self._retries.add(item)
+    def add(self, item: Item) -> bool:
+        """Returns whether the loop must be told, by `nudge`."""
+        item.seen = self._calls.seen
+        self._inbox.append(item)
+        if not self._wants_wake:
+            return False
+        self._wants_wake = False
+        return True
+
+    @property
+    def unsent(self) -> list[Pair]:
+        return [] if self._options.known_keys else self.window.unsent
+
+    def nudge(self) -> None:
         self._has_work.set()
 
     async def wait(self) -> None:
-        """Until the caller has a seal to take, or room for an input."""
-        self.stall()
-        await self.until(lambda: not self._window.must_wait)
+        """Until the caller has an answer to take, or room for an input."""
+        await self.until(lambda: not self.window.must_wait)
 
     async def until(self, is_ready: Callable[[], bool]) -> None:
         """It is looked at again after each change, and each `wake`."""
@@ -128,15 +120,9 @@ class Mapper:
     def wake(self) -> None:
         self._progressed.set()
 
-    def stall(self) -> None:
-        """No input may come until the caller has had a seal."""
-        if not self._trial.is_over:
-            self._trial.is_stalled = True
-            self._moved()
-
     def withdraw(self, keys: Container[str] | None) -> None:
         """Start no round for the inputs in hand from now on, or for those with these keys."""
-        for item in self._window.items:
+        for item in self.window.items:
             item.is_withdrawn |= keys is None or item.key in keys
 
     async def flush(self) -> None:
@@ -157,52 +143,41 @@ class Mapper:
         if self._left.is_set():
             await self._ended.wait()
 
-    async def run(
-        self,
-        earlier: Callable[[], Awaitable[None]] | None = None,
-        hand_back: Callable[[list[tuple[str, Any]]], None] = lambda _: None,
-    ) -> None:
+    async def run(self, earlier: Callable[[], Awaitable[None]], ended: Callable[[], None]) -> None:
         """Until it is left or cancelled. Rounds already submitted then go on, and their keys find them again.
 
         `asyncio.run` cancels every task as it ends, perhaps while this hands in, which is then repeated.
         """
-        feeding = asyncio.create_task(self._feed_after(earlier))
+        tasks = [asyncio.create_task(self._feed(earlier)), asyncio.create_task(self._keep_time())]
         try:
             with contextlib.suppress(asyncio.CancelledError):
                 await self._left.wait()
             self.abandon()
-            for _ in range(0 if self._options.known_keys else 2):
+            for _ in range(2):
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.create_task(self._hand_in())
                     break
         finally:
-            for task in filter(None, (feeding, self._reader)):
+            for task in tasks:
                 task.cancel()
-            hand_back([] if self._options.known_keys else self._window.unsent)
+            self._awaited.clear()
+            ended()
             self._ended.set()
-
-    def take_seal(self, item: Item, on_conflict: OnConflict | None) -> SealRecord | None:
-        if isinstance(item.outcome, Cancelled):
-            self._note_cancel(item)
-        return item.take_seal(on_conflict)
-
-    def _note_cancel(self, item: Item) -> None:
-        """If that cancel was of every input, the others are unwanted too. The shard knows whether it was."""
-        self._seen_before_cancel = item.seen if self._seen_before_cancel is None else self._seen_before_cancel
 
     async def _hand_in(self) -> None:
         """It waits a little for room, but not for workers, since its caller has moved on."""
+        if self._options.known_keys or not self.window.unanswered:
+            return
         with contextlib.suppress(TallyhouseError, TimeoutError):
             async with asyncio.timeout(LEAVE_S), self._sending:
                 unsent = Retries(False)
-                for item in self._window.unanswered:
-                    unsent.add(item)
-                while batch := unsent.take(BATCH_INPUTS, BATCH_BYTES):
+                unsent.add_first(self.window.unanswered)
+                while batch := unsent.take(BATCH_INPUTS, BATCH_BYTES, self._options.replace):
                     try:
                         taken = await self._send(batch)
-                        answered = list(zip(batch, taken.answers, strict=True))
                     except Overloaded as error:
-                        answered = [(item, Refusal.of(error)) for item in batch]
+                        taken = Taken([Refusal.of(error)] * len(batch), 0, 0, 0, "")
+                    answered = list(zip(batch, taken.answers, strict=True))
                     for item, answer in answered:
                         if isinstance(answer, int):
                             item.is_stranded = bool(taken.lacks_workers) and answer > taken.sealed
@@ -210,143 +185,165 @@ class Mapper:
                         unsent.put_back(refused)
                         await asyncio.sleep(PAUSE_S[0])
 
-    async def _feed_after(self, earlier: Callable[[], Awaitable[None]] | None) -> None:
-        try:
-            if earlier:
-                await earlier()
-            await self._feed()
-        except Exception as error:
-            self._stop(error)
+    async def _keep_time(self) -> None:
+        timeout, grace = self._options.timeout, self._options.call_timeout
+        if timeout is None:
+            return
+        await asyncio.sleep(timeout)
+        self.window.has_ended = self._is_out_of_time = self._must_stop_rounds = True
+        for item in self._choice.settle():
+            self.window.finish(item)
+        self._retries.give_up()
+        self._moved()
+        while grace is not None:
+            await asyncio.sleep(grace)
+            if self._must_stop_rounds or self._retries.sendable:
+                self._stop(TimeoutError(f"the cluster did not stop the map's rounds within {grace:g} s"))
 
     def _stop(self, error: Exception) -> None:
         self._error = self._error or error
         self._progressed.set()
 
-    async def _feed(self) -> None:
-        pause_s, refusal = PAUSE_S[0], ""
-        while True:
-            if not self._awaited:
-                await self._rest(None)
-            while (room := self._ramp.room(monotonic())) <= 0:
-                await asyncio.sleep(PAUSE_S[0])
-            keys = None
-            while not self._trial.is_over and keys != self._trial.keys:  # more may come meanwhile
-                await self._choose_judges(keys := self._trial.keys)
-            most = 0 if self._judges.version == UNDECIDED else 1 if refusal else min(room, BATCH_INPUTS)
-            async with self._sending:
-                if self._error:
-                    return
-                refusal, changed = await self._exchange(self._retries.take(most, self._batch_bytes))
-            pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
-            if refusal:
-                await asyncio.sleep(pause_s * random.uniform(0.5, 1))
-            else:
-                await self._rest(pause_s)
-
-    async def _choose_judges(self, keys: list[str]) -> None:
-        """On a change, every input that has not been handed over starts again. Its old round runs on."""
-        call = FindVersions(
-            job=self._job_id,
-            keys=keys,
-            until=self._rounds_before,
-            has_more=self._judges.version == UNDECIDED and not self._options.known_keys,
-            **self._options.named._asdict(),
-        )
+    async def _feed(self, earlier: Callable[[], Awaitable[None]]) -> None:
         try:
-            found: Versions = await self._ask(call, Versions)
-        except TimeoutError:
-            if self._judges.version == UNDECIDED:
-                raise
-            return  # a reader waits for its seals for as long as it takes
-        if self._rounds_before is None:
-            self._rounds_before = found.submitted
-            if call.has_more and found.submitted and len(found.served) > 1 and found.stored == UNDECIDED:
-                await self._look_ahead()
-                await self._choose_judges(self._trial.keys)
-                return
-        if self._trial.is_over:
-            return
-        judges = Named(self._trial.choose(keys, found.served, found.stored), found.needs)
-        if judges != self._judges:
-            self._judges, self._awaited, self._retries = judges, {}, Retries(self._retries.enabled)
-            self._submitted_keys.clear()
-            if self._reader:
-                self._reader.cancel()
-                self._reader = None
-            for item in self._trial.start_over():
-                self._retries.add(item)
-        self._moved()
+            await earlier()
+            pause_s, refusal = PAUSE_S[0], ""
+            while not self._error:
+                if not self._awaited:
+                    await self._rest(None)
+                if self._must_stop_rounds:
+                    await self._calls.stop(self._options.owner)
+                    self._must_stop_rounds = False
+                if self._must_choose:
+                    await self._choose_version()
+                while (room := self._ramp.room(monotonic())) <= 0 and not self._may_pass_ramp:
+                    await asyncio.sleep(PAUSE_S[0] / 4)
+                async with self._sending:
+                    if self._error:
+                        return
+                    refusal, changed = await self._exchange(*self._next_batch(max(0, room), refusal))
+                pause_s = PAUSE_S[0] if changed else min(2 * pause_s, PAUSE_S[1])
+                await self._rest(pause_s * random.uniform(0.5, 1), is_refused=bool(refusal))
+        except Exception as error:
+            self._stop(error)
 
-    async def _look_ahead(self) -> None:
-        """New keys may be on top of a file that one version has graded, and only further keys can tell."""
-        self._window.look_ahead()
-        self.wake()
-        ends = monotonic() + LOOK_AHEAD_S
-        while not self._window.must_wait and monotonic() < ends:
-            await asyncio.sleep(PAUSE_S[0])
-        if len(keys := [item.key for item in self._window.items]) > FIRST_KEYS:
-            self._trial.looked_ahead(sample_of(keys))
+    @property
+    def _may_pass_ramp(self) -> bool:
+        return self._is_replaying or self._is_out_of_time
 
-    async def _rest(self, seconds: float | None) -> None:
+    def _next_batch(self, room: int, refusal: str) -> tuple[list[Item], int]:
+        """And how many of its first items may start rounds. The others only look for stored grades."""
+        self._take_inbox()
+        most = 1 if refusal else BATCH_INPUTS if self._may_pass_ramp else min(room, BATCH_INPUTS)
+        if not self._is_out_of_time and (few := self._choice.room(self._retries.running)) is not None:
+            most = min(most, few)
+        batch = self._retries.take(most, self._batch_bytes, self._options.replace)
+        return batch, len(batch) if self._is_out_of_time or self._options.replace else room
+
+    def _take_inbox(self) -> None:
+        while self._inbox:
+            self._retries.add(item := self._inbox.popleft())
+            self._next = item.place + 1
+
+    async def _rest(self, seconds: float | None, is_refused: bool = False) -> None:
         """Until there is something to send, or it is time for news."""
+        was_out_of_time = self._is_out_of_time
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                while not self._retries.sendable and not self._trial.wants_another:
+                while not self._must_stop_rounds and self._is_out_of_time == was_out_of_time:
+                    self._wants_wake = True
+                    self._take_inbox()
+                    is_held = self._awaited and self._choice.room(self._retries.running) == 0
+                    if self._retries.sendable and not is_refused and not is_held:
+                        return
                     self._has_work.clear()
                     await self._has_work.wait()
 
-    async def _exchange(self, batch: list[Item]) -> tuple[str, bool]:
+    async def _choose_version(self) -> None:
+        """On a change, every unfinished input starts again. Its old round runs on."""
+        found = await self._find_versions()
+        if self._rounds_before is None:
+            self._rounds_before = found.submitted
+            if found.submitted and len(found.served) > 1 and not self._options.known_keys:
+                ends = monotonic() + READ_AHEAD_S * (found.stored == UNDECIDED)
+                self.window.follow(0, READ_AHEAD)
+                self.wake()
+                while not self.window.must_wait and monotonic() < ends:
+                    await asyncio.sleep(PAUSE_S[0])
+                found = await self._find_versions()
+        self._needs, self._must_choose = found.needs, False
+        if self._choice.hear(found):
+            self._awaited.clear()
+            self._submitted_keys.clear()
+            self._retries = Retries(self._options.retry, self._finish)
+            self._start_over(
+                [item for item in self.window.items if not item.is_done and item.place < self._next]
+            )
+
+    async def _find_versions(self) -> Versions:
+        known, named = self._options.known_keys, self._options.named._asdict()
+        keys = known or known_keys([(item.key, None) for item in self.window.items])
+        call = FindVersions(
+            job=self._calls.job_id, keys=keys, until=self._rounds_before, has_more=not known, **named
+        )
+        found: Versions = await self._calls.ask(call, Versions)
+        return found
+
+    def _start_over(self, items: list[Item]) -> None:
+        for item in items:
+            item.start_over()
+        self._retries.add_first(items)
+
+    async def _exchange(self, batch: list[Item], starters: int) -> tuple[str, bool]:
         """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
+        began = monotonic()
         try:
-            began = monotonic()
-            taken = await self._send(batch)
+            taken = await self._send(batch, starters)
         except Overloaded as error:
             self._retries.put_back(batch)
-            self._notice.update(str(error))
+            self._calls.note_wait(str(error))
             self._moved()  # it may have been the last that some suspects were waiting for
             return str(error), False
-        except TimeoutError:
-            if batch:
-                raise
-            return "", False  # a reader waits for its seals for as long as it takes
         if batch:
             self._pace_batches(sum(len(item.input) for item in batch), monotonic() - began)
-        if taken.lacks_workers:
-            self._retries.saw_outage()
+            self._is_replaying = all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
         self._retries.note_pace(is_slowed=bool(taken.slowdown))
+        if taken.lacks_workers:
+            self._retries.note_outage()
+        self._ramp.spend(new := sum(isinstance(n, int) and n > taken.sealed for n in taken.answers))
+        self._must_stop_rounds |= self._is_out_of_time and bool(new)
         refusal = self._record(batch, taken)
-        for number in [number for number in self._awaited if number > taken.submitted]:
-            self._retries.put_back(self._awaited.pop(number))  # a forced recovery lost it
-        if self._judges.version == UNDECIDED:
-            refusal = taken.lacks_workers
-        has_unsealed = bool(self._awaited) and max(self._awaited) > taken.sealed
-        slowdown = taken.slowdown if taken.submitted > taken.sealed else ""
-        self._notice.update(refusal or (taken.lacks_workers if has_unsealed else "") or slowdown)
-        self._ramp.spend(sum(isinstance(n, int) and n > taken.sealed for n in taken.answers))
-        replaying = bool(batch) and all(isinstance(n, int) and n <= taken.sealed for n in taken.answers)
-        grew = self._window.follow(0 if taken.lacks_workers else taken.opened - taken.sealed, replaying)
+        if self._choice.version == UNDECIDED and not self._is_out_of_time:
+            refusal = taken.lacks_workers or "it has yet to hear which version its workers have"
+        has_no_workers = bool(taken.lacks_workers) or self._choice.version == UNDECIDED
+        self._must_choose = has_no_workers and not self._choice.is_final
+        slowdown = taken.slowdown if taken.submitted > taken.settled else ""
+        self._calls.note_wait(refusal or (taken.lacks_workers if self._awaited else "") or slowdown)
+        while self._answered and self._answered[0][0] < began - TRANSIT_S:
+            self._answered.popleft()
+        in_transit = sum(count for _, count in self._answered) + len(self._retries.aside)
+        in_transit += 2 * len(batch) if self._is_replaying else 0
+        grew = self.window.follow(0 if has_no_workers else max(0, taken.opened - taken.settled), in_transit)
         self._moved()
         return refusal, grew or (bool(batch) and not refusal)
 
-    async def _send(self, batch: list[Item]) -> Taken:
-        call = SubmitMany(job=self._job_id, submits=[], **self._judges._asdict())
+    async def _send(self, batch: list[Item], starters: int = BATCH_INPUTS) -> Taken:
         submits = list(map(self._call, batch, new_requests(len(batch))))
-        if self._seen_before_cancel is None or not self._left.is_set():
-            taken = await self._submit(replace(call, submits=submits))
-        else:
-            submits = [replace(each, seen=self._seen_before_cancel) for each in submits]
-            taken = await self._ask(replace(call, submits=submits), Taken)
-        answered = zip(batch, submits, taken.answers, strict=True)
-        replacing = [item for item, submit, answer in answered if submit.replace and isinstance(answer, int)]
+        for submit in submits[starters:]:
+            submit.only_finds = True
+        version, needs = self._judges
+        call = SubmitMany(job=self._calls.job_id, submits=submits, version=version, needs=needs)
+        taken = await self._calls.submit(call, self._seen_before_cancel)
+        seen = self._calls.seen
         for item, answer in zip(batch, taken.answers, strict=True):
-            item.is_answered |= isinstance(answer, int)
-            item.seen = self._seen()
-        for item in self._corrections.undone_by(replacing, self._judges.version):
-            again = replace(self._call(item, new_request()), replace=True, retry=False, instead_of=0)
-            [answer] = (await self._submit(replace(call, submits=[again]))).answers
-            if not isinstance(answer, int):
-                raise answer.as_error()
+            if isinstance(answer, int):
+                item.round, item.seen = answer, seen
         return taken
+
+    @property
+    def _judges(self) -> Named:
+        named, version = self._options.named, self._choice.version
+        return Named(named.version if version == UNDECIDED else version, self._needs)
 
     def _pace_batches(self, size: int, took_s: float) -> None:
         if took_s > BATCH_S:
@@ -355,122 +352,115 @@ class Mapper:
             self._batch_bytes = min(BATCH_BYTES, max(self._batch_bytes, 2 * size))
 
     def _call(self, item: Item, request: bytes) -> Submit:
-        may_ask = item.fallback is None
-        retry = may_ask and self._options.retry
+        options, may_ask, version = self._options, item.fallback is None, self._choice.version
+        retry = may_ask and options.retry
         if retry == "thin" and item.key in self._submitted_keys:
             retry = True
         return Submit(
-            job=self._job_id,
+            job=self._calls.job_id,
             input=item.input,
             input_hash=item.input_hash,
             raw_hash=item.raw_hash,
             request=request,
             key=item.key,
-            version=self._judges.version,
-            needs=self._judges.needs,
+            version=options.named.version if version == UNDECIDED else version,
+            needs=self._needs,
             retry=item.key not in self._retries.short_keys and retry,
-            replace=may_ask and self._options.replace and not item.seal,  # it may since have been replaced
+            replace=may_ask and options.replace and not item.seal,  # it may since have been replaced
             instead_of=item.seal.round if item.seal and may_ask else item.expired,
             only_finds=item.is_withdrawn,
-            needs_workers=not self._left.is_set(),
-            is_chosen=self._is_chosen,
-            owner=self._options.owner,
+            needs_workers=not (self._is_out_of_time or self._left.is_set()),
+            is_chosen=options.named.version == UNDECIDED,
+            owner=options.owner,
         )
-
-    @property
-    def _is_chosen(self) -> bool:
-        return self._options.named.version == UNDECIDED
-
-    def _is_judged(self, item: Item, seal: SealRecord) -> bool:
-        is_unknown = is_of_unknown_version(seal.version, seal.question, item.input_hash, seal.key)
-        return self._judges.gave(seal) or (is_unknown and self._is_chosen)
 
     def _record(self, batch: list[Item], taken: Taken) -> str:
         """Returns why some of the batch was refused for now, or an empty string."""
-        refused, refusal = [], ""
+        rounds, again, refusal, before = [], [], "", self._rounds_before or 0
         for item, answer in zip(batch, taken.answers, strict=True):
             if isinstance(answer, int):
-                item.reused = answer <= (self._rounds_before or 0)
+                item.reused = answer <= before
                 item.was_sealed = item.reused and answer <= taken.sealed
                 if self._options.retry == "thin":
                     self._submitted_keys.add(item.key)
-                self._await_round(answer, item)
+                rounds.append((answer, item))
             elif _is_for_now(answer):
-                refused.append(item)
+                again.append(item)
                 refusal = answer.message
-            elif type(error := answer.as_error()) is Conflict and self._options.replace and item.seal:
-                item.fallback = item.grade or item.seal
-                self._retries.failed(item, error)
-            elif isinstance(error, Invalid):
-                self._retries.failed(item, type(error)(f"key {item.key!r}: {error}"))
+            elif isinstance(error := answer.as_error(), NotFound) and not item.is_withdrawn:
+                again.append(item)  # it only looked for a stored grade
             else:
-                self._retries.failed(item, error)
-        self._retries.put_back(refused)
+                self._refused(item, error)
+        self._retries.put_back(again)
+        self._retries.put_back(self._awaited.add(rounds, taken.submitted, taken.sealed))
         return refusal
 
-    def _await_round(self, number: int, item: Item) -> None:
-        """A reader that waits for a later round starts over."""
-        self._awaited.setdefault(number, []).append(item)
-        if self._reader and (self._reader.done() or number < self._reading_from):
-            self._reader.cancel()
-            self._reader = None
-        if self._reader is None:
-            self._reading_from = 0
-            self._reader = asyncio.create_task(self._read_seals())
+    def _refused(self, item: Item, error: Exception) -> None:
+        if isinstance(error, Stale):
+            item.fallback = item.grade or item.seal
+            error = self._cancelled(item)
+        elif type(error) is Conflict and self._options.replace and item.seal:
+            item.fallback = item.grade or item.seal
+        elif isinstance(error, Invalid):
+            error = type(error)(f"key {item.key!r}: {error}")
+        self._retries.failed(item, error)
 
-    async def _read_seals(self) -> None:
-        try:
-            while self._awaited:
-                await self._read_page()
-                self._moved()
-        except Exception as error:
-            self._stop(error)
+    def _cancelled(self, item: Item) -> Cancelled:
+        return Cancelled(f"job {self._calls.name!r} was cancelled before key {item.key!r} could start")
 
-    async def _read_page(self) -> None:
-        first = self._reading_from = min(self._awaited)
-        try:
-            seals = await self._read(first - 1, min(PAGE, max(self._awaited) + 1 - first))
-            if not seals:
-                raise JobClosed(f"job {self._name!r} was closed before round {first} could open")
-        except (Expired, JobClosed) as error:
-            for item in self._awaited.pop(first):
-                if isinstance(error, Expired) and item.reused and item.expired != first:
-                    item.expired = first  # since its key was looked up
-                    self._retries.put_back([item])
-                else:
-                    self._retries.failed(item, error)
-            return
-        if self._retries.enabled and any(map(self._may_be_the_providers_fault, seals)):
+    async def _judge(self, answers: Answers[Item]) -> None:
+        retries, judges = self._retries, self._judges
+        if retries.enabled and any(_may_be_the_providers_fault(answer) for _, answer in answers):
             await self._ask_pace()
-        for seal in seals:
-            for item in self._awaited.pop(seal.round, ()):
-                if not is_seal_of(seal, item.key, item.input_hash, item.raw_hash):
-                    self._retries.put_back([item])  # a forced recovery lost its round
-                elif seal.cancelled:
-                    self._note_cancel(item)
-                    raise Cancelled(f"job {self._name!r} was cancelled before key {item.key!r} could start")
-                elif not self._is_judged(item, seal):  # they were chosen or changed while it was queued
-                    self._retries.put_back([item])
-                elif self._retries.enabled and not (item.seal or item.fallback) and _was_interrupted(seal):
-                    item.seal, item.asks = seal, item.asks + 1
-                    self._retries.put_back([item])
-                else:
-                    self._retries.sealed(item, seal)
+        for item, seal in answers:
+            if isinstance(seal, Exception):
+                self._missed(item, seal)
+            elif not is_seal_of(seal, item.key, item.input_hash, item.raw_hash):
+                retries.put_back([item])  # a forced recovery lost its round
+            elif seal.cancelled and not self._is_out_of_time:
+                item.fallback = None
+                retries.failed(item, self._cancelled(item))
+            elif seal.cancelled or judges.gave(seal) or self._takes_unknown_version(item, seal):
+                retries.sealed(item, seal)
+            else:
+                retries.put_back([item])  # its judges were chosen or changed while it was queued
+        self._answered.append((monotonic(), len(answers)))
+        self._moved()
 
-    def _may_be_the_providers_fault(self, seal: SealRecord) -> bool:
-        return seal.round in self._awaited and seal.status != "complete" and bool(seal.failed)
+    def _missed(self, item: Item, error: Exception) -> None:
+        if isinstance(error, Expired) and item.reused and item.expired != item.round:
+            item.expired = item.round  # since its key was looked up
+            self._retries.put_back([item])
+        else:
+            self._retries.failed(item, error)
+
+    def _takes_unknown_version(self, item: Item, seal: SealRecord) -> bool:
+        is_unknown = is_of_unknown_version(seal.version, seal.question, item.input_hash, seal.key)
+        return is_unknown and self._options.named.version == UNDECIDED
 
     async def _ask_pace(self) -> None:
         """Rounds fail as soon as their provider does, so their seals can outrun the news of a slowdown."""
-        with contextlib.suppress(TimeoutError, Overloaded):
-            taken = await self._send([])
-            self._retries.note_pace(is_slowed=bool(taken.slowdown))
+        with contextlib.suppress(Overloaded):
+            self._retries.note_pace(is_slowed=bool((await self._send([])).slowdown))
+
+    def _finish(self, item: Item) -> None:
+        """After a cancel it takes no input. The shard knows whether that was of those in hand too."""
+        if item.has_grade:
+            self._ramp.earn(not item.was_sealed)
+        elif isinstance(item.outcome, Cancelled) and self._seen_before_cancel is None:
+            self._seen_before_cancel, self.window.has_ended = item.seen, True
+        for each in (item,) if self._choice.is_final else self._choice.passes(item):
+            self.window.finish(each)
 
     def _moved(self) -> None:
         self._retries.advance()
-        for item in self._trial.advance():
-            self._retries.add(item)
-        self._retries.spared_asks = self._trial.untried
+        if not self._choice.is_final:
+            for item in self._choice.advance(self._retries.running):
+                self.window.finish(item)
+        if again := self._choice.again:
+            self._choice.again = []
+            self._retries.short_keys.difference_update(item.key for item in again)
+            self._start_over(again)
         self._has_work.set()
         self._progressed.set()
 
@@ -479,10 +469,5 @@ def _is_for_now(answer: int | Refusal) -> bool:
     return isinstance(answer, Refusal) and isinstance(answer.as_error(), Overloaded | Unavailable)
 
 
-def _was_interrupted(seal: SealRecord) -> bool:
-    """Whether a panel is short only because lost workers took some seats' attempts, while others answered.
-
-    That is likelier to be chance than the input's fault, so it is asked once more before it is a suspect.
-    """
-    short = [seal.panel[tag] for tag in seal.short_tags] if seal.panel and seal.fresh else []
-    return bool(short) and all(tag.fresh + tag.interrupted + tag.silent >= tag.floor for tag in short)
+def _may_be_the_providers_fault(answer: SealRecord | Exception) -> bool:
+    return isinstance(answer, SealRecord) and answer.status != "complete" and bool(answer.failed)

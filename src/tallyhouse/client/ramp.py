@@ -5,6 +5,8 @@ double, and the refusals are heard before the whole fleet has called.
 
 On a busy host refusals are heard late, and batches are answered late too. So a doubling also takes several
 batches, and room that a run leaves unused is not saved up for one burst.
+
+A grade shows that the provider took its calls, so each makes room for two more rounds.
 """
 
 import math
@@ -21,6 +23,7 @@ class Ramp:
         self._first = math.ceil(FIRST_TASKS / fanout)
         self._rounds, self._allowed = 0, float(self._first)
         self._age_s = self._looked_at = 0.0
+        self._graded = 0
 
     def room(self, now: float) -> int:
         """How many more rounds may be asked for now. A stall of any length counts as one look."""
@@ -30,7 +33,10 @@ class Ramp:
             return sys.maxsize
         most = max(self._rounds + self._first, self._rounds * 2 ** (1 / LOOKS))
         self._allowed = min(most, self._allowed * 2 ** (step_s / DOUBLING_S))
-        return int(self._allowed) - self._rounds
+        return int(self._allowed) + 2 * self._graded - self._rounds
+
+    def earn(self, graded: int) -> None:
+        self._graded += graded
 
     def spend(self, rounds: int) -> None:
         self._rounds += rounds

@@ -21,7 +21,7 @@ class BaseSeal:
         self.cluster: str = record.cluster
         self.job: str = record.job
         self.round: int = record.round
-        self.key: str | None = record.key
+        self.key: str | int | None = record.key  # from `map`, as it was given
         self.status: Status = record.status
         self.closed_by: ClosedBy = record.closed_by
         self.fresh: int = record.fresh

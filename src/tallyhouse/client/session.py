@@ -6,8 +6,9 @@ from typing import Any, Self, Unpack
 
 from tallyhouse.client.connection import Connection
 from tallyhouse.client.definition import Definition, make_spec, seconds_until
-from tallyhouse.client.job import Job, leave_maps
+from tallyhouse.client.job import Job
 from tallyhouse.client.judges import Named
+from tallyhouse.client.maps import leave_maps
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent

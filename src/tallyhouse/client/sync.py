@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from copy import copy
 from types import EllipsisType
 from typing import Any, Self, Unpack
@@ -14,10 +14,10 @@ from tallyhouse.client import job as aio_job
 from tallyhouse.client import session
 from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
+from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.mapping import Mapper
-from tallyhouse.client.retries import OnConflict
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import Keyed, Window
+from tallyhouse.client.window import Keyed, Pair, Window, known_keys
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
@@ -125,7 +125,7 @@ class Job:
         self,
         input: Any,
         *,
-        key: str | None = None,
+        key: Key | None = None,
         after: int | None = None,
         retry: AskAgain = False,
         replace: bool = False,
@@ -139,31 +139,36 @@ class Job:
         self,
         inputs: Keyed,
         *,
+        ordered: bool = True,
+        timeout: float | None = None,
         window: int | None = None,
         retry: AskAgain = True,
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
     ) -> Iterator["Seal"]:
-        """One version's seal for each (key, input), in order. It reads `inputs` lazily, on this thread."""
-        taken = Window(window)
-        mapper = self._job._mapper(inputs, taken, retry, replace, version)
+        """One version's seal for each (key, input). It reads `inputs` lazily, on this thread."""
+        taken = Window(window, ordered, on_conflict)
+        mapper = self._job._mapper(self._keys_of(inputs), taken, retry, replace, version, timeout)
 
         def due() -> Iterator[Seal]:
             for item in taken.due():
                 if item is None:
+                    self._before_waiting()
                     self._loop.run(mapper.wait())
-                elif record := mapper.take_seal(item, on_conflict):
-                    seal = self._whole(record)
-                    seal.reused = item.reused
+                else:
+                    assert isinstance(item.outcome, SealRecord)
+                    seal = self._whole(item.outcome, patient=True)
+                    seal.key, seal.reused = item.given_key, item.reused
                     yield seal
 
-        self._loop.call(self._job._start, mapper)
+        self._loop.call(self._job._maps.start, mapper)
         try:
             for item in taken.read(inputs):
-                self._loop.call(mapper.add, item)
+                if mapper.add(item):
+                    self._loop.call(Mapper.nudge, mapper)
                 yield from due()
-            taken.end()
+            taken.has_ended = True
             yield from due()
         finally:
             taken.keep_in_hand()
@@ -171,18 +176,32 @@ class Job:
                 self._loop.call(Mapper.abandon, mapper)
             self._loop.run_if_able(mapper.leave())
 
-    def unsent(self) -> list[tuple[str, Any]]:
-        return self._job._take_unsent()
+    def _keys_of(self, inputs: Keyed) -> list[str]:
+        return known_keys(inputs)
+
+    def _before_waiting(self) -> None:
+        pass
+
+    def unsent(self) -> list[Pair]:
+        return self._job._maps.take_unsent()
 
     def seal(
-        self, round: int | None = None, timeout: float | EllipsisType | None = ..., *, key: str | None = None
+        self,
+        round: int | None = None,
+        timeout: float | EllipsisType | None = ...,
+        *,
+        key: Key | None = None,
+        ordered: bool = True,
     ) -> "Seal":
-        return Seal(self._loop.run(self._job.seal(round, timeout, key=key)), self._loop)
+        return self._seal_from(self._job.seal(round, timeout, key=key, ordered=ordered))
+
+    def _seal_from(self, call: Coroutine[Any, Any, aio_job.Seal]) -> "Seal":
+        return Seal(self._loop.run(call).record, self._job, self._loop)
 
     def latest_short(self) -> "Seal":
-        return Seal(self._loop.run(self._job.latest_short()), self._loop)
+        return self._seal_from(self._job.latest_short())
 
-    def progress(self, round: int | None = None, *, key: str | None = None) -> Progress:
+    def progress(self, round: int | None = None, *, key: Key | None = None) -> Progress:
         return self._loop.run(self._job.progress(round, key=key))
 
     def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
@@ -192,11 +211,11 @@ class Job:
                 yield self._whole(record)
             after = records[-1].round
 
-    def _whole(self, record: SealRecord) -> "Seal":
+    def _whole(self, record: SealRecord, patient: bool = False) -> "Seal":
         """Only a result that is stored apart takes a trip to the loop."""
         if record.is_stored_apart:
-            return Seal(self._loop.run(self._job._whole(record)), self._loop)
-        return Seal(aio_job.Seal(record, self._job), self._loop)
+            record = self._loop.run(self._job._whole(record, patient))
+        return Seal(record, self._job, self._loop)
 
     def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         return self._loop.run(self._job.detail(round, names=names, values=values))
@@ -222,8 +241,9 @@ class Job:
     def resume(self, *, start_at: float | None = None) -> None:
         self._loop.run(self._job.resume(start_at=start_at))
 
-    def cancel(self, keys: Iterable[str] | None = None) -> None:
-        self._loop.run(self._job.cancel(keys if keys is None or isinstance(keys, str) else list(keys)))
+    def cancel(self, keys: Iterable[Key] | None = None, *, running: bool = False) -> None:
+        keys = keys if keys is None or isinstance(keys, str | int) else list(keys)
+        self._loop.run(self._job.cancel(keys, running=running))
 
     def close(self) -> None:
         self._loop.run(self._job.close())
@@ -235,9 +255,16 @@ class Job:
 class Run(Job):
     """For one run of `tallyhouse submit`. The job knows which queued inputs only its `map` was given."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, keys: list[str], before_waiting: Callable[[], None]) -> None:
+        """`keys` are some of its file's, which can be read again."""
         super().__init__(copy(job._job), job._loop)
-        self._job._owner = os.urandom(16)
+        self._job._owner, self._keys, self._on_wait = os.urandom(16), keys, before_waiting
+
+    def _keys_of(self, inputs: Keyed) -> list[str]:
+        return self._keys
+
+    def _before_waiting(self) -> None:
+        self._on_wait()
 
     def withdraw(self) -> None:
         """Those inputs, and any that are still on their way. Its `map` must have been closed."""
@@ -252,14 +279,19 @@ class Round:
     def __repr__(self) -> str:
         return repr(self._round)
 
-    def result(self, timeout: float | None = None) -> "Seal":
-        return Seal(self._loop.run(self._round.result(timeout)), self._loop)
+    def result(self, timeout: float | None = None, *, ordered: bool = True) -> "Seal":
+        seal = self._loop.run(self._round.result(timeout, ordered=ordered))
+        return Seal(seal.record, self._round._job, self._loop)
 
 
 class Seal(BaseSeal):
-    def __init__(self, seal: aio_job.Seal, loop: Background) -> None:
-        super().__init__(seal.record, seal._spec)
-        self._seal, self._loop = seal, loop
+    def __init__(self, record: SealRecord, job: aio_job.Job, loop: Background) -> None:
+        super().__init__(record, job.spec)
+        self._job, self._loop = job, loop
+
+    @property
+    def _seal(self) -> aio_job.Seal:
+        return aio_job.Seal(self.record, self._job)
 
     def contributors(self) -> list[Contributor]:
         return self._loop.run(self._seal.contributors())

@@ -7,12 +7,15 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from tallyhouse.client.awaited import Answers, Awaited
 from tallyhouse.client.connection import Deadline
-from tallyhouse.client.mapping import PAGE
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.wire.caller import Ask
+from tallyhouse.wire.calls import ReadSeals
 
+PAGE = 1024
 OWN_POLLS = 8  # so many calls ask for themselves, and the rest share a poll
 RUNS_AT_ONCE = 128  # of rounds that have sealed, whose reads do not wait
 
@@ -98,3 +101,54 @@ class Waiters:
         for number, found in [(seal.round, [seal]) for seal in seals] or [(run.start, [])]:
             for future in self._waiting.pop(number, ()):
                 future.set_result(found)
+
+
+class SettledWaiters:
+    """The same for answers in any order."""
+
+    def __init__(
+        self,
+        job_id: int,
+        name: str,
+        poll: Callable[[ReadSeals, Deadline], Awaitable[list[SealRecord]]],
+        ask: Ask,
+    ) -> None:
+        """`ask` has no deadline."""
+        self._job_id, self._poll, self._own_polls = job_id, poll, 0
+        self._awaited = Awaited[asyncio.Future[list[SealRecord]]](
+            job_id, name, ask, self._deliver, self._fail
+        )
+        self._futures: set[asyncio.Future[list[SealRecord]]] = set()
+
+    async def seal(self, number: int, deadline: Deadline) -> list[SealRecord]:
+        if self._own_polls < OWN_POLLS:
+            self._own_polls += 1
+            try:
+                call = ReadSeals(job=self._job_id, after=number - 1, limit=1, ordered=False, until=number)
+                return await self._poll(call, deadline)
+            finally:
+                self._own_polls -= 1
+        future: asyncio.Future[list[SealRecord]] = asyncio.get_running_loop().create_future()
+        self._futures.add(future)
+        self._awaited.add_one(number, future)
+        try:
+            while not (await asyncio.wait([future], timeout=deadline.wait_s))[0]:
+                if deadline.remaining <= 0:
+                    raise deadline.error()
+            return future.result()
+        finally:
+            self._futures.discard(future)
+            self._awaited.discard(number, future)
+
+    async def _deliver(self, answers: Answers[asyncio.Future[list[SealRecord]]]) -> None:
+        for future, answer in answers:
+            if isinstance(answer, Exception):
+                future.set_exception(answer)
+            else:
+                future.set_result([answer])
+
+    def _fail(self, error: Exception) -> None:
+        self._awaited.clear()
+        for future in self._futures:
+            if not future.done():
+                future.set_exception(error)

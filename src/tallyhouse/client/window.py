@@ -1,30 +1,49 @@
-"""The caller's side of `map`: how many inputs it takes ahead of its reader, and the order of its seals."""
+"""The caller's side of `map`: how many inputs it takes ahead of its reader, and the order of its answers.
+
+Only the caller's thread adds and takes items, and only the client's loop finishes them. Each counter belongs
+to one of the two, so neither takes a lock.
+"""
 
 import contextlib
-import itertools
 import logging
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+from numbers import Integral
+from typing import Any, NamedTuple
 
 from tallyhouse import limits, values
-from tallyhouse.client.retries import Item
-from tallyhouse.errors import Invalid
+from tallyhouse.client.items import Item, Key, OnConflict
+from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.job import check_name, encode_input
 from tallyhouse.model.question import hashes_of_input
+from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import FIRST_KEYS
 
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
-MOST_BYTES = 1024 * limits.MIB  # of inputs. Each is kept until its seal, in case it must be asked again.
-READ_AHEAD = 256  # keys whose rounds had sealed before they were asked for, or that may have
+MOST_QUEUED_BYTES = 64 * limits.MIB
+MOST_DONE = 250_000  # answers that wait for an earlier input's
+MOST_BYTES = 4096 * limits.MIB  # of those, and of inputs, which are kept in case they must be asked again
 FURTHER_KEYS = 48  # that are looked up beside the first, to find which version has graded a file
 
 _DICT_ITEMS: type[Any] = type({}.items())
 
-Keyed = Mapping[str, Any] | Iterable[tuple[str, Any]]
+Pair = tuple[Key, Any]
+Keyed = Mapping[str, Any] | Mapping[int, Any] | Iterable[Pair]
 
 log = logging.getLogger("tallyhouse")
+
+
+class Encoded(NamedTuple):
+    """An input that its caller has had to encode already."""
+
+    data: bytes
+
+
+def key_text(key: Key) -> str:
+    text = key if isinstance(key, str | bool) or not isinstance(key, Integral) else str(int(key))
+    check_name("a key", text)  # type: ignore[arg-type]
+    return text  # type: ignore[return-value]
 
 
 def known_keys(inputs: object) -> list[str]:
@@ -35,39 +54,34 @@ def known_keys(inputs: object) -> list[str]:
         keys = [pair[0] for pair in inputs if isinstance(pair, tuple | list) and pair]
     else:
         return []
-    return sample_of(keys)
-
-
-def sample_of(keys: list[Any]) -> list[str]:
-    rest = keys[FIRST_KEYS:]
-    sample = keys[:FIRST_KEYS] + rest[:: -(len(rest) // FURTHER_KEYS + 1)]
-    return [
-        key for key in sample if isinstance(key, str) and key.isprintable() and len(key) <= limits.NAME_CHARS
-    ]
+    rest, sample = keys[FIRST_KEYS:], []
+    for key in keys[:FIRST_KEYS] + rest[:: -(len(rest) // FURTHER_KEYS + 1)]:
+        with contextlib.suppress(Invalid):
+            sample.append(key_text(key))
+    return sample
 
 
 class Window:
-    """The items between the caller's iterator and its reader. Only the caller's thread adds or takes them."""
+    """The items between the caller's iterator and its reader."""
 
-    def __init__(self, size: int | None) -> None:
+    def __init__(self, size: int | None, ordered: bool = True, on_conflict: OnConflict | None = None) -> None:
         """With no size, it follows the fleet."""
         if size is not None and not 1 <= size <= limits.QUEUED_INPUTS:
             raise Invalid(f"window must be from 1 to {limits.QUEUED_INPUTS:,}, not {size!r}")
-        self._follows_fleet = size is None
+        self._follows_fleet, self._is_ordered, self._on_conflict = size is None, ordered, on_conflict
         self._size = size or FIRST_SIZE
-        self._items: deque[Item] = deque()
-        self._places = itertools.count()
-        self._input_bytes = 0
-        self._open_rounds = 0
-        self._held_up = 0  # items that are done, behind one that is being asked again. They take no room.
-        self._ended = False
-        self._error: Exception | None = None  # that ended the inputs
-        self._raising: list[Item] = []  # the one being handed over, whose outcome may be an error
-        self._in_hand: tuple[str, Any] | None = None  # taken from the source, and not yet an item
+        self._items: dict[int, Item] = {}  # by place
+        self._done: deque[Item] = deque()  # in a window that keeps no order
+        self._taken = self._given = self._taken_bytes = self._given_bytes = 0  # the caller's
+        self._finished = self._finished_bytes = self._answer_bytes = self._open_rounds = 0  # the loop's
+        self.has_ended = False  # it takes no more inputs
+        self._error: Exception | None = None  # to raise, once the items in hand have been given
+        self._raising: list[Item] = []  # those whose outcomes were errors
+        self._in_hand: Pair | None = None  # taken from the source, and not yet an item
 
     @property
     def items(self) -> list[Item]:
-        return list(self._items)
+        return list(self._items.values())
 
     @property
     def unanswered(self) -> list[Item]:
@@ -75,38 +89,43 @@ class Window:
         return [item for item in self.items if not (item.is_answered or item.outcome or item.is_withdrawn)]
 
     @property
-    def unsent(self) -> list[tuple[str, Any]]:
+    def unsent(self) -> list[Pair]:
         """The inputs that got no round, or none that had workers. Those that were cancelled are left out."""
         left = (item for item in self._raising + self.items if item.is_stranded or not item.is_answered)
-        return [(item.key, values.decode(item.input)) for item in left if not item.is_withdrawn]
+        return [(item.given_key, values.decode(item.input)) for item in left if not item.is_withdrawn]
 
     @property
     def has_due(self) -> bool:
-        return bool(self._items) and _is_due(self._items[0])
+        if not self._is_ordered:
+            return bool(self._done)
+        first = self._items.get(self._given)
+        return first is not None and first.is_done
 
     @property
     def must_wait(self) -> bool:
-        """Whether the caller can neither take a seal nor add an input."""
-        if not self._items or _is_due(self._items[0]):
-            return False
-        too_large = self._follows_fleet and self._is_too_large
-        return self._ended or too_large or len(self._items) >= self._size + self._held_up
+        """Whether the caller can neither take an answer nor add an input."""
+        return bool(self._items) and (self.has_ended or self._is_full) and not self.has_due
 
     @property
-    def _is_too_large(self) -> bool:
-        """Inputs whose rounds have opened may be waiting only for a slow one, so they count for less."""
-        unopened_share = 1 - self._open_rounds / max(1, len(self._items))
-        return self._input_bytes * unopened_share >= limits.JOB_INPUT_BYTES or self._input_bytes >= MOST_BYTES
+    def _is_full(self) -> bool:
+        """Answers that only wait for their turn take no room, and inputs whose rounds have opened less."""
+        if not self._follows_fleet:
+            return len(self._items) >= self._size
+        unfinished, input_bytes = self._taken - self._finished, self._taken_bytes - self._finished_bytes
+        return (
+            unfinished >= self._size
+            or len(self._items) - unfinished >= MOST_DONE
+            or input_bytes * (unfinished - self._open_rounds) > MOST_QUEUED_BYTES * unfinished
+            or input_bytes + self._answer_bytes - self._given_bytes >= MOST_BYTES
+        )
 
-    def add(self, pair: tuple[str, Any]) -> Item:
+    def add(self, pair: Pair) -> Item:
         if not isinstance(pair, tuple | list) or len(pair) != 2:
             raise Invalid(f"map takes a mapping or (key, input) pairs, not a {type(pair).__name__} alone")
-        key, input = pair
-        check_name("a key", key)
-        data = encode_input(input)
-        item = Item(key, data, *hashes_of_input(data), place=next(self._places))
-        self._items.append(item)
-        self._input_bytes += len(item.input)
+        key, data = key_text(pair[0]), pair[1].data if type(pair[1]) is Encoded else encode_input(pair[1])
+        item = self._items[self._taken] = Item(key, data, *hashes_of_input(data), self._taken, pair[0])
+        self._taken += 1
+        self._taken_bytes += len(data)
         return item
 
     def read(self, inputs: Keyed) -> Iterator[Item]:
@@ -114,11 +133,14 @@ class Window:
             for self._in_hand in inputs.items() if isinstance(inputs, Mapping) else inputs:
                 item, self._in_hand = self.add(self._in_hand), None
                 yield item
+                if self.has_ended:
+                    return
 
     def keep_in_hand(self) -> None:
         """Ctrl-C may come while an input is being encoded."""
-        if self._in_hand and not (self._items and self._items[-1].key == self._in_hand[0]):
-            with contextlib.suppress(Exception):
+        last = self._items.get(self._taken - 1)
+        with contextlib.suppress(Exception):
+            if self._in_hand and not (last and last.given_key is self._in_hand[0]):
                 self.add(self._in_hand)
 
     @contextlib.contextmanager
@@ -133,46 +155,57 @@ class Window:
             log.warning("map will raise %s once the earlier inputs have their seals", type(error).__name__)
             self._error = error
 
-    def end(self) -> None:
-        """There are no more inputs."""
-        self._ended = True
-
     def due(self) -> Iterator[Item | None]:
         """The items to hand over before another input is taken. None stands for a wait while `must_wait`."""
         while self._items:
-            if self.must_wait:
+            if self.has_due:
+                item = self._items.pop(self._given if self._is_ordered else self._done.popleft().place)
+                self._given += 1
+                if isinstance(item.outcome, SealRecord):
+                    self._given_bytes += len(item.outcome.result or b"")
+                    yield item
+                else:
+                    self._pass_over(item)
+            elif self.has_ended or self._is_full:
                 yield None
-            elif not _is_due(self._items[0]):
-                return
             else:
-                self._input_bytes -= len(self._items[0].input)
-                self._held_up = max(0, self._held_up - 1)
-                self._raising = [self._items.popleft()]
-                yield self._raising[0]
-                self._raising = []
+                return
         if self._error:
             raise self._error
 
-    def look_ahead(self) -> None:
-        if self._follows_fleet:
-            self._size = max(self._size, READ_AHEAD)
+    def _pass_over(self, item: Item) -> None:
+        """Out of order, an error has no turn, so it waits for the answers of the other inputs in hand."""
+        error = item.outcome
+        assert isinstance(error, Exception)
+        self._raising.append(item)
+        if self._on_conflict and item.is_conflict:
+            assert isinstance(error, Conflict)
+            self._on_conflict(item.given_key, error)
+            self._raising.pop()
+        elif self._is_ordered:
+            raise error
+        else:
+            self._error, self.has_ended = self._error or error, True
 
-    def follow(self, open_rounds: int, replaying: bool) -> bool:
-        """Resize, and return whether it grew.
+    def finish(self, item: Item) -> None:
+        self._finished += 1
+        self._finished_bytes += len(item.input)
+        if isinstance(item.outcome, SealRecord):
+            self._answer_bytes += len(item.outcome.result or b"")
+            item.input = b""
+        item.is_done = True
+        if not self._is_ordered:
+            self._done.append(item)
+
+    def follow(self, open_rounds: int, in_transit: int) -> bool:
+        """Resize, and return whether it grew. `in_transit` inputs are neither open nor waiting for slots.
 
         A shard opens rounds only as slots come free. So a window that keeps as many inputs queued as there
         are rounds open doubles until the fleet is full, and then stays.
         """
         if not self._follows_fleet:
             return False
-        wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED)
-        before, self._open_rounds = self._size + self._held_up, open_rounds
-        self._size = max(wanted, READ_AHEAD if replaying else 0, self._size * 7 // 8)
-        items = self.items
-        is_asking_again = bool(items) and items[0].asks > 0 and items[0].outcome is None
-        self._held_up = min(MOST_QUEUED, sum(map(_is_due, items))) if is_asking_again else 0
-        return self._size + self._held_up > before
-
-
-def _is_due(item: Item) -> bool:
-    return not item.is_held and item.outcome is not None
+        wanted = FIRST_SIZE + open_rounds + min(open_rounds, MOST_QUEUED) + min(in_transit, 4 * MOST_QUEUED)
+        before, self._open_rounds = self._size, open_rounds
+        self._size = max(wanted, self._size * 7 // 8)
+        return self._size > before

@@ -83,9 +83,12 @@ async def change_job(x: Exchange, job: JobInfo) -> Any:
 
 @on_job
 async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
-    """Withdraw the inputs that have not started. Their rounds seal as `cancelled`."""
+    """Withdraw the inputs that have not started. Their rounds seal as `cancelled`.
+
+    With `running`, open rounds also close, with the results that they hold, and their tasks are cancelled.
+    """
     x.check_prompt()  # another request's call may carry its keys
-    return await x.site.caller(job.id).cancel(x.body.keys, x.shard_of(job))
+    return await x.site.caller(job.id).cancel(x.body.keys, x.shard_of(job), x.body.running)
 
 
 async def delete_job(x: Exchange) -> JobInfo:

@@ -65,6 +65,7 @@ API = (
     Route("POST", JOB + "/rounds", "submitter", seals.submit, s.Submitted, s.WaitQuery, s.NewRound),
     Route("POST", JOB + "/batch", "submitter", batches.submit_batch, Batch, s.JobQuery, NewBatch),
     Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),
+    Route("POST", JOB + "/answers", "reader", seals.list_answers, s.Answers, s.PageQuery, s.Place),
     Route("GET", JOB + "/events", "reader", seals.stream_seals, str, s.StreamQuery, media=EVENTS),
     Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.KeyQuery),
     Route("GET", JOB + "/latest-short", "reader", seals.explain_latest_short, Explanation, s.JobQuery),

@@ -1,5 +1,6 @@
 """Operations on rounds: submitting them, and reading their seals one by one, in pages or as a stream."""
 
+import base64
 import contextlib
 import re
 from collections.abc import Callable
@@ -7,6 +8,7 @@ from typing import TypeVar
 
 from msgspec import Raw
 from msgspec.json import encode
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
@@ -22,6 +24,7 @@ from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
 from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import NO_VERSION, PAGE
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import (
     DescribeRound,
@@ -34,9 +37,11 @@ from tallyhouse.wire.calls import (
     Submit,
     new_request,
 )
+from tallyhouse.wire.cursor import Cursor
 from tallyhouse.wire.link import decoder
 from tallyhouse.wire.pages import read_all
 
+CURSOR_CHARS = limits.MIB
 DETAIL_BYTES = 8 * limits.MIB  # as stored; JSON takes several times as much
 
 T = TypeVar("T")
@@ -54,7 +59,7 @@ async def submit(x: Exchange, job: JobInfo) -> bytes:
 
     if x.query.wait:
         with contextlib.suppress(Unavailable, NotFound):  # the round was taken, and the caller must hear so
-            return await _page(x, job, number - 1, 1, x.query.wait, render)
+            return await _page(x, job, _one(job, number, x.query.wait, x.query.ordered), render)
     return render(Seals([], False))
 
 
@@ -65,13 +70,39 @@ async def list_seals(x: Exchange, job: JobInfo) -> bytes:
     def render(page: Seals) -> bytes:
         return encode({"seals": [Raw(_json(seal, job)) for seal in page.seals], "ended": page.ended})
 
-    return await _page(x, job, x.query.after, x.query.limit, x.query.wait, render)
+    call = ReadSeals(job=job.id, after=x.query.after, limit=x.query.limit, wait=x.query.wait)
+    return await _page(x, job, call, render)
+
+
+@on_job
+async def list_answers(x: Exchange, job: JobInfo) -> bytes:
+    """Rounds as they settle, each once, in any order. An answer is the same as the round's later seal."""
+    place = Cursor(x.query.after) if x.body.cursor is None else _cursor_from(x.body.cursor, job)
+
+    def render(page: Seals) -> bytes:
+        place.take(seal.round for seal in page.seals)
+        cursor = f"{job.id}-{place.after}-{base64.b64encode(bitmaps.pack(place.skip)).decode()}"
+        seals = [Raw(_json(seal, job)) for seal in page.seals]
+        return encode({"seals": seals, "ended": page.ended, "cursor": cursor})
+
+    return await _page(x, job, place.call(job.id, x.query.limit, x.query.wait), render)
+
+
+def _cursor_from(text: str, job: JobInfo) -> Cursor:
+    match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})-([0-9A-Za-z+/]*={0,2})", text[:CURSOR_CHARS])
+    if not match or len(text) > CURSOR_CHARS or len(match[3]) % 4 or int(match[2]) >= 2**32:
+        raise Invalid("the cursor must be that of an earlier reply")
+    if int(match[1]) != job.id:
+        raise NotFound(f"the cursor is of job {match[1]}, and {job.name!r} is now job {job.id}")
+    return Cursor(int(match[2]), bitmaps.unpack(base64.b64decode(match[3])))
 
 
 @on_job
 async def get_seal(x: Exchange, job: JobInfo) -> bytes:
     """One round's seal. It is not found until the round has sealed."""
-    return await _seal(x, job, x.path.round, x.query.wait, lambda seal: _json(seal, job))
+    return await _seal(
+        x, job, _one(job, x.path.round, x.query.wait, x.query.ordered), lambda seal: _json(seal, job)
+    )
 
 
 @on_job
@@ -84,7 +115,12 @@ async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
         is_chosen=x.query.version == NO_VERSION,
     )
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
-    return await _seal(x, job, number, x.query.wait, lambda seal: _json_if_judged(seal, job, call))
+    return await _seal(
+        x,
+        job,
+        _one(job, number, x.query.wait, x.query.ordered),
+        lambda seal: _json_if_judged(seal, job, call),
+    )
 
 
 async def explain_seal(x: Exchange) -> bytes:
@@ -115,7 +151,7 @@ async def list_contributors(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def export_seal(x: Exchange, job: JobInfo) -> bytes:
     """A round with all that `tallyhouse verify` needs. Contributors that have expired are left out."""
-    seal = await _seal(x, job, x.path.round, 0.0, lambda seal: seal, with_value=False)
+    seal = await _seal(x, job, _one(job, x.path.round), lambda seal: seal, with_value=False)
     if seal.is_stored_apart:
         return await _export_large(x, job, seal)
 
@@ -132,30 +168,34 @@ async def stream_seals(x: Exchange) -> None:
     """Server-sent events: a `seal` for each round, in order, and then `end` once the job is closed.
 
     After an `error` event or a lost connection, send the last `id` to any node as `Last-Event-ID`.
+    Unless it is `ordered`, answers come as they settle, and some may then come a second time.
     """
     if last := x.request.headers.get("Last-Event-ID"):
         match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})", last)
         if not match or max(map(int, match.groups())) >= 2**32:
             raise Invalid("Last-Event-ID must be the id of an event of this stream, such as 7-120")
         x.query.id, x.query.after = map(int, match.groups())
-    job, after, wait = await find(x), x.query.after, 0.0
+    job, place, wait = await find(x), Cursor(x.query.after), 0.0
     x.is_stream, x.response.headers["X-Accel-Buffering"] = True, "no"
 
-    def render(page: Seals) -> tuple[bytes, int, bool]:
-        events = [
-            b"id: %d-%d\n" % (job.id, seal.round) + event("seal", _json(seal, job)) for seal in page.seals
-        ]
-        return b"".join(events), len(events), page.ended
+    def render(page: Seals) -> tuple[bytes, bool]:
+        before, events = place.after, []
+        place.take(seal.round for seal in page.seals)
+        for seal in page.seals:
+            passed = max(before, min(seal.round, place.after))
+            events.append(b"id: %d-%d\n" % (job.id, passed) + event("seal", _json(seal, job)))
+        return b"".join(events), page.ended
 
     while True:
-        events, count, ended = await _page(x, job, after, PAGE, wait, render)
+        call = replace(place.call(job.id, PAGE, wait), ordered=x.query.ordered)
+        events, ended = await _page(x, job, call, render)
         await x.begin(EVENTS)  # only now, so that a bad start gets a status of its own
         x.hold(len(events))
         await x.write(events or KEEP_ALIVE)
         x.release()
         if ended:
             return await x.write(event("end", b"{}"))
-        after, wait = after + count, KEEP_ALIVE_S
+        wait = KEEP_ALIVE_S
 
 
 def event(name: str, json: bytes) -> bytes:
@@ -182,7 +222,9 @@ def _json_if_judged(seal: SealRecord, job: JobInfo, call: Submit | FindKey) -> b
 
 
 async def _explanation(x: Exchange, job: JobInfo, round: int) -> bytes:
-    return await _seal(x, job, round, 0.0, lambda seal: encode(explain(seal, job.spec)), with_value=False)
+    return await _seal(
+        x, job, _one(job, round), lambda seal: encode(explain(seal, job.spec)), with_value=False
+    )
 
 
 async def _export_large(x: Exchange, job: JobInfo, seal: SealRecord) -> bytes:
@@ -203,19 +245,19 @@ async def _render_large(x: Exchange, job: JobInfo, order: large.Order) -> None:
     await x.render_large(order, read_all(read))
 
 
+def _one(job: JobInfo, round: int, wait: float = 0.0, ordered: bool = False) -> ReadSeals:
+    return ReadSeals(job=job.id, after=round - 1, limit=1, wait=wait, ordered=ordered, until=round)
+
+
 async def _page(
     x: Exchange,
     job: JobInfo,
-    after: int,
-    limit: int,
-    wait: float,
+    call: ReadSeals,
     render: Callable[[Seals], T],
     with_value: bool = True,
 ) -> T:
     """The page ends with its first seal whose result is stored apart, which `x` renders by itself."""
-    raw = await x.ask(
-        Forward(shard=job.shard, call=ReadSeals(job=job.id, after=after, limit=limit, wait=wait))
-    )
+    raw = await x.ask(Forward(shard=job.shard, call=call))
     page: Seals = await x.convert(len(raw), lambda: decoder(Seals).decode(raw))
     for count, seal in enumerate(page.seals if with_value else [], 1):
         if seal.is_stored_apart:
@@ -228,8 +270,7 @@ async def _page(
 async def _seal(
     x: Exchange,
     job: JobInfo,
-    round: int,
-    wait: float,
+    call: ReadSeals,
     render: Callable[[SealRecord], T],
     with_value: bool = True,
 ) -> T:
@@ -237,10 +278,10 @@ async def _seal(
         if page.seals:
             return render(page.seals[0])
         if page.ended:
-            raise JobClosed(f"job {job.name!r} was closed before round {round} could open")
-        raise NotFound(f"round {round} of {job.name!r} has not sealed")
+            raise JobClosed(f"job {job.name!r} was closed before round {call.until} could open")
+        raise NotFound(f"round {call.until} of {job.name!r} has not sealed")
 
-    return await _page(x, job, round - 1, 1, wait, first, with_value)
+    return await _page(x, job, call, first, with_value)
 
 
 async def _detail(x: Exchange, job: JobInfo, values: bool, render: Callable[[Detail], T]) -> T:

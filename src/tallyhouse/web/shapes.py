@@ -19,6 +19,9 @@ NO_VERSION = "(none)"  # since null, in a request, leaves the version open
 Count = Annotated[int, Meta(ge=0, le=2**32 - 1)]
 Whole = Annotated[int, Meta(ge=-(2**31), le=2**32 - 1)]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_S, description="Seconds to wait for a seal.")]
+Ordered = Annotated[
+    bool, Meta(description="If false, a round that has settled need not wait for earlier ones.")
+]
 Delay = Annotated[float, Meta(ge=0, le=1e8, description="Seconds to a periodic job's next start.")]
 Value = Annotated[Any, Meta(description="Any JSON. Bytes and arrays are tagged, as `$bytes` and `$array`.")]
 Name = Annotated[str, Meta(min_length=1, max_length=NAME_CHARS)]
@@ -54,17 +57,22 @@ class JobQuery(Strict):
 
 class WaitQuery(JobQuery):
     wait: Wait = 0.0
+    ordered: Ordered = True
 
 
 class KeyQuery(WaitQuery):
     version: Version = None
 
 
-class StreamQuery(JobQuery):
+class AfterQuery(JobQuery):
     after: Annotated[Count, Meta(description="Start after this round.")] = 0
 
 
-class PageQuery(StreamQuery):
+class StreamQuery(AfterQuery):
+    ordered: Ordered = True
+
+
+class PageQuery(AfterQuery):
     limit: Annotated[int, Meta(ge=1, le=4 * PAGE)] = PAGE
     wait: Wait = 0.0
 
@@ -117,6 +125,7 @@ class Cancel(Strict):
     """With `keys`, only the inputs that have those."""
 
     keys: CancelledKeys | None = None
+    running: bool = False
 
 
 class NewRound(Strict):
@@ -184,6 +193,16 @@ class Page(Struct):
 
     seals: list[Seal]
     ended: bool
+
+
+class Place(Strict):
+    """The `cursor` of the last reply. With none, reading starts at `after`."""
+
+    cursor: str | None = None
+
+
+class Answers(Page):
+    cursor: Annotated[str, Meta(description="For the next request, to any node.")]
 
 
 class JobBrief(Struct):

@@ -40,6 +40,7 @@ TURN_S = 1.0  # besides twice the time of its last try
 @dataclass(eq=False)
 class _Cancel:
     keys: list[str]
+    running: bool
     info: JobInfo | None = None  # once it has taken effect
 
 
@@ -114,11 +115,11 @@ class Caller:
                         info: JobInfo = await ask(replace(call, seen=seen, start_in=start_in), JobInfo)
                         return info
 
-    async def cancel(self, keys: list[str] | None, ask: Ask) -> JobInfo:
+    async def cancel(self, keys: list[str] | None, ask: Ask, running: bool = False) -> JobInfo:
         """Each may go through the job's whole queue, so those of a few keys that wait here go together."""
         if keys is None:
-            return await self._cancel(True, ask)
-        mine = _Cancel(keys)
+            return await self._cancel(True, ask, running)
+        mine = _Cancel(keys, running)
         self._cancels[mine] = None
         try:
             async with self._cancelling:
@@ -127,25 +128,28 @@ class Caller:
                     for each in self._cancels:
                         if (room := room - len(each.keys)) < 0:
                             break
-                        together.append(each)
+                        if each.running == running:
+                            together.append(each)
                     wanted = dict.fromkeys(key for each in together for key in each.keys)
-                    mine.info = await self._cancel(list(wanted), ask)
+                    mine.info = await self._cancel(list(wanted), ask, running)
                     for each in together:
                         each.info = mine.info
                 return mine.info
         finally:
             del self._cancels[mine]
 
-    async def withdraw(self, owner: bytes, ask: Ask) -> None:
-        """The queued inputs that only this run was given. It submits no more, so any copy is harmless."""
-        await ask(ChangeJob(job=self._job, cancel=True, until=LAST_ROUND, owner=owner), JobInfo)
+    async def withdraw(self, owner: bytes, ask: Ask, running: bool = False) -> None:
+        """The queued inputs that only this run was given. It wants no more, so any copy is harmless."""
+        await ask(
+            ChangeJob(job=self._job, cancel=True, until=LAST_ROUND, owner=owner, running=running), JobInfo
+        )
 
-    async def _cancel(self, what: bool | list[str], ask: Ask) -> JobInfo:
+    async def _cancel(self, what: bool | list[str], ask: Ask, running: bool) -> JobInfo:
         """The first call shuts out earlier submits that are still on their way, and finds the last round."""
         call = ChangeJob(job=self._job, cancel=what, until=0)
         info: JobInfo = await ask(call, JobInfo)
-        if info.submitted > info.opened:
-            info = await ask(replace(call, until=info.submitted), JobInfo)
+        if info.submitted > (info.sealed if running else info.opened):
+            info = await ask(replace(call, until=info.submitted, running=running), JobInfo)
         return info
 
     @contextlib.asynccontextmanager

@@ -5,11 +5,10 @@ another, as they would in an outage or under a broken version. The graded keys t
 them tell the two apart.
 
 The same goes for a driver that asks its short keys again within one run. There the sign is that a key has
-failed before, and that the rounds around that one did not.
+failed before, and that a round which started after that has been answered.
 """
 
 from collections import OrderedDict
-from itertools import takewhile
 
 from tallyhouse.rounds.leading.throttle import SPOILT_RUN
 from tallyhouse.rounds.replicated.state import Round
@@ -36,12 +35,9 @@ class BadInputs:
         return round_.asked.request in self._requests or (is_again and self.failed_alone(*name))
 
     def failed_alone(self, job_id: int, key: str | None) -> bool:
-        """Whether a round of this key failed with few others, and one that started later was answered."""
+        """Whether a round of this key failed, and one that started later was answered."""
         failed = self._failed_in.get((job_id, key), 0)
-        if failed not in self._failed or self._answered.get(job_id, 0) <= self._failed[failed]:
-            return False
-        sides = (range(failed + step, failed + step * SPOILT_RUN, step) for step in (-1, 1))
-        return 1 + sum(len(list(takewhile(self._failed.__contains__, side))) for side in sides) < SPOILT_RUN
+        return failed in self._failed and self._answered.get(job_id, 0) > self._failed[failed]
 
     def note_failed(self, round_: Round, latest: int) -> None:
         """Its handlers have failed on most of its seats. `latest` is the key of its job's last round."""
