@@ -116,7 +116,7 @@ def test_the_programs_own_signal_handler_can_exit_during_an_async_handler(gatewa
 
         @worker.handler("h")
         async def busy(task):
-            print(flush=True)
+            os.write(1, os.linesep.encode())  # Python 3.15 may not look for signals after `print`
             time.sleep(60)
     """
     with script(profile, body) as process:

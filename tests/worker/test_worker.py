@@ -247,7 +247,8 @@ def test_isolated_children_die_with_a_killed_worker(gateway, profile):
 
 
 def test_sigterm_ends_a_worker_whose_loop_is_blocked_for_good(gateway, profile):
-    body = "@worker.handler('h')\nasync def stuck(task): print(flush=True); time.sleep(60)"
+    """Python 3.15 can put off a signal that comes during `print(flush=True)` until the next call returns."""
+    body = "@worker.handler('h')\nasync def stuck(task): os.write(1, os.linesep.encode()); time.sleep(60)"
     with script(profile, body, "grace=1") as process:
         gateway.accept()
         gateway.send(tasks(1))
