@@ -25,6 +25,8 @@ def pytest_configure():
     """Tests start hundreds of processes, which must not each compile the source or start a thread pool."""
     compileall.compile_dir(tallyhouse.__path__[0], quiet=1)
     os.environ.update(ONE_BLAS_THREAD)
+    for name in "HTTPS_PROXY", "https_proxy":  # or tests with TLS would dial the developer's proxy
+        os.environ.pop(name, None)
     signal.signal(signal.SIGINT, signal.default_int_handler)  # or they ignore it under a background shell
 
 

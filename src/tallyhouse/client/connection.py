@@ -12,16 +12,18 @@ import asyncio
 import contextlib
 import math
 import random
+from collections import Counter
 from collections.abc import Callable
 from time import monotonic
 from typing import Any, NamedTuple
 
 from tallyhouse.config.profile import Profile
 from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
-from tallyhouse.model.view import FRONT_PORT, endpoint, still_listed
+from tallyhouse.model.view import BALANCER_TRIES, FRONT_PORT, balancer_of, endpoint, still_listed
 from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster, Forward
 from tallyhouse.wire.calls import Call
 from tallyhouse.wire.link import Greeting, Handler, Link, dial
+from tallyhouse.wire.proxy import Proxy, proxy_for
 
 LINKS = 3  # one in use, and the rest on standby
 TICK_S = 0.02
@@ -76,6 +78,7 @@ class _Peer:
     def __init__(self, node: str, link: Link, handshake_s: float) -> None:
         self.node = node
         self.link = link
+        self.info: ClusterInfo | None = None  # as the node that was reached gave it
         self.silent_s = SILENT_S + handshake_s / 2  # a handshake takes two or three round trips
         self.attempts: dict[asyncio.Timeout, _Attempt] = {}
         self.left = 0.0  # when a call last gave up on it
@@ -89,7 +92,7 @@ class _Peer:
         """The handshake may have waited for a node that was frozen or starting, and so overstate the way."""
         began = monotonic()
         with contextlib.suppress(TallyhouseError):
-            await self.link.call(DescribeCluster())
+            self.info = await self.link.call(DescribeCluster(), ClusterInfo)
             self.silent_s = min(self.silent_s, SILENT_S + monotonic() - began)
 
 
@@ -97,6 +100,7 @@ class Connection:
     """Keeps links to a few nodes, in random order. A node that fails a call goes to the back.
 
     A call for a shard goes first to its leader's node. That saves a hop, and no other node's loss delays it.
+    Behind a load balancer, each link has a name of its own for the one address, and reaches any node.
     """
 
     def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
@@ -106,6 +110,9 @@ class Connection:
         self.pinned = node is not None
         self._addresses = dict(profile.nodes) if node is None else {node: profile.nodes[node]}
         self._given = set(self._addresses)
+        self._may_be_balanced = node is None and len(profile.nodes) == 1
+        self._is_balanced: bool | None = None if self._may_be_balanced else False  # None until a node says
+        self._twins: Counter[str] = Counter()  # dials in a row that reached a node which had a link already
         self._order = random.sample(list(self._addresses), len(self._addresses))
         self._profile, self._tls = profile, profile.tls()
         self._peers: dict[str, _Peer] = {}
@@ -247,7 +254,9 @@ class Connection:
             if not self._profile.may_dial(address):
                 raise Unavailable(f"{address} is another machine, and the profile does not set `tls`")
             where = endpoint(address, FRONT_PORT)
-            link = await dial(where, self._tls, Greeting(token=self._profile.token, to=node), Handler())
+            is_any = self._may_be_balanced and (self._is_balanced or node in self._profile.nodes)
+            greeting = Greeting(token=self._profile.token, to="" if is_any else node)
+            link = await dial(where, self._tls, greeting, Handler(), None, self._proxy_for(where))
         except TallyhouseError as error:
             self._failures[node] = error
         else:
@@ -256,12 +265,29 @@ class Connection:
             self._changed.set()
             with contextlib.closing(link):
                 await peer.time_a_call()
-                await asyncio.shield(link.ended)
+                if not self._is_twin(peer):
+                    await asyncio.shield(link.ended)
             del self._peers[node]
         self._changed.set()
         self._demote(node)
         await asyncio.sleep(REDIAL_S * random.uniform(1, 3))
         del self._dialers[node]
+
+    def _proxy_for(self, where: tuple[str, int]) -> Proxy | None:
+        try:
+            return proxy_for(*where) if self._tls else None
+        except OSError as error:
+            raise Invalid(str(error)) from None
+
+    def _is_twin(self, peer: _Peer) -> bool:
+        """Whether to try for another node. Links to one node would all fall silent together."""
+        if not (self._is_balanced and peer.info):
+            return False
+        reached = {each.info.node for each in self._open_peers() if each.info and each is not peer}
+        is_twin = peer.info.node in reached and not reached.issuperset(peer.info.nodes)
+        tries = self._twins[peer.node]
+        self._twins[peer.node] = tries + 1 if is_twin and tries < BALANCER_TRIES else 0
+        return bool(self._twins[peer.node])
 
     async def _watch(self) -> None:
         ticked = awake = beaten = monotonic()
@@ -311,6 +337,11 @@ class Connection:
         while not self.pinned:
             with contextlib.suppress(TallyhouseError, TimeoutError):
                 info: ClusterInfo = await self.call(DescribeCluster(), ClusterInfo)
+                if self._is_balanced is None and (address := balancer_of(self._profile.nodes, info.nodes)):
+                    self._order += [f"{self._order[0]} ({number})" for number in range(2, LINKS + 1)]
+                    self._addresses, self._is_balanced = dict.fromkeys(self._order, address), True
+                    return
+                self._is_balanced = False
                 self._leaders = info.leaders
                 for node in info.nodes.keys() - self._addresses.keys():
                     self._order.insert(random.randint(0, len(self._order)), node)

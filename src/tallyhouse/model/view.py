@@ -1,11 +1,12 @@
 """The cluster's shape as the catalog knows it, and where each service listens."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from msgspec import Struct
 
 CATALOG = 0  # the catalog's group number; shards count from 1
 GROUPS = 1024  # as many as a ticket can name
+BALANCER_TRIES = 8  # to get a second link to another node. A balancer may choose by the caller's address.
 
 # Offsets from a node's port.
 FRONT_PORT = 0
@@ -49,6 +50,12 @@ class View(Struct, frozen=True):
 def still_listed(listed: Mapping[str, str], former: Mapping[str, list[str]]) -> dict[str, str]:
     """A profile's nodes, without those whose addresses were an earlier node's of the same name."""
     return {name: address for name, address in listed.items() if address not in former.get(name, ())}
+
+
+def balancer_of(listed: Mapping[str, str], nodes: Container[str]) -> str | None:
+    """A profile whose one entry is not a node's names a load balancer, which is then the only way in."""
+    (name, address), *others = listed.items()
+    return None if others or name in nodes else address
 
 
 def endpoint(address: str, offset: int) -> tuple[str, int]:

@@ -18,6 +18,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.model.view import BALANCER_TRIES
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.relay import IDLE_PULSE_S, LINK, PING, LinkHello
@@ -60,6 +61,7 @@ class Links:
         self.dialer = Dialer(nodes, rng, now)
         self._hello = frame(LINK, encode(hello))
         self._moving = False  # the standby was dialled in order to move to it
+        self._twins = 0  # standbys in a row that a load balancer has sent to the active link's node
         self._patience_s = LEAST_PATIENCE_S
         self._switched = self._pinged = -math.inf
 
@@ -97,9 +99,18 @@ class Links:
         if link is self.standby:
             self.to_close += [(other, Moved([welcome.node])) for other in self._overtaken]
             self._overtaken = []
-        link.node = welcome.node
+        is_new, link.node = link.node is None, welcome.node
         self.hear(link, now)
+        planned = self.dialer.dial
         self.dialer.welcomed(welcome)
+        if not is_new:  # the nodes have changed
+            self.dialer.dial = planned
+        elif self.dialer.balancer:
+            link.dial = self.dialer.dial
+            is_twin = self.active is not None and self.active.node == link.node
+            self._twins = self._twins + 1 if is_twin and self._twins < BALANCER_TRIES else 0
+            if self._twins:
+                self.fail(link, Moved([]), now)
 
     def excuse(self, now: float) -> None:
         """The relay itself has stalled, so what the gateways sent meanwhile may still be unread."""

@@ -125,7 +125,8 @@ class RelayServer:
     async def open_link(self, link: Link, protocol: asyncio.Protocol) -> asyncio.Transport:
         if not self._profile.may_dial(f"[{link.dial.host}]:{link.dial.port}"):
             raise Unavailable(f"{link.dial.host} is another machine, and the profile does not set `tls`")
-        sock, tls = await connect(self._loop, link.dial), self._profile.tls(ALPN)
+        tls = self._profile.tls(ALPN)
+        sock = await connect(self._loop, link.dial, tls)
         transport, _ = await self._loop.create_connection(
             lambda: protocol, sock=sock, ssl=tls, server_hostname=link.dial.host if tls else None
         )

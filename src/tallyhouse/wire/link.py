@@ -19,6 +19,7 @@ from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, deco
 from tallyhouse.wire.handshakes import serve
 from tallyhouse.wire.names import resolve
 from tallyhouse.wire.preamble import GroupListener, connect_to_group
+from tallyhouse.wire.proxy import Proxy
 from tallyhouse.wire.tcp import tcp_info
 
 GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
@@ -322,10 +323,11 @@ async def dial(
     greeting: Greeting,
     handler: Handler,
     group: int | None = None,
+    proxy: Proxy | None = None,
 ) -> Link:
     """An open link, or the peer's refusal, or Unavailable. The replicas' port needs a group."""
     try:
-        link = await _connect(*where, group, tls, lambda: Link(handler, greeting))
+        link = await _connect(*where, group, tls, proxy, lambda: Link(handler, greeting))
     except OSError as error:
         raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {reason_for(error)}") from error
     link.greet()
@@ -340,15 +342,23 @@ async def dial(
 
 
 async def _connect(
-    host: str, port: int, group: int | None, tls: ssl.SSLContext | None, new_link: Callable[[], Link]
+    host: str,
+    port: int,
+    group: int | None,
+    tls: ssl.SSLContext | None,
+    proxy: Proxy | None,
+    new_link: Callable[[], Link],
 ) -> Link:
     """Try each of the host's addresses. A slow name server does not count against the time for that."""
     connect, name = asyncio.get_running_loop().create_connection, host if tls else None
-    failure = OSError(f"{host} has no address")
-    for address in await resolve(host):
+    first_host, first_port = (proxy.host, proxy.port) if proxy else (host, port)
+    failure = OSError(f"{first_host} has no address")
+    for address in await resolve(first_host):
         try:
             async with asyncio.timeout(GREET_S):
-                sock = await connect_to_group((address, port), group)
+                sock = await connect_to_group((address, first_port), group)
+                if proxy:
+                    await proxy.tunnel(sock, host, port)
                 _, link = await connect(new_link, sock=sock, ssl=tls, server_hostname=name)
             return link
         except OSError as error:

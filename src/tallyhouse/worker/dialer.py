@@ -7,6 +7,7 @@ The nodes are tried in a random order that is then kept, so a frozen one costs i
 A connection that only broke is made again to the same node, the one node that was seen to be serving.
 A node that the profile lists and the cluster no longer does is a **spare**. One is dialled only now and then,
 while every other node is failing, in case the cluster has moved back to it.
+Behind a load balancer every node has the balancer's address, and only the Welcome shows which was reached.
 timers.py has the budget that the whole way back must fit. In a long outage, pauses take all that it leaves.
 A worker that is far from the nodes waits longer for them, and so may not be back in that time.
 """
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 
 from tallyhouse.config.addresses import relay_endpoint
 from tallyhouse.errors import Overloaded, TallyhouseError, Unavailable
-from tallyhouse.model.view import WORKER_PORT, endpoint, still_listed
+from tallyhouse.model.view import WORKER_PORT, balancer_of, endpoint, still_listed
 from tallyhouse.timers import (
     CONNECT_S,
     FIRST_PATIENCE_S,
@@ -87,7 +88,7 @@ class Dialer:
     __slots__ = (
         "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes", "_patience_s", "_random",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
-        "_spare_at", "_spares", "_tried", "avoid", "dial", "probe_at", "profile", "relay",
+        "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
 
     dial: Dial
@@ -100,6 +101,7 @@ class Dialer:
     ) -> None:
         self.profile = profile  # node names to addresses. It wins: it may name a proxy.
         self.avoid = ""  # a node to dial only when it is asked for by name, or is the only one
+        self.balancer: str | None = None  # known from the first Welcome
         self._random = random
         self._nodes: Mapping[str, str] = {}
         self._former: Mapping[str, list[str]] = {}
@@ -123,6 +125,10 @@ class Dialer:
         return max(dial.patience_s, WELCOME_TRIPS * round_trip_s)
 
     def welcomed(self, welcome: Welcome) -> None:
+        if not self._nodes and welcome.nodes:
+            self.balancer = balancer_of(self.profile, welcome.nodes)
+        if self.balancer and self.dial.node != RELAY:
+            self.dial = replace(self.dial, node=welcome.node)
         self._nodes, self._former, self._is_welcomed = welcome.nodes, welcome.former, True
         # A profile that shares no name with the cluster has names of its own, perhaps for proxies.
         is_by_name = not self.profile.keys().isdisjoint(welcome.nodes)
@@ -184,6 +190,8 @@ class Dialer:
 
     @property
     def _addresses(self) -> dict[str, str]:
+        if self.balancer:
+            return dict.fromkeys(self._nodes, self.balancer)
         addresses = {**self.profile, **self._nodes, **still_listed(self.profile, self._former)}
         return {name: address for name, address in addresses.items() if name not in self._spares}
 

@@ -11,11 +11,14 @@ from random import Random
 from time import monotonic
 from typing import Any
 
+from msgspec.structs import replace
+
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S, MOST_RESENDS
 from tallyhouse.wire.names import resolve
+from tallyhouse.wire.proxy import Proxy, proxy_for
 from tallyhouse.wire.tcp import info_of, tcp_info
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
@@ -197,7 +200,7 @@ class Session:
 
     async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
         tls = self._tls_for(dial)
-        sock = await connect(self._loop, dial)
+        sock = await connect(self._loop, dial, tls)
         patience_s = self._dialer.reached(dial, info_of(sock).round_trip_us / 1e6 if dial.port else 0.0)
         give_up_at = monotonic() + patience_s
         try:
@@ -283,7 +286,10 @@ class Session:
             self._hub.warn("worker %r %s", self._core.hello.name, text)
 
 
-async def connect(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
+async def connect(loop: asyncio.AbstractEventLoop, dial: Dial, tls: ssl.SSLContext | None) -> socket.socket:
+    """`tls` is what the caller will use on it."""
+    if tls and dial.node != RELAY and (proxy := proxy_for(dial.host, dial.port)):
+        return await _connect_through(proxy, loop, dial)
     if dial.port:
         return await _connect_tcp(loop, dial)
     with ExitStack() as unless_connected:
@@ -292,6 +298,13 @@ async def connect(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
         sock.connect(dial.host)  # a Unix socket connects or fails at once
         unless_connected.pop_all()
         return sock
+
+
+async def _connect_through(proxy: Proxy, loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
+    sock = await _connect_tcp(loop, replace(dial, host=proxy.host, port=proxy.port))
+    async with asyncio.timeout(dial.connect_s):
+        await proxy.tunnel(sock, dial.host, dial.port)
+    return sock
 
 
 async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
