@@ -41,3 +41,17 @@ Those same jobs would flush any bounded log in seconds, so repeats share an even
 
 A deleted job's name used to leave every disk. An audit that cannot say what was deleted is of little use, so the name now stays, and the changelog says so.
 Keeping a hash of it would have let one ask about a known name, but not list what a token had deleted.
+
+## One address
+
+With one name for a balancer, drivers were refused by every node but the one that the name promised. Workers connected, and then dialled the nodes' own addresses, which they could not reach.
+
+| Option for a driver | Verdict |
+| --- | --- |
+| Keep a link for each node's name, and redial until the balancer picks that node | Not built. It would keep calls on the leader's node, but while a node is down every driver would shake hands several times a second for ever. |
+| **Three links to any node, each redialled a few times if it lands beside another** | Chosen. A call may take one more hop. |
+
+A worker instead gives every node's name the balancer's address. Its patience, its count of bad nodes and its majority of refusals then work unchanged.
+
+The proxy is used only with TLS. Go's rule, that loopback is never proxied, was the other choice. But a local cluster has no TLS unless asked, so it is exempt already,
+and a token should never pass a proxy in the clear.
