@@ -151,3 +151,33 @@ def test_another_clusters_data_or_a_newer_format_is_refused_untouched(tmp_path, 
     with pytest.raises(ForeignDataError, match="format 1"):
         make_store(tmp_path).open()
     assert before == {path: path.read_bytes() for path in (tmp_path / "data").iterdir()}
+
+
+@pytest.mark.parametrize("mishap", ["removed", "linked", "replaced by a link"])
+def test_a_steady_write_sets_no_mark_but_its_own(tmp_path, mishap):
+    store, other = make_store(tmp_path), tmp_path / "other"
+    store.open()
+    assert write(store, 1, ENTRIES[0]) is None
+    [mark] = (tmp_path / "marks").iterdir()
+    other.hardlink_to(mark)
+    before = other.read_bytes()
+    if mishap != "linked":
+        shutil.rmtree(mark.parent)
+    if mishap == "replaced by a link":
+        mark.parent.mkdir()
+        mark.symlink_to(other)
+    assert isinstance(write(store, 2, ENTRIES[1]), OSError) == (mishap != "removed")
+    assert other.read_bytes() == before
+    if mishap == "removed":
+        assert make_store(tmp_path).open().proven
+
+
+def test_a_steady_write_to_a_deleted_log_fails_and_leaves_the_mark(tmp_path):
+    store = make_store(tmp_path)
+    store.open()
+    assert write(store, 1, ENTRIES[0]) is None
+    [mark], [segment] = (tmp_path / "marks").iterdir(), segments(tmp_path)
+    before = mark.read_bytes()
+    segment.unlink()
+    assert isinstance(write(store, 2, ENTRIES[1]), FileNotFoundError)
+    assert mark.read_bytes() == before

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
 
+from tallyhouse.storage import _append
+
 Buffer = bytes | memoryview
 
 
@@ -21,6 +23,13 @@ class Folder(Protocol):
 
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         """Create the file if need be. The contents are synced on return, but not the name."""
+
+    def append_and_mark(
+        self, name: str, offset: int, header: bytes, body: bytes, mark: tuple[str, bytes]
+    ) -> bool:
+        """As `write`, to a file that exists. Returns whether it then put `mark`'s bytes at its path."""
+
+    def path_of(self, name: str) -> str: ...
 
     def truncate(self, name: str, size: int) -> None:
         """Also syncs what remains."""
@@ -63,6 +72,14 @@ class DiskFolder:
                 written += os.pwrite(descriptor, b"".join(parts)[written:], offset + written)
         finally:
             os.close(descriptor)
+
+    def append_and_mark(
+        self, name: str, offset: int, header: bytes, body: bytes, mark: tuple[str, bytes]
+    ) -> bool:
+        return _append.append_and_mark(self._prefix + name, offset, header, body, *mark)
+
+    def path_of(self, name: str) -> str:
+        return self._prefix + name
 
     def truncate(self, name: str, size: int) -> None:
         with open(self._prefix + name, "r+b") as file:

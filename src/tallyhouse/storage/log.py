@@ -120,10 +120,11 @@ class LogFiles:
         if self._torn:
             self._undo(*self._torn)
         self._torn = name, offset
-        self._folder.write(name, offset, [header, body])
         if is_new:
+            self._folder.write(name, offset, [header, body])
             self._folder.sync()
-        self._mark.set(stamp)
+        if is_new or not self._folder.append_and_mark(name, offset, header, body, self._mark.file_for(stamp)):
+            self._mark.set(stamp)
         self._torn = None
         self._note(write, name if is_new else None, stamp, len(header) + len(body))
         self._cut(write.cut)

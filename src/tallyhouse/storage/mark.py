@@ -22,6 +22,10 @@ class Mark:
         return Stamp(record.stamp.number, *_BODY.unpack(record.body)) if record else None
 
     def set(self, stamp: Stamp) -> None:
+        self._folder.write(self._name, 0, [self.file_for(stamp)[1]])
+
+    def file_for(self, stamp: Stamp) -> tuple[str, bytes]:
+        """Its path and contents."""
         body = _BODY.pack(stamp.checksum)
         header, _ = self._format.header(stamp.number, body)
-        self._folder.write(self._name, 0, [header, body])
+        return self._folder.path_of(self._name), header + body

@@ -4,6 +4,8 @@ import os
 import sys
 import time
 
+from tallyhouse.storage import _append
+
 
 def _held(sync, flag):
     def call(*args):
@@ -18,3 +20,4 @@ def _held(sync, flag):
 if "serve" in sys.orig_argv:
     _flag = os.path.join(sys.orig_argv[-1], "stall")
     os.fsync, os.pwritev = _held(os.fsync, _flag), _held(os.pwritev, _flag)
+    _append.append_and_mark = _held(_append.append_and_mark, _flag)
