@@ -92,6 +92,7 @@ class SimReplica:
 
     def disconnected(self, peer):
         self._input(lambda: self.member.disconnected(peer, self.now))
+        self.poke()
 
     def poke(self):
         self._clock.after(0, self._run, self._life, self._step)
@@ -109,7 +110,8 @@ class SimReplica:
         if self._clock.now >= self._paused_until:
             while self._backlog:
                 self._backlog.popleft()()
-            self._step()
+            if not self.member.is_waiting:
+                self._step()
 
     def _step(self):
         if self._clock.now < self._paused_until:

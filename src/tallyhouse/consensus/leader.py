@@ -9,6 +9,7 @@
 
 import math
 from collections.abc import Callable
+from operator import attrgetter
 
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.log import Log
@@ -20,6 +21,8 @@ from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.tuning import Tuning
 
 CAUGHT_UP_ENTRIES = 16
+
+_match, _contact_at = attrgetter("match"), attrgetter("contact_at")
 
 
 class Leader:
@@ -65,6 +68,17 @@ class Leader:
     def is_handing_over(self) -> bool:
         return self._successor_told
 
+    @property
+    def is_waiting(self) -> bool:
+        """Whether a step would commit nothing, send nothing and confirm nothing."""
+        log = self._log
+        return (
+            not (self._successor or self.membership.unanimous or self._placement.retiring)
+            and all(peer.sent == log.last and not peer.diverged for peer in self.replication.peers.values())
+            and self._quorum_value(_match, log.synced) <= log.commit
+            and self._quorum_value(_contact_at, math.inf) <= self.contact_at
+        )
+
     def name_heir(self, heir: str, now: float) -> None:
         self._heir, self._heir_until, self._review_at = heir, now + self._tuning.heir_s, now
 
@@ -109,7 +123,7 @@ class Leader:
         if self._may_propose() and (data := self._machine.service.propose(now)) is not None:
             self._log.append(Entry(self._term, data))
             self._proposed = self._log.last
-        self.contact_at = max(self.contact_at, self._quorum_value(lambda peer: peer.contact_at, now))
+        self.contact_at = max(self.contact_at, self._quorum_value(_contact_at, now))
         self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)
 
@@ -140,7 +154,7 @@ class Leader:
 
     def _commit(self) -> None:
         if self._log.commit < self._log.last:
-            index = self._quorum_value(lambda peer: peer.match, self._log.synced)
+            index = self._quorum_value(_match, self._log.synced)
             if index >= self._first:  # copies of an earlier term's entry do not commit it
                 self._log.commit = max(self._log.commit, int(index))
 

@@ -50,7 +50,7 @@ BEHIND_S = 2.0  # a follower that lacks what was committed this long ago is catc
 
 
 class Member:
-    """Call `step` after any input, and again at `wake_at`. Report each job's end to `finished`.
+    """Call `step` after any input, unless it `is_waiting`, and again at `wake_at`. Report jobs to `finished`.
 
     `founders` starts a new group, and is honoured only on a disk that has never been used.
     """
@@ -83,6 +83,7 @@ class Member:
         self._installing: Save | None = None
         self._damage = stored.damage
         self._patience = Patience()
+        self._is_stirred = True  # by other news than a follower's progress or a steady write
         self._contact_at = self._level_at = -math.inf
         self._started_at = self._stepped_at = self._applied_at = now
         self._load(stored, founders, random, now)
@@ -102,6 +103,7 @@ class Member:
             self._writer.change(lost=False)
 
     def receive(self, node: str, message: Message, now: float) -> None:
+        self._is_stirred |= not isinstance(message, Appended) or message.rewind_to is not None
         trial = isinstance(message, VoteRequest) and message.trial
         if isinstance(message, Append):
             self._election.hear(node, message.slack_s, now)
@@ -131,6 +133,7 @@ class Member:
 
     def finished(self, job: Job, result: Result, now: float) -> None:
         error = result if isinstance(result, OSError) else None
+        self._is_stirred |= not isinstance(job, Write) or not self._writer.is_steady or bool(error)
         if isinstance(job, Write):
             self._writer.finished(job, error, now)
         elif isinstance(job, Scrub):
@@ -176,7 +179,7 @@ class Member:
         if now - self._stepped_at > self._tuning.stall_s + self._patience.slack_s:
             (self._leader or self._election).excuse_stall(now)
         self._share_patience()
-        self._stepped_at = now
+        self._stepped_at, self._is_stirred = now, False
         extra_s = max(self._patience.extra_s, self._election.leeway_s(now))
         if self._leader and not self._leader.has_quorum(now, extra_s):
             self._abandon_term(now)
@@ -224,6 +227,14 @@ class Member:
             return error and f"node {me} {error}; check its disk"
         nodes = self._leader.jammed(bool(error), now)
         return f"the log cannot be written on {' or '.join(nodes)}; check the disk space" if nodes else ""
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether it leads, and no reply or write since its last step has left anything for the next.
+
+        Of the three syncs of an entry, only the second commits it.
+        """
+        return self._leader is not None and not self._is_stirred and self._leader.is_waiting
 
     @property
     def confirmed_at(self) -> float:

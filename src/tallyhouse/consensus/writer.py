@@ -26,6 +26,11 @@ class Writer:
         """Whether the state is synced. Until it is, the member must say nothing."""
         return self._changes_synced == self._changes
 
+    @property
+    def is_steady(self) -> bool:
+        """Whether nothing waits for the write in flight, but for the commit of its entries."""
+        return self.settled and not (self.error or self._roll_wanted) and self._log.writing == self._log.last
+
     def change(self, **fields: int) -> None:
         self.state = replace(self.state, **fields)
         self._changes += 1

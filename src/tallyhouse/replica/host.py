@@ -90,7 +90,8 @@ class Host:
 
     def receive(self, node: str, message: Message) -> None:
         self._guard(self._member.receive, node, message, time.monotonic())
-        self.poke()
+        if not self._member.is_waiting:
+            self.poke()
 
     def disconnected(self, node: str) -> None:
         self._member.disconnected(node, time.monotonic())
@@ -187,7 +188,8 @@ class Host:
         if isinstance(result, Exception) and not isinstance(result, OSError):
             raise result
         self._member.finished(job, result, time.monotonic())
-        self._step()
+        if not self._member.is_waiting:
+            self._step()
 
     def _work(self, jobs: SimpleQueue[Job | None]) -> None:
         while job := jobs.get():

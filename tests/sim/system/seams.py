@@ -70,7 +70,8 @@ class Host(SimReplica):
 
     def receive(self, node, message):
         self.member.receive(node, message, self.now)
-        self.poke()
+        if not self.member.is_waiting:
+            self.poke()
 
     def disconnected(self, node):
         self.member.disconnected(node, self.now)
