@@ -217,19 +217,22 @@ class Archive:
         while True:
             self._crowded.clear()
             more_due = False
+            if has_chores := time.monotonic() >= chores_at:
+                chores_at = time.monotonic() + WRITE_EVERY_S
             try:
-                if time.monotonic() >= chores_at:
-                    chores_at = time.monotonic() + WRITE_EVERY_S
-                    await self._on_disk(self._measure_disk)
-                    await self._on_disk(self._history.scrub)
-                more_due = await self._on_disk(self._history.write, self.clock())
-                more_due |= await self._on_disk(self._history.sweep, self.prefix_bytes, self.is_orphan)
+                more_due = await self._on_disk(self._write, self.clock(), has_chores)
                 self._write_error, self._wrote_at = "", time.monotonic()
             except OSError as error:
                 self._write_error = str(error)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(STEP_PAUSE_S if more_due else WRITE_EVERY_S):
                     await self._crowded.wait()
+
+    def _write(self, now: float, has_chores: bool) -> bool:
+        if has_chores:
+            self._measure_disk()
+            self._history.scrub()
+        return self._history.write(now) | self._history.sweep(self.prefix_bytes, self.is_orphan)
 
     async def _keep_healing(self) -> None:
         moved = True  # a file may have been set aside before the start

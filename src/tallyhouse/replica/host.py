@@ -21,6 +21,7 @@ from tallyhouse.storage.store import Store
 
 TIMER_RESOLUTION_S = 0.001  # a loop may round a shorter wait down to none, and spin
 EARLY_TIMER_S = 0.004  # a timer that is earlier than need be by more is moved, to save a wake-up
+FAR_TIMER_S = 0.035  # unless it is this far off, when the next entry will most likely come first
 STOP_WAIT_S = 2.0  # for a disk thread; a stalled disk must not keep the process alive
 
 log = logging.getLogger(__name__)
@@ -171,10 +172,11 @@ class Host:
         self._set_timer(self._member.wake_at)
 
     def _set_timer(self, wake_at: float) -> None:
-        delay_s = wake_at - time.monotonic()
+        now = time.monotonic()
+        delay_s = wake_at - now
         if delay_s <= 0:
             self.poke()
-        elif not self._timer_at <= wake_at < self._timer_at + EARLY_TIMER_S:
+        elif not min(wake_at - EARLY_TIMER_S, now + FAR_TIMER_S) < self._timer_at <= wake_at:
             if self._timer:
                 self._timer.cancel()
             self._timer_at = wake_at

@@ -13,7 +13,7 @@ from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.cuts import NO_CUTS, Origin, disowned_above
+from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +30,7 @@ class StoredShard(Shard):
     archive: Archive
     recent: RecentSeals
     needs_purge = False
+    _followed: Cuts | None = None  # as the archive was last told
     _coming_term: int | None = None
     _origin: Origin | None = None  # for the coming term's cut
     _disowned: tuple[int, int] | None = None  # the history's epoch, and that of the snapshot that follows
@@ -63,7 +64,9 @@ class StoredShard(Shard):
         self._disowned = epoch, next_epoch
 
     def store(self) -> None:
-        self.archive.follow(self.machine.cuts, self.machine.seq)
+        if self.machine.records or self.machine.cuts is not self._followed:
+            self._followed = self.machine.cuts
+            self.archive.follow(self.machine.cuts, self.machine.seq)
         if self.machine.records:
             self.needs_purge |= any(record.drops_a_job for record in self.machine.records)
             self.archive.add(self.machine.records)

@@ -88,6 +88,7 @@ from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 
 CLOCK_S = 0.1
+TELL_S = 1.5 * CLOCK_S  # so that followers are told the time at every other look
 CHECK_CLOCK_S = 1.0
 STRAIN_S = 0.4
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
@@ -156,7 +157,7 @@ class ShardApp(App):
                 await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
                 self._survey()
                 self._log_alarm()
-                if leader := self.service.leader:
+                if (leader := self.service.leader) and monotonic() - self.service.clock.heard_at > TELL_S:
                     self._send_clock(leader)
 
     def opened(self, link: Link) -> None:
