@@ -39,6 +39,7 @@ def test_a_link_has_the_kernel_s_round_trip():
         link = Link.__new__(Link)
         link._transport = SimpleNamespace(is_closing=lambda: False, get_extra_info=lambda name: end)
         assert link.round_trip_s > 0 == link.resends
+        assert 0 < link.least_round_trip_s <= link.round_trip_s
 
 
 def test_a_leader_that_is_elected_on_a_full_network_sheds_from_its_first_entry():

@@ -195,6 +195,8 @@ class Member:
             self._writer.change(lost=False)
         self._start_jobs(now)
         due_at = self._leader.wake_at() if self._leader else self._election.wake_at
+        if self._follower and not self.slack_s and now < self._follower.heard_at + self._tuning.overdue_s:
+            due_at = min(due_at, self._follower.heard_at + self._tuning.overdue_s)
         behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
         slack_s = self._patience.slack_s = self.slack_s
         self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6 + slack_s)
@@ -219,6 +221,13 @@ class Member:
             contact_age=now - self._contact_at,
             is_jammed=bool(self._writer.error),
         )
+
+    def overdue_leader(self, now: float) -> str | None:
+        """The leader whose beat is late, if the group is busy and nothing of late excuses that."""
+        follower, election = self._follower, self._election
+        if follower is None or not -math.inf < follower.heard_at + self._tuning.overdue_s <= now:
+            return None
+        return None if follower.slack_s or election.extra_s or election.leeway_s(now) else follower.leader
 
     def jam(self, now: float) -> str:
         """Whose failed writes keep it from committing, or from being elected. Empty if nobody's do."""

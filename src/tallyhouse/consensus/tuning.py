@@ -9,6 +9,7 @@ from tallyhouse.limits import MIB
 class Tuning:
     beat_s: float = 0.04
     rest_after_s: float = 2.0  # without an entry, before beats may be as slack as the service allows
+    overdue_s: float = 0.048  # silence after which the leader's node is probed: see replica/sounding.py
     election_s: float = 0.13  # silence before the first in rank stands
     election_rank_s: float = 0.04
     slow_leader_s: float = 0.5  # a silence that ends sooner is added to the next timeouts,

@@ -133,6 +133,10 @@ class Host:
     def status(self) -> MemberStatus:
         return self._member.status(time.monotonic())
 
+    def overdue_leader(self, now: float) -> str | None:
+        """The leader whose beat is late, if the group is busy and nothing of late excuses that."""
+        return self._member.overdue_leader(now)
+
     def jam(self, now: float) -> str:
         """Whose failed writes keep it from committing, or from being elected. Empty if nobody's do."""
         return self._member.jam(now)

@@ -32,6 +32,7 @@ from tallyhouse.replica.reads import Reads
 from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
+from tallyhouse.replica.sounding import Sounding
 from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
 from tallyhouse.replica.turns import Turns
@@ -130,6 +131,7 @@ class ShardApp(App):
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
         self._turns = Turns()
+        self._sounding = Sounding(replica)
         self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
@@ -194,6 +196,7 @@ class ShardApp(App):
         self._reads.sealed(shard.seals)
         shard.seals = []
         self._confirmer.flush()
+        self._sounding.look(monotonic())
 
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)

@@ -128,6 +128,10 @@ class Link(asyncio.Protocol):
         return tcp_info(self._transport).round_trip_us / 1e6
 
     @property
+    def least_round_trip_s(self) -> float:
+        return tcp_info(self._transport).least_round_trip_us / 1e6
+
+    @property
     def answering(self) -> int:
         return len(self._answering)
 

@@ -5,12 +5,13 @@ import socket
 import struct
 from typing import NamedTuple
 
-_TCP_INFO = struct.Struct("2xB65xI")
+_TCP_INFO = struct.Struct("2xB65xI76xI")
 
 
 class TcpInfo(NamedTuple):
     resends: int = 0  # of the same bytes in a row, each after twice the wait. A full window causes none.
-    round_trip_us: int = 0
+    round_trip_us: int = 0  # a running mean, which includes the peer's delay of acknowledgements
+    least_round_trip_us: int = 0
 
 
 def tcp_info(transport: asyncio.BaseTransport) -> TcpInfo:
@@ -20,4 +21,5 @@ def tcp_info(transport: asyncio.BaseTransport) -> TcpInfo:
 def info_of(sock: socket.socket) -> TcpInfo:
     if not hasattr(socket, "TCP_INFO"):  # a driver or worker may not be on Linux
         return TcpInfo()
-    return TcpInfo(*_TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return TcpInfo(*_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))  # sandboxes give fewer fields

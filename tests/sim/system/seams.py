@@ -314,6 +314,7 @@ def simulated(ticking=False, large=False):
         (link.Link, "__hash__", serial),
         (link.Link, "resends", 0),  # there is no kernel to ask
         (link.Link, "round_trip_s", 0.0),
+        (link.Link, "least_round_trip_s", 0.0),
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
         (log, "propagate", False),
