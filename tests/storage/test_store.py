@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from tallyhouse.consensus.disk import HardState, Load, Read, Save, Write
+from tallyhouse.consensus.disk import HardState, Load, Read, Save, Scrub, Write
 from tallyhouse.consensus.membership import Membership
 from tallyhouse.consensus.messages import Entry, Position
 from tallyhouse.storage import record
@@ -119,8 +119,12 @@ def test_cutting_removes_only_whole_segments_under_the_cut(tmp_path):
     store = fill(make_store(tmp_path))
     first = segments(tmp_path)[0]
     write(store, 11, Entry(1), cut=4)
+    assert first.exists()  # no write waits for a removal
+    assert make_store(tmp_path).open().entries == [*ENTRIES[4:], Entry(1)]
+    assert store.perform(Scrub(4)) is None
     assert not first.exists()
     assert isinstance(store.perform(Read(1, 2)), OSError)
+    assert store.perform(Read(5, 10)) == ENTRIES[4:]
     assert make_store(tmp_path).open().entries == [*ENTRIES[4:], Entry(1)]
 
 

@@ -58,7 +58,10 @@ class Load:
 
 @dataclass(frozen=True)
 class Scrub:
-    """Verify the next piece of what a restart would need: the snapshot, and the log that follows it."""
+    """Verify the next piece of what a restart would need: the snapshot, and the log that follows it.
+
+    Also remove some of the files that writes have cut.
+    """
 
     snapshot_index: int
 

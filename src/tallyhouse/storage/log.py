@@ -8,8 +8,11 @@ never rewritten. One whose `prev_index` is lower replaces the entries after it w
 - The mark (see mark.py) is set only after the record is synced.
 """
 
-from bisect import bisect_left
+import math
+from bisect import bisect_left, bisect_right
+from collections import deque
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -22,7 +25,6 @@ from tallyhouse.storage.record import DamageError, Format, Record, Stamp, is_dam
 
 PREFIX = "log-"
 SEGMENT_BYTES = 8 << 20
-REMOVALS_PER_WRITE = 2  # removing them all at once would hold up a commit
 
 _decode = msgspec.msgpack.Decoder(Write).decode
 
@@ -78,6 +80,7 @@ class LogFiles:
         self._encoder = msgspec.msgpack.Encoder()
         self._segments: list[Segment] = []
         self._places: list[Place] = []
+        self._spent: deque[str] = deque()  # segments that were cut and are still on disk, oldest first
         self._number = 0
         self._torn: tuple[str, int] | None = None  # where a write that failed began
 
@@ -157,6 +160,12 @@ class LogFiles:
                 self._folder.remove(name)
         self._folder.sync()
 
+    def remove_spent(self, share: float) -> None:
+        """For the snapshots' thread. Removing a segment takes longer than a write, so no write does it."""
+        for _ in range(math.ceil(share * len(self._spent))):
+            self._folder.remove(self._spent[0])
+            self._spent.popleft()
+
     def _undo(self, name: str, offset: int) -> None:
         if not offset:
             self._folder.remove(name)
@@ -197,10 +206,6 @@ class LogFiles:
         segment.size += size
 
     def _cut(self, cut: int) -> None:
-        for _ in range(REMOVALS_PER_WRITE):
-            if len(self._segments) < 2 or not cut or self._segments[1].prev_index > cut:
-                return
-            name = self._segments[0].name
-            self._folder.remove(name)
-            del self._segments[0]
-            self._places = [place for place in self._places if place.segment != name]
+        while cut and len(self._segments) > 1 and self._segments[1].prev_index <= cut:
+            self._spent.append(self._segments.pop(0).name)
+            del self._places[: bisect_right(self._places, self._spent[-1], key=attrgetter("segment"))]

@@ -1,5 +1,7 @@
 """One replica's disk: judges at the start how far it can be trusted, then does the member's jobs."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
 from tallyhouse.consensus.disk import HardState, Job, Load, Read, Result, Save, Scrub, Snapshot, Stored, Write
@@ -12,6 +14,7 @@ from tallyhouse.storage.record import Format, is_damage
 from tallyhouse.storage.scrub import Scrubber
 
 SET_ASIDE = "damaged-"  # such files are kept for inspection until the next snapshot
+REMOVED_SHARE = 0.25  # of the log's spent segments, at each step of the scrub, so that the disk sees no burst
 
 
 def mark_name(cluster: str, node: str, group: int) -> str:
@@ -64,6 +67,8 @@ class Store:
                 case Write():
                     self._log.append(job)
                 case Scrub():
+                    with suppress(OSError):  # the next save tries again, and raises the alarm
+                        self._log.remove_spent(REMOVED_SHARE)
                     self._scrubber.step(job.snapshot_index)
                 case Read():
                     return self._log.read(job.first, job.last)
@@ -95,6 +100,7 @@ class Store:
             )
 
     def _save(self, job: Save) -> Snapshot | None:
+        self._log.remove_spent(1)
         for name in self._folder.names():
             if name.startswith(SET_ASIDE):
                 self._folder.remove(name)
