@@ -1,6 +1,6 @@
 """The log's usual write, with its mark, in one call.
 
-From Python they are a dozen calls, and after each the thread waits for a busy loop to give it a turn.
+From Python they are a dozen calls, which cost a third more CPU: see journal/entry-cost.md.
 """
 
 def append_and_mark(
