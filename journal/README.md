@@ -354,3 +354,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [380](bug-380-drafts-outvote-a-file.md) | Drafts of a few keys moved a graded file to another version |
 | [381](bug-381-cancel-with-a-generator.md) | `cancel` with a generator could hang a blocking client |
 | [390](bug-390-bench-test-and-a-moved-worker.md) | The test of benching failed when a hung worker was told to move |
+| [401](bug-401-mixed-builds.md) | Two builds under one format number lost seals; with kept values, views on trial, the shard's clock and `explain` |
