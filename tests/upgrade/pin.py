@@ -68,7 +68,7 @@ def _row():
 
 
 def _link():
-    others = "wire.worker", "wire.relay", "wire.spans", "wire.encryption"  # no link sends their structs
+    others = "wire.worker", "wire.relay", "wire.spans", "wire.encryption", "wire.tcp"  # no link sends these
     return schemas(modules("wire", "model", "catalog.commands", "consensus.messages", without=others))
 
 
