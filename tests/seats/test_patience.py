@@ -335,3 +335,21 @@ def test_a_round_whose_workers_have_all_died_seals_when_the_last_wait_ends():
         assert not bench.seals
         bench.run(0.2)
     assert [(seal.closed_by, counts(seal)) for seal in bench.seals] == [("exhausted", {"silent": 1})]
+
+
+def test_a_seat_that_two_workers_have_is_not_failed_while_one_still_works_on_it():
+    """A task that was lost with its gateway is dealt again in the same attempt, though it had arrived."""
+    bench = Bench(fanout=2, quorum=0.5, floor=0.5, deadline=30, close="deadline")
+    [first], [other] = bench.hire("a"), bench.hire("b")
+    bench.nodes["a"].lag()
+    bench.submit()
+    bench.nodes["a"].kill()
+    [second] = bench.hire("c", value=FAIL)
+    bench.run(3.3)
+    first.connect("b")
+    other.answer()
+    bench.run(0.3)
+    second.answer()
+    bench.run(0.5)
+    assert first.tasks[0].seat == second.tasks[0].seat
+    assert bench.labels() == {"fresh": 1, "running": 1}

@@ -38,7 +38,7 @@ class Evidence(NamedTuple):
     seats: Bitmap  # all of the round's
     fresh: Bitmap = 0
     failed: Bitmap = 0  # by any of its workers
-    retried: Bitmap = 0  # dealt again after a worker had it
+    retried: Bitmap = 0  # dealt again after a worker may have had it
     running: Bitmap = 0
     doubted: Bitmap = 0  # its worker, or the gateway that it was dealt to, cannot be judged
     queued: Bitmap = 0  # dealt to a gateway, which has not said that it found a worker
