@@ -325,6 +325,16 @@ def test_no_round_gives_up_on_a_seat_whose_attempts_were_lost_with_a_node(has_di
     assert broken == (set() if has_died else {"a round gave up on seats that had attempts left"})
 
 
+@pytest.mark.parametrize(("arrived", "is_held_up"), [(3.005, True), (3.2, False)])
+def test_a_task_that_a_frozen_relay_held_up_is_no_fourth_attempt(arrived, is_held_up):
+    round = Round(session=records.RELAYED)
+    round.relays_down.append((6, 1, 3))  # the machine of workers 24 to 27
+    for worker, at in (20, 1.5), (21, 2.5), (24, arrived):
+        round.offer(12, worker, at=at)
+    broken = round.sealed(10, running=8)
+    assert broken == (set() if is_held_up else {"a seat went to more workers than it has attempts"})
+
+
 def test_a_round_is_exhausted_only_when_no_seat_can_answer():
     round = Round(slow=())
     del round.tasks[5:]

@@ -24,6 +24,7 @@ Counts = NDArray[np.intp]
 
 ATTEMPTS = 3  # the most workers that one seat is offered to, by default
 OFFER_S = 0.3  # for a task that a gateway has given out to reach its worker
+THAW_S = 0.1  # in which what was held up for a worker arrives
 SETTLE_S = 10.0  # after a node fault, while leaders may still be changing places
 WITNESSES = 5  # tasks that an example describes
 
@@ -167,6 +168,8 @@ def _check_attempts(ledger: Ledger, found: Findings) -> None:
     surely_used &= ~ledger.truth.draining.cover(tasks["worker"], sealed, sealed)
     surely_used |= ledger.refused_as_failure[often]
     surely_used |= tasks["arrived"] == _last(keys, tasks["arrived"], np.ones(len(keys), bool))
+    # One that a frozen relay or gateway held up may come last, though it was offered before others.
+    surely_used &= ledger.truth.served.cover(tasks["worker"], tasks["arrived"] - THAW_S, tasks["arrived"])
     tasks, keys = tasks[surely_used], keys[surely_used]
     rule = "a seat went to more workers than it has attempts"
     for key in np.unique(keys[_crowded(keys, tasks["worker"], ATTEMPTS + 1)]).tolist():
