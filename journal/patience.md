@@ -1,0 +1,103 @@
+# Patience
+
+## The problem
+
+A seat left the base about a second after its worker's last frame, whatever the deadline. Longer waits existed, but each had its own
+trigger: a lost gateway, a deaf one, one that heard a tenth of its workers late, a lone worker whose machine failed a probe. Testers kept finding
+silences that matched none. A judge that paused for 2 s was dropped from 20 of 20 rounds with a deadline of 600 s, which sealed `complete` with a mean
+of 10 where 7 is right. A held GIL, or one zone's lost link to one node, gave a vote the wrong winner.
+
+No further trigger could have helped, since a node sees the same bytes for a pause as for a death. So the promise changed: a round waits in proportion to its deadline.
+
+## What was built
+
+`waits.py` has one table of waits for each round, and `hearing.py` one clock for each leader. A gateway adds two facts to its reports:
+the latest last frame of any worker that it has judged silent, and the seats whose workers let them go.
+
+| Went | Covered by |
+| --- | --- |
+| The pause grace, and the probe of a node's only worker | The patience itself |
+| The longer grace beside a frozen sibling gateway | A closed connection's 3 s |
+| Doubted silences, a table for each node in each round | The clock stands still while packets are lost |
+| Two tables of renewals, and adrift seats | The clock waits for a grace after a gateway is lost |
+| Detours | Nothing. With a patience of 3 s, a third of the search's pairs of faults on its unlucky dialers, 1,742 cases, lost no seat. |
+| The 10 s grace for workers of 0.1.0 | A step in the changelog |
+
+Losing a gateway used to go through every open round twice, and a lossy one ten times a second. The clock's stops now cost no work for each round.
+
+It did not make the source shorter: it grew by about 200 lines. A wait of a minute has to end early when its worker's fate becomes known, which
+a wait of 3 s never needed, and that takes most of them. The roll, splits and outages stayed, since they are about workers that have no seat or that the leader cannot see.
+Four of the five fields on deafness stayed too, to stop the clock, to tell a node's silence from one worker's and to decide whether an unacknowledged task costs an attempt.
+
+## What it costs
+
+Seconds from start to seal, on the made-up clock of `tests/seats`. Nine of 30 workers die 0.4 s into a round whose tasks take 0.5 s, with a quorum of 0.9. Every seal is `complete`.
+
+| They die | Deadline 2 s | 4 s | 10 s | 60 s | 600 s |
+| --- | --- | --- | --- | --- | --- |
+| Silently, before | 1.17 | 1.17 | 1.35 | 1.67 | 1.67 |
+| Silently, now | 1.17 | 2.34 | 3.34 | 15.34 | 60.34 |
+| Closing their connections, before | 1.18 | 1.18 | 1.18 | 1.18 | 1.18 |
+| Closing their connections, now | 0.65 | 2.45 | 3.45 | 3.45 | 3.45 |
+| Behind a relay that sees it, before | 0.51 | 0.51 | 0.56 | 0.88 | 0.88 |
+| Behind a relay that sees it, now | 0.51 | 0.51 | 0.51 | 0.51 | 0.51 |
+
+A round pays only if its quorum needs the dead, so at 0.9 a tenth of its workers can die for nothing. Three things can cost more:
+
+- A new leader starts the patience again, but for seats that the log says are gone.
+- Loss of packets at any gateway stops the clock for every round with a patience of 3 s or more. It used to hold only that node's seats.
+- A gateway that keeps restarting holds every wait for up to three graces.
+
+A round whose workers die in its last 3 s is now `partial`, where it was `complete` with a thin panel. With a deadline of 5 s and one input that
+kills five of eight judges, that was 50 of 3,000 rounds. With `patience=0.75` none was, and 35 had three or four judges of five.
+
+A round that only awaits workers is looked at 5 times a second, and not 50, or a minute's patience would have kept a leader busy.
+
+`storm-small.toml` kept every promise and bound, with every round `complete` and a p99 of 1,099 ms. That was one run on four cores of a busy machine, with no old build beside it.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+| --- | --- | --- |
+| A last frame for each seat, or one for each gateway? | The latest on the gateway | It errs long by under a second, only while others fall silent too. One for each seat means a set for each death in a wave. |
+| Does a lost gateway stop the clock? | It holds the end of every wait for a grace | A stop would lengthen the lost gateway's own waits, and 0.2 s would become 0.4 s or more. |
+| Does loss of packets stop it for 2 s rounds? | No | A busy fleet is heard late too, and a death wave would then wait for the dead. |
+| Does a worker with no seat get patience? | For 15 s at most | Without it, a judge that holds the GIL for one input loses its waiting seat in the next. After 15 s its connection is closed, and a gateway cannot tell it from one that has moved. |
+| When is an awaited seat offered again? | When what is left is under a task's time and a grace | At once would pay twice for every pause. |
+
+A drain ends its attempt at no cost, but uses up one of the 64 numbers that a ticket has room for. They cannot wrap, since news of an earlier attempt is told by its number.
+The coordinator's faults needed no change: a worker that it loses keeps its task and can still answer.
+
+## Wrong guesses
+
+- **That a task's time was enough to leave for the next worker.** With a deadline of 5 s, a crash used 3 s, and a second ran into the deadline. A grace is now left as well. That did
+  little for the grading test, whose `partial` rounds went from 57 to 50, in one run each: its judges die again whenever the fatal input is offered again.
+- **That a gateway's word that a seat's worker has ended is about the seat's present worker.** After an election it was about an earlier one, and a round sealed `exhausted`
+  while its worker was awaited. The simulator found it. Only the current attempt counts now, and never for a seat that two workers may hold.
+- **That the probe was only for time.** It also showed that a task sent to a lone worker had never arrived. A task that a silent worker never acknowledged now needs a worker once the wait is over.
+- **That the old stories still tested their mechanisms.** With deadlines of 20 to 60 s, the longer patience alone would pass them. `tests/seats` caps the patience at 3 s unless a story names one.
+
+## Behind a load balancer
+
+Twelve workers reached three nodes only through HAProxy in TCP mode, under one name, with health checks every 2 s. Their dials to the nodes' own addresses timed out.
+The fault came 1 s into 64 rounds with `quorum=1`. Each figure is of one run.
+
+| Fault | Deadline | `complete` without a live worker, before | Now |
+| --- | --- | --- | --- |
+| A node is killed | 60 s | 64 | 0 |
+| A node freezes | 60 s | 64 | 0 |
+| The balancer restarts | 60 s | not run | 0 |
+| A node freezes | 10 s | not run | **64** |
+
+So patience mends this only where it is long. The likely cause, from reading the dialer: such a worker takes 1.5 s to leave, spends 0.45 s on each address that its welcome named, and may then be sent to
+the frozen node again. That does not fit in 3 s. The dialer would have to keep to the balancer.
+
+## Two reports that were seen once
+
+Five replicas, 200 workers behind relays of ten, a deadline of 1.2 s and 8% errors, while relays were killed or paused every few seconds. There were three drills of 573 rounds.
+Two ran together on a machine that stalled them for seconds, and broke only rules on time.
+
+- **A seat went to four workers.** The third drill showed it once, and the audit was at fault. The fourth task arrived 5 ms after its relay thawed. By its times it had been sent during the
+  freeze, and dealt again at no cost since nobody acknowledged it. The audit took the last to arrive for the last offered, and now excuses a task that was held up.
+- **A seat was failed while a live worker held it.** No drill showed it, but a story does. A task that had arrived unacknowledged is dealt again in the same attempt, and
+  the second worker's failure labelled the seat while the first still ran. Any seat that was dealt twice now stays owed while a worker has it. Whether this is what was seen cannot be told.
