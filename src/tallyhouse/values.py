@@ -36,7 +36,7 @@ _DTYPES = {
 }
 _LEAVES = frozenset({type(None), bool, float, str, bytes})
 _DECODED_LEAVES = _LEAVES | {int}
-_MAY_HOLD_NAN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]|\xa7float")  # as a float, or in an array
+_NAN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
 _NO_WORD = bytes(8)
 _pack_float = struct.Struct("<d").pack
 _pack_int = struct.Struct("<q").pack
@@ -104,7 +104,9 @@ def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
 
 def with_plain_nans(data: bytes) -> bytes:
     """A value from `encode` as JSON would give it back: with no sign or payload on any NaN."""
-    return encode(_plain_nans(decode(data))) if _MAY_HOLD_NAN.search(data) else data
+    has_nan = b"\xcb" in data and _NAN.search(data)  # one byte is found a hundred times faster
+    has_floats = b"\xa7" in data and b"\xa7float" in data  # in an array
+    return encode(_plain_nans(decode(data))) if has_nan or has_floats else data
 
 
 def _plain_nans(value: Any) -> Any:

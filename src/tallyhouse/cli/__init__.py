@@ -1,37 +1,39 @@
 """The `tallyhouse` command."""
 
+import gc
 import os
 from importlib import import_module
 from importlib.util import find_spec
+from typing import Any
 
 import click
 
 from tallyhouse.cli.common import Commands
 from tallyhouse.streams import write_output_whole
 
-# Each command, as MODULE:NAME in this package. Only the module of the one that runs is imported.
+# Each command, as MODULE:NAME in this package, and its summary. Only the one that runs is imported.
 COMMANDS = {
-    "audit": "audit:audit",
-    "backup": "backup:backup",
-    "capacity": "admin:capacity",
-    "demo": "drill:demo",
-    "drill": "drill:drill",
-    "drill-part": "drill:drill_part",
-    "explain": "seals:explain",
-    "init": "nodes:init",
-    "job": "jobs:job",
-    "node": "admin:node",
-    "recover": "admin:recover",
-    "relay": "relay:relay",
-    "renew": "nodes:renew",
-    "restore": "backup:restore",
-    "serve": "nodes:serve",
-    "status": "admin:status",
-    "submit": "submit:submit",
-    "token": "admin:token",
-    "up": "nodes:up",
-    "worker": "worker:worker",
-    "verify": "seals:verify",
+    "audit": ("audit:audit", "Show which token changed what, and when."),
+    "backup": ("backup:backup", "Copy a running cluster's jobs and seals to a file."),
+    "capacity": ("admin:capacity", "Show the workers, their free slots and the waiting seats."),
+    "demo": ("drill:demo", "Watch a real cluster seal rounds through a death wave."),
+    "drill": ("drill:drill", "Run a scenario against a real cluster, and audit it."),
+    "drill-part": ("drill:drill_part", "What `drill --hosts` runs on each host."),
+    "explain": ("seals:explain", "Account for every seat of a round."),
+    "init": ("nodes:init", "Write a new cluster's node folders and profiles."),
+    "job": ("jobs:job", "Create, list, watch, export and change jobs."),
+    "node": ("admin:node", "Add a node to a running cluster, or remove one."),
+    "recover": ("admin:recover", "Go on from the replicas that can be reached."),
+    "relay": ("relay:relay", "Serve this machine's workers over one link."),
+    "renew": ("nodes:renew", "Renew a cluster's certificates."),
+    "restore": ("backup:restore", "Make a new cluster from a backup."),
+    "serve": ("nodes:serve", "Run one node."),
+    "status": ("admin:status", "Show each node's state, and the live count."),
+    "submit": ("submit:submit", "Run a round for each record of a file."),
+    "token": ("admin:token", "Issue, list and revoke tokens."),
+    "up": ("nodes:up", "Run a whole cluster on this machine."),
+    "worker": ("worker:worker", "Run a program as a worker."),
+    "verify": ("seals:verify", "Check exported rounds, with no cluster."),
 }
 
 # The install for workers and drivers lacks what these need.
@@ -41,6 +43,7 @@ SERVER_COMMANDS = {
 SERVER_MODULE = "tallyhouse.wire._bulk"  # it is in C, which only the whole package builds
 
 SERVICES = {"drill-part", "relay", "serve", "up", "worker"}  # whose output is a log, and no result
+YOUNG_OBJECTS = 50_000  # between collections in the others, whose records hold no cycles
 
 # Importing NumPy otherwise starts a spinning thread for each core, and no command multiplies matrices.
 ONE_BLAS_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
@@ -51,8 +54,18 @@ def _is_installed(command: str) -> bool:
 
 
 class LazyCommands(Commands):
+    _owns_process = False
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        self._owns_process = True
+        return super().__call__(*args, **kwargs)
+
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(filter(_is_installed, COMMANDS))
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl([(name, COMMANDS[name][1]) for name in self.list_commands(ctx)])
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
@@ -66,8 +79,11 @@ class LazyCommands(Commands):
             os.environ.update(ONE_BLAS_THREAD)
         if cmd_name not in SERVICES:
             write_output_whole()
-        module, name = COMMANDS[cmd_name].split(":")
+        module, name = COMMANDS[cmd_name][0].split(":")
         command: click.Command = getattr(import_module(f"{__name__}.{module}"), name)
+        if self._owns_process and cmd_name not in SERVICES:
+            gc.set_threshold(YOUNG_OBJECTS)
+            gc.freeze()  # so that no collection searches the modules, not even those at exit
         return command
 
 

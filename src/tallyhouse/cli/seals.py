@@ -1,8 +1,9 @@
 """Commands that read seals: `job watch`, `job export`, `explain` and `verify`."""
 
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
-from itertools import islice, repeat
+from itertools import islice
 from pathlib import Path
 
 import click
@@ -11,15 +12,17 @@ import msgspec
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
-from tallyhouse.client.job import DETAILS_AT_ONCE
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid, NotFound
 from tallyhouse.model import export as exports
 from tallyhouse.model.explain import Explanation
 from tallyhouse.model.progress import Progress
+from tallyhouse.model.seal import SealRecord
 from tallyhouse.text import counted, printable
 
 VALUE_CHARS = 100
+EXPORT_SEATS, KEPT_SEATS = 8192, 256  # whose rounds are exported together, without values and with them,
+EXPORT_BYTES = 1 << 20  # with about so many bytes of results at most
 HEADING = (
     f"{'round':>7}  {'status':<8}  {'fresh':>11}  {'late':>5}  {'seconds':>7}  "
     f"{'version':<10}  {'key':<16}  value"
@@ -30,7 +33,8 @@ count_option = click.option("--count", type=click.IntRange(1), help="Stop after 
 
 def seal_line(seal: Seal, job: Job, as_json: bool) -> str:
     """A line of JSON, or one to go under HEADING."""
-    fields = exports.summary(seal.record, job.spec.aggregate)
+    aggregate = job.spec.aggregate
+    fields = exports.summary(seal.record, aggregate, exports.json_value(seal.record, aggregate))
     if as_json:
         return msgspec.json.encode(fields).decode()
     value = "-" if seal.status == "short" else msgspec.json.encode(fields["value"]).decode()
@@ -73,16 +77,34 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
     """Print the seals so far as JSON Lines, which `tallyhouse verify` can check."""
     with connected(profile) as client:
         job = attach(client, name)
-        last = job.info().sealed
+        last, aggregate = job.info().sealed, job.spec.aggregate
         seals = islice(job.seals(after, follow=False), min(count or last, max(0, last - after)))
         try:
-            # One round's values may fill a connection, so those are read singly.
-            while some := list(islice(seals, 1 if job.spec.keep_values else DETAILS_AT_ONCE)):
-                details = job.details([seal.round for seal in some]) if contributors else repeat(None)
-                for seal, detail in zip(some, details, strict=False):
-                    echo_json(exports.export(seal.record, job.spec.aggregate, detail))
+            for some in _in_batches(seals, job):
+                details = job.details([seal.round for seal in some]) if contributors else [None] * len(some)
+                lines = (
+                    exports.export(seal, aggregate, detail, exports.json_value(seal, aggregate))
+                    for seal, detail in zip(some, details, strict=True)
+                )
+                click.echo(msgspec.json.Encoder().encode_lines(lines), nl=False)
         except Expired as error:
             raise Expired(f"{error}. Start later with --after") from None
+
+
+def _in_batches(seals: Iterator[Seal], job: Job) -> Iterator[list[SealRecord]]:
+    """Those before an expired round are given before its error."""
+    some, size, seats = [], 0, 0
+    try:
+        for seal in seals:
+            some.append(seal.record)
+            size, seats = size + len(seal.record.result or b""), seats + max(1, seal.fresh + seal.late)
+            if size > EXPORT_BYTES or seats > (KEPT_SEATS if job.spec.keep_values else EXPORT_SEATS):
+                yield some
+                some, size, seats = [], 0, 0
+    except Expired:
+        yield some
+        raise
+    yield some
 
 
 @click.command()

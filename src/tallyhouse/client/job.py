@@ -44,6 +44,7 @@ from tallyhouse.wire.calls import (
     FindShort,
     ReadClock,
     ReadDetail,
+    ReadDetails,
     ReadPage,
     ReadSeals,
     Seals,
@@ -56,7 +57,8 @@ from tallyhouse.wire.pages import read_all
 POLL_S = 20.0
 IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
 CLOCK_READS = 3
-DETAILS_AT_ONCE = 64
+DETAILS = 256  # in one read
+READS_AT_ONCE = 4
 BATCH_KEYS = 1000  # in one cancel
 TURN_ITEMS = 1024  # that an async map handles before other tasks have a turn
 
@@ -262,15 +264,25 @@ class Job:
 
     async def details(self, rounds: Iterable[int], *, values: bool = True) -> list[Detail | None]:
         """Several rounds' details, with names, read at once. None for one that has expired."""
-        turns = asyncio.Semaphore(DETAILS_AT_ONCE)
+        numbers, turns = list(map(int, rounds)), asyncio.Semaphore(READS_AT_ONCE)
 
-        async def read(round: int) -> Detail | None:
+        async def read(some: list[int]) -> list[Detail | None]:
+            found: list[Detail | None] = []
             async with turns:
-                with contextlib.suppress(Expired):
-                    return await self.detail(round, values=values)
-            return None
+                while len(found) < len(some):
+                    call = ReadDetails(job=self.id, rounds=some[len(found) :], values=values)
+                    found += await self._forward(call, list[Detail | None])
+                for at, detail in enumerate(found):
+                    if detail and detail.values and detail.values.is_stored_apart:
+                        found[at] = None
+                        with contextlib.suppress(Expired):
+                            found[at] = await self.detail(some[at], values=True)
+            return found
 
-        return await asyncio.gather(*map(read, rounds))
+        if min(numbers, default=1) < 1:
+            raise NotFound(f"job {self.name!r} has not sealed round {min(numbers)}")
+        parts = (numbers[at : at + DETAILS] for at in range(0, len(numbers), DETAILS))
+        return list(itertools.chain(*await asyncio.gather(*map(read, parts))))
 
     async def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
         """Several rounds' lists, far sooner than by asking each seal. None for one that has expired."""
@@ -422,7 +434,7 @@ class Job:
         deadline: Deadline | None = None,
     ) -> Any:
         local = isinstance(call, ReadPage) or (
-            self._connection.pinned and isinstance(call, ReadSeals | ReadDetail)
+            self._connection.pinned and isinstance(call, ReadSeals | ReadDetail | ReadDetails)
         )
         attempts = itertools.count()
 

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from tallyhouse.client.connection import Deadline
 from tallyhouse.client.window import log
+from tallyhouse.errors import Overloaded
 from tallyhouse.wire.caller import Caller
-from tallyhouse.wire.calls import SubmitMany, Taken
+from tallyhouse.wire.calls import BATCH_BYTES, Refusal, Submit, SubmitMany, Taken
 
 QUIET_S = 1.0  # a shorter wait is not worth a message
 SLOW_CALL_S = 2.0
@@ -61,7 +62,30 @@ class MapCalls:
                 self._is_cut_off, self._told_at = False, None
 
     async def submit(self, call: SubmitMany, seen: int | None = None) -> Taken:
-        """With `seen`, an input is refused as Stale if it has been cancelled since."""
+        """Large inputs go in several calls at once, so that one is sent while another is logged.
+
+        With `seen`, an input is refused as Stale if it has been cancelled since.
+        """
+        parts, room = [list[Submit]()], BATCH_BYTES
+        for submit in call.submits:
+            if (room := room - len(submit.input)) < 0 and parts[-1]:
+                parts.append([])
+                room = BATCH_BYTES - len(submit.input)
+            parts[-1].append(submit)
+        if len(parts) == 1:
+            return await self._submit(call, seen)
+        sent = (self._submit(replace(call, submits=part), seen) for part in parts)
+        replies = await asyncio.gather(*sent, return_exceptions=True)
+        answers: list[int | Refusal] = []
+        for part, reply in zip(parts, replies, strict=True):
+            if isinstance(reply, BaseException) and not isinstance(reply, Overloaded):
+                raise reply
+            answers += [Refusal.of(reply)] * len(part) if isinstance(reply, Overloaded) else reply.answers
+        if not (news := [reply for reply in replies if isinstance(reply, Taken)]):
+            raise Overloaded(str(replies[0]))
+        return replace(max(news, key=lambda taken: taken.submitted), answers=answers)
+
+    async def _submit(self, call: SubmitMany, seen: int | None) -> Taken:
         if seen is None:
             return await self._caller.submit_many(call, self.ask)
         taken: Taken = await self.ask(

@@ -51,6 +51,7 @@ from tallyhouse.wire.calls import (
 PAUSE_S = 0.02, 1.0  # between calls that change nothing: the first pause, which doubles up to the longest
 FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
+CALLS_AT_ONCE = 8  # for one batch of large inputs
 TRANSIT_S = 0.25  # of answers, for which the window has as many more inputs on their way
 READ_AHEAD = 240  # more of an iterator's keys, if its first are new and several versions are served,
 READ_AHEAD_S = 2.0  # for which it waits so long at most
@@ -237,7 +238,8 @@ class Mapper:
         most = 1 if refusal else BATCH_INPUTS if self._may_pass_ramp else min(room, BATCH_INPUTS)
         if not self._is_out_of_time and (few := self._choice.room(self._retries.running)) is not None:
             most = min(most, few)
-        batch = self._retries.take(most, self._batch_bytes, self._options.replace)
+        each_key_once = self._options.replace or self._batch_bytes > BATCH_BYTES  # or one might pass another
+        batch = self._retries.take(most, self._batch_bytes, each_key_once)
         return batch, len(batch) if self._is_out_of_time or self._options.replace else room
 
     def _take_inbox(self) -> None:
@@ -349,7 +351,7 @@ class Mapper:
         if took_s > BATCH_S:
             self._batch_bytes = max(FIRST_BATCH_BYTES, self._batch_bytes // 2)
         elif 2 * took_s < BATCH_S:
-            self._batch_bytes = min(BATCH_BYTES, max(self._batch_bytes, 2 * size))
+            self._batch_bytes = min(CALLS_AT_ONCE * BATCH_BYTES, max(self._batch_bytes, 2 * size))
 
     def _call(self, item: Item, request: bytes) -> Submit:
         options, may_ask, version = self._options, item.fallback is None, self._choice.version

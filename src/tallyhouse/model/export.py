@@ -3,6 +3,7 @@
 import base64
 import hashlib
 from collections.abc import Container, Generator
+from operator import attrgetter
 from typing import Any
 
 import msgspec
@@ -30,6 +31,8 @@ from tallyhouse.values import Scored
 
 _COUNTS = "fresh", "late", "quorum", "floor", "fanout"
 _NEWER = "waiting", "unknown", "version", "closed_by", "sealed_at", "cancelled"  # which older exports lack
+_FACTS = *_COUNTS, *_NEWER
+_facts_of = attrgetter(*_FACTS)
 
 
 class Contribution(Struct, forbid_unknown_fields=True):
@@ -55,12 +58,19 @@ def summary(seal: SealRecord, aggregate: Aggregate, value: Any = None) -> dict[s
     """
     if value is None and seal.result is not None:
         value = values.to_json(aggregate.read(seal.result, seal.names))
-    shown = {"value": None, "unchecked_value": value} if seal.status == "short" else {"value": value}
-    head = {name: getattr(seal, name) for name in ("job", "round", "key", "status")}
-    facts = {name: getattr(seal, name) for name in (*_COUNTS, *_NEWER)}
+    shown = {"job": seal.job, "round": seal.round, "key": seal.key, "status": seal.status, "value": value}
+    if seal.status == "short":
+        shown["value"], shown["unchecked_value"] = None, value
+    shown.update(zip(_FACTS, _facts_of(seal), strict=True))
     if seal.panel:
-        facts |= {"panel": msgspec.to_builtins(seal.panel), "short_tags": seal.short_tags}
-    return {**head, **shown, **facts, "digest": seal.digest.hex()}
+        shown |= {"panel": msgspec.to_builtins(seal.panel), "short_tags": seal.short_tags}
+    shown["digest"] = seal.digest.hex()
+    return shown
+
+
+def json_value(seal: SealRecord, aggregate: Aggregate) -> msgspec.Raw | None:
+    """For a summary or an export that is to be encoded. It makes no objects for a large value."""
+    return None if seal.result is None else msgspec.Raw(aggregate.as_json(seal.result, seal.names))
 
 
 def export(

@@ -25,12 +25,15 @@ from tallyhouse.web.shapes import NewRound
 # Checked before parsing, to bound its time and memory.
 BODY_NESTS = 200_000  # arrays, objects and members
 BODY_ITEMS = 600_000
+_NO_MARKS = bytes(set(range(256)) - set(b"[{:,"))
 
 
 def parse(data: bytearray, shape: type) -> Any:
     """The body as that shape, with each `input` encoded. A new round's comes with its hashes."""
-    limits.check_size("the body's count of [, { and :", sum(map(data.count, b"[{:")), BODY_NESTS, "marks")
-    limits.check_size("the body's count of commas", data.count(b","), BODY_ITEMS, "marks")
+    marks = data.translate(None, _NO_MARKS)
+    commas = marks.count(b",")
+    limits.check_size("the body's count of [, { and :", len(marks) - commas, BODY_NESTS, "marks")
+    limits.check_size("the body's count of commas", commas, BODY_ITEMS, "marks")
     try:
         parsed = values.parse_json(decode_text(data))
         msgspec.json.encode(parsed)  # JSON's escapes can spell text that is not Unicode

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
 from tallyhouse.model.explain import explain
-from tallyhouse.model.export import contributions, export, summary
+from tallyhouse.model.export import contributions, export, json_value, summary
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
@@ -156,7 +156,7 @@ async def export_seal(x: Exchange, job: JobInfo) -> bytes:
         return await _export_large(x, job, seal)
 
     def render(detail: Detail | None = None) -> bytes:
-        return encode(export(seal, job.spec.aggregate, detail, _value(seal, job)))
+        return encode(export(seal, job.spec.aggregate, detail, json_value(seal, job.spec.aggregate)))
 
     if x.query.contributors:
         with contextlib.suppress(Expired):
@@ -204,12 +204,10 @@ def event(name: str, json: bytes) -> bytes:
 
 def _json(seal: SealRecord, job: JobInfo) -> bytes:
     return (
-        large.MARK if seal.is_stored_apart else encode(summary(seal, job.spec.aggregate, _value(seal, job)))
+        large.MARK
+        if seal.is_stored_apart
+        else encode(summary(seal, job.spec.aggregate, json_value(seal, job.spec.aggregate)))
     )
-
-
-def _value(seal: SealRecord, job: JobInfo) -> Raw | None:
-    return None if seal.result is None else Raw(job.spec.aggregate.as_json(seal.result, seal.names))
 
 
 def _json_if_judged(seal: SealRecord, job: JobInfo, call: Submit | FindKey) -> bytes:
