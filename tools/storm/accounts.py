@@ -12,6 +12,8 @@ from pathlib import Path
 import click
 import numpy as np
 
+from tallyhouse.wire.mesh import TICK_S
+
 BUCKET_S = 0.5  # slow rounds are grouped by when they would usually have been answered
 
 
@@ -56,7 +58,7 @@ class Accounts:
                 spent.update(lines)
         return [f"{ns / 1e9 / (end - begin):.3f} {line}" for line, ns in spent.most_common(most)]
 
-    def tail(self, begin, end, most=12):
+    def tail(self, begin, end, most=10):
         """Answer times, and then the bursts that hold most of the slowest 2% of rounds."""
         rows = np.array([row for _, rows in self.within("answer", -math.inf, math.inf) for row in rows])
         rows = rows[(rows[:, 0] - rows[:, 1] >= begin) & (rows[:, 0] - rows[:, 1] < end)]
@@ -64,16 +66,42 @@ class Accounts:
         delivery = held - (sealed - self.zero)
         usual, slow, *_ = levels = np.percentile(took, [50, 98, 99, 99.9])
         yield f"{len(rows)} rounds; p50, p98, p99, p99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
+        entries = np.array([row for _, rows in self.within("entry", begin, end) for row in rows])
+        began = (entries[:, 0] + self.zero - entries[:, 1]) % TICK_S
+        yield f"entries begin {_ms(np.median(began))} after a tick, and take {_ms(np.median(entries[:, 1]))}"
         buckets = (held - took + usual) // BUCKET_S * BUCKET_S
         times, counts = np.unique(buckets[took > slow], return_counts=True)
-        yield "due at, by shard: slow rounds/slowest/median delivery/entry gap/commit/horizon/greeted"
+        yield "due, shard:rounds/slowest/delivery/gap/commit/horizon/greeted < stalls"
         for at in sorted(times[np.argsort(-counts)[:most]]):
             parts = []
             for each in np.unique(shard).astype(int):
                 if (picked := (took > slow) & (buckets == at) & (shard == each)).sum() > 2:
                     figures = took[picked].max(), np.median(delivery[picked]), *self._entries(each, at)
                     parts.append(f"{each}:{picked.sum()}/{_ms(*figures, between='/')}")
-            yield f"{at:.1f} {' '.join(parts)}"
+            yield f"{at:.1f} {' '.join(parts)} < {', '.join(self._culprits(at))}"
+
+    def fleet(self, begin, end):
+        """A line for each gateway: the most of each figure that is not always 0, in each half second."""
+        for name, rows in sorted(self.within("fleet", begin, end)):
+            parts = [
+                [row for _, row in part]
+                for _, part in itertools.groupby(rows, lambda row: row[0] // BUCKET_S)
+            ]
+            most = {key: [max(row[key] for row in part) for part in parts] for key in rows[0][1]}
+            figures = (
+                f"{key[:4]} {','.join(map(str, each))}" for key, each in most.items() if max(each) > 50
+            )
+            yield f"{name[:3]}{name[-1]} {' '.join(figures)}"
+
+    def _culprits(self, at, most=3):
+        """The longest calls and writes that ended around then."""
+        found = [
+            (took, f"{name[:3]}{name[-1]} {_brief(what if kind == 'disk' else what[0][0])} {_ms(took)}")
+            for kind in ("stall", "disk")
+            for name, rows in self.within(kind, at - 0.1, at + BUCKET_S + 0.2)
+            for _, took, *_, what in rows
+        ]
+        return [text for _, text in sorted(found, reverse=True)[:most]]
 
     def _entries(self, shard, at):
         found = self.within("entry", at - BUCKET_S, at + 2 * BUCKET_S)
@@ -83,13 +111,17 @@ class Accounts:
         later = rows[1:, 0] >= at
         return np.diff(rows[:, 0])[later].max(initial=0), *rows[1:][later, 1:].max(axis=0, initial=0)
 
-    def stalls(self, begin, end, most=10):
+    def stalls(self, begin, end, most=6):
         """The calls that used most CPU without a break, in milliseconds: in all, of CPU, and by function."""
         found = [(row, name) for name, rows in self.within("stall", begin, end) for row in rows]
         yield f"{len(found)} stalls"
         for (at, took, cpu, costs), name in sorted(sorted(found, key=lambda each: -each[0][2])[:most]):
-            named = " ".join(f"{function.strip('_')[:9]} {ns / 1e6:.0f}" for function, ns in costs)
+            named = " ".join(f"{_brief(function)} {ns / 1e6:.0f}" for function, ns in costs)
             yield f"{at - took:.2f} {name[:3]}{name[-1]} {_ms(took, cpu, between='/')} {named}"
+
+
+def _brief(function):
+    return function.strip("_")[:8]
 
 
 def _role(name):
@@ -103,14 +135,15 @@ def _ms(*seconds, between=" "):
 @click.command()
 @click.argument("folder")
 @click.argument("span", nargs=-1, type=float)
-@click.option("--lines", metavar="ROLE", help="Show only the costliest lines of a gateway, replica or front.")
+@click.option("--lines", metavar="ROLE", help="The costliest lines of a gateway or replica: see meter.py.")
 def main(folder, span, lines):
     accounts = Accounts(folder)
     span = span or (0, accounts.duration_s)
     if lines:
         print(*accounts.lines(lines, *span, 50), sep="\n")
     else:
-        print(*accounts.cpu(*span), *accounts.stalls(*span, 30), *accounts.tail(*span), sep="\n")
+        print(*accounts.cpu(*span), *accounts.stalls(*span, 30), sep="\n")
+        print(*accounts.fleet(*span), *accounts.tail(*span), sep="\n")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,9 @@ A process writes one JSON list a line: the kind of event, the Unix time, and the
 
     spent   every half second: nanoseconds and calls so far, by function
     stall   a call that held up the loop: its seconds, its CPU seconds, and the costliest functions in it
-    lines   likewise: nanoseconds since the last, by the line of the product that a sample found running
+    lines   with METER_LINES=1: nanoseconds since the last, by the line that a sample found running
+    disk    a write of the log or a snapshot that took as long: its seconds, and its kind
+    fleet   on a gateway, at each census: what `_describe_fleet` returns
     entry   on a leader: seconds to commit, and by how much its horizon and its greeted time were behind
     answer  on a reader: seconds from the round's start, when it was sealed, and its shard
 """
@@ -22,7 +24,7 @@ from collections import Counter
 from pathlib import Path
 from time import monotonic, thread_time_ns
 
-FOLDER, NO_BALANCING = "METER_FOLDER", "METER_NO_BALANCING"  # environment variables
+FOLDER, NO_BALANCING, SAMPLING = "METER_FOLDER", "METER_NO_BALANCING", "METER_LINES"  # environment variables
 STALL_S = 0.03
 DUMP_S = 0.5
 SAMPLE_S = 0.004  # of CPU
@@ -33,7 +35,8 @@ WRAPPED = {
         "gateway._relays": "parse offer flush",
         "gateway._intake": "parse route",
         "gateway._mail": "post tasks collect",
-        "gateway.results": "ResultQueue.take_batch ResultQueue.take_names ResultQueue.upkeep",
+        "gateway.results": "ResultQueue.pass_tick ResultQueue.settle ResultQueue.take_batch "
+        "ResultQueue.take_names ResultQueue.upkeep",
         "rounds.leading._verdicts": "decide",
         "rounds.replicated._sheet": "record seats_by_outcome",
     },
@@ -116,7 +119,9 @@ def _file(folder, pid):
 
 
 def install_in_node():
+    from tallyhouse.gateway.core import Gateway
     from tallyhouse.node import process
+    from tallyhouse.replica.host import Host
     from tallyhouse.rounds.leading.leader import Leader
 
     for unit, modules in WRAPPED.items():
@@ -124,13 +129,15 @@ def install_in_node():
             for name in names.split():
                 with contextlib.suppress(ImportError, AttributeError):
                     _wrap(unit, importlib.import_module(f"tallyhouse.{module}"), name)
-    run, applied = process._run, Leader.applied
+    run, applied, perform = process._run, Leader.applied, Host._perform
+    census = Gateway.census
 
     async def run_metered(config, main):
         note("process", config.name, Path("/proc/self/comm").read_text().strip().removeprefix(process.TITLE))
-        signal.signal(signal.SIGPROF, _sample)
-        signal.siginterrupt(signal.SIGPROF, False)
-        signal.setitimer(signal.ITIMER_PROF, SAMPLE_S, SAMPLE_S)
+        if os.environ.get(SAMPLING):
+            signal.signal(signal.SIGPROF, _sample)
+            signal.siginterrupt(signal.SIGPROF, False)
+            signal.setitimer(signal.ITIMER_PROF, SAMPLE_S, SAMPLE_S)
         _keep_dumping()
         await run(config, main)
 
@@ -140,7 +147,33 @@ def install_in_node():
         note("entry", clock - entry.clock, *behind)
         applied(self, entry, answers, clock)
 
-    process._run, Leader.applied = run_metered, note_entry
+    def perform_timed(self, job):
+        began, result = monotonic(), perform(self, job)
+        if monotonic() - began > STALL_S:
+            note("disk", monotonic() - began, type(job).__name__)
+        return result
+
+    def note_fleet(self, now):
+        note("fleet", _describe_fleet(self, now))
+        return census(self, now)
+
+    process._run, Leader.applied, Host._perform = run_metered, note_entry, perform_timed
+    Gateway.census = note_fleet
+
+
+def _describe_fleet(gateway, now):
+    """Some counts, and the milliseconds for which each cause has held the greeted time back."""
+    connections, relayed = gateway.connections, int(gateway.relays.is_relayed.sum())
+    causes = {
+        "inventory": connections.inventories.oldest,
+        "stranger": connections._stranger_since(now - 2),
+        "handshake": gateway.queued_since,
+        "turn": gateway._intake.put_off_since,
+        "congestion": gateway.relays.congested_since,
+    }
+    counts = {"relayed": relayed, "direct": len(gateway.roster.hellos) - relayed}
+    counts["unsure"] = int(gateway.roster.unsure.sum())
+    return counts | {cause: round(max(0, now - since) * 1000) for cause, since in causes.items()}
 
 
 def install_in_driver():

@@ -6,6 +6,7 @@ the nodes' CPU, so take figures from `tallyhouse drill` itself.
 
 import asyncio
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import click
@@ -26,10 +27,11 @@ class Played(Exception):
 @click.argument("file", type=Path)
 @click.option("--tls", is_flag=True)
 @click.option("--relay", type=int)
+@click.option("--gateways", type=int, help="On each node.")
 @click.option("--scale", default=1.0)
 @click.option("--audit", is_flag=True, help="Check the promises too, which takes about as long again.")
 @click.option("--keep", type=Path, help="Keep the meter's records in this new folder.")
-def main(file, tls, relay, scale, audit, keep):
+def main(file, tls, relay, gateways, scale, audit, keep):
     plan, play = Plan(scenario.scaled(scenario.load(file), scale), relay), Part.play
     duration_s = plan.scenario.duration_s
 
@@ -40,7 +42,7 @@ def main(file, tls, relay, scale, audit, keep):
             raise Played
         return logs
 
-    Part.play = play_in_window
+    Part.play, local.LocalCluster = play_in_window, partial(local.LocalCluster, gateways=gateways)
     with tempfile.TemporaryDirectory() as folder:
         records = keep or Path(folder, "meter")
         records.mkdir()
