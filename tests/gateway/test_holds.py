@@ -24,10 +24,12 @@ def test_the_native_passes_follow_their_definitions(seed):
     given = random.choice([0, 65_530, 1 << 33], size) + random.integers(0, 12, size)
     received = (given - random.integers(-1, 6, size)).astype("u2")  # it wraps, and a worker may overstate it
     tasks = given[connections_of(leases)] - random.integers(0, 8, count)
+    arrived = random.bytes(random.choice([0, 1, 9000]))
     others = random.integers(0, size, 4).tolist()
     for name, arguments in {
-        "sort_out": (leases, seats, attempts, tasks, live, of_connection, *missed, given, received),
+        "sort_out": (leases, seats, attempts, tasks, live, of_connection, *missed, given, received, arrived),
         "group": (seats, random.integers(0, random.choice([1, 3, 256]), count)),
+        "leased": (tasks, leases, np.unique(given[:5] - 1)),
         "count_able": (leases, others, live, able),
         "find_any": (np.array_split(leases, 7), np.unique(leases_of(random.integers(0, size, 3)))),
     }.items():

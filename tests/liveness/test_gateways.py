@@ -112,7 +112,8 @@ def test_a_gateway_whose_steps_are_slow_sends_a_census_after_each(monkeypatch):
         send = staticmethod(lambda census: censuses.append(census.stamp))
 
     gateway = object.__new__(server.Server)
-    gateway.core, gateway._step, gateway._config = Bench().gateway, step, SimpleNamespace(gateways=1)
+    gateway.core, gateway._step, gateway._siblings = Bench().gateway, step, 1
+    gateway.sockets = SimpleNamespace(busy=False)
     gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, patience=SimpleNamespace(is_starved=True))
     gateway._census_at, gateway._census_links, gateway._wake = 0.0, set(), asyncio.Event()
     monkeypatch.setattr(server, "monotonic", lambda: now[0])

@@ -43,9 +43,9 @@ static int file_seat(Filing *filing, double number, size_t seat) {
 
 static PyObject *sort_out(PyObject *module, PyObject *args) {
     BORROWED(leases); BORROWED(seats); BORROWED(attempts); BORROWED(tasks); BORROWED(live); BORROWED(of_connection);
-    BORROWED(is_behind); BORROWED(missed_since); BORROWED(given); BORROWED(received);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*y*y*", &leases, &seats, &attempts, &tasks, &live, &of_connection,
-                          &is_behind, &missed_since, &given, &received))
+    BORROWED(is_behind); BORROWED(missed_since); BORROWED(given); BORROWED(received); BORROWED(arrived);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*y*y*y*", &leases, &seats, &attempts, &tasks, &live, &of_connection,
+                          &is_behind, &missed_since, &given, &received, &arrived))
         return NULL;
     size_t size = COUNT(is_behind, bool);
     REQUIRE(leases.len == seats.len && leases.len == attempts.len && leases.len == tasks.len);
@@ -64,13 +64,15 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
         REQUIRE(connection < size && (!lease || seat < MOST_SEATS));
         bool is_live = lease && AT(live, int64_t, connection) == lease;
         if (is_live) add_seat(&running, seat);
+        bool has_arrived = seat / 8 < (size_t)arrived.len && AT(arrived, uint8_t, seat / 8) >> seat % 8 & 1;
+        if (is_live && has_arrived) continue; /* as nearly all are, so the other columns stay unread */
         if (!lease || AT(of_connection, int64_t, connection) != lease) {
             if (append_index(rows, row) < 0) return NULL;
             continue;
         }
         int64_t attempt = AT(attempts, int64_t, row), count = AT(given, int64_t, connection);
         uint16_t on_their_way = count - AT(received, uint16_t, connection);
-        if (AT(tasks, int64_t, row) <= count - on_their_way && file_seat(&reached, attempt, seat) < 0) return NULL;
+        if (!has_arrived && AT(tasks, int64_t, row) <= count - on_their_way && file_seat(&reached, attempt, seat) < 0) return NULL;
         if (AT(is_behind, bool, connection)) {
             double since = AT(missed_since, double, connection);
             if (isfinite(since) && file_seat(&missed, since, seat) < 0) return NULL;
@@ -160,11 +162,29 @@ static PyObject *find_any(PyObject *module, PyObject *args) {
     return Py_XNewRef(found);
 }
 
+static PyObject *leased(PyObject *module, PyObject *args) {
+    BORROWED(workers); BORROWED(leases); BORROWED(wanted);
+    if (!PyArg_ParseTuple(args, "y*y*y*", &workers, &leases, &wanted)) return NULL;
+    REQUIRE(workers.len == leases.len);
+    bool may_match[1 << 12] = {0};
+    for (size_t at = 0; at < COUNT(wanted, int64_t); at++) may_match[AT(wanted, uint64_t, at) % sizeof may_match] = true;
+    OWNED found = PySet_New(NULL);
+    for (size_t row = 0; found && row < COUNT(workers, int64_t); row++) {
+        const int64_t *worker = &AT(workers, int64_t, row);
+        if (!may_match[(uint64_t)*worker % sizeof may_match] || !AT(leases, int64_t, row)) continue;
+        if (!bsearch(worker, wanted.buf, COUNT(wanted, int64_t), sizeof *worker, compare_leases)) continue;
+        OWNED number = PyLong_FromLongLong(*worker);
+        if (!number || PySet_Add(found, number)) return NULL;
+    }
+    return Py_XNewRef(found);
+}
+
 static PyMethodDef functions[] = {
     {"sort_out", sort_out, METH_VARARGS, NULL},
     {"group", group, METH_VARARGS, NULL},
     {"count_able", count_able, METH_VARARGS, NULL},
     {"find_any", find_any, METH_VARARGS, NULL},
+    {"leased", leased, METH_VARARGS, NULL},
     {NULL},
 };
 

@@ -59,7 +59,7 @@ class _Kinds:
         came: dict[int, Kind] = {}
         for worker in joined.tolist():
             self._unlisted.pop(worker, None)
-            came[worker] = Kind.of(roster.hellos[roster.connection_of[worker]])
+            came[worker] = roster.kinds[roster.connection_of[worker]]
         gone = list(takewhile(lambda worker: self._unlisted[worker] < now - GONE_S, self._unlisted))
         for worker in gone:
             del self._unlisted[worker]

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -14,7 +14,7 @@ from tallyhouse.gateway.inventories import Inventories
 from tallyhouse.gateway.leases import Cause, Leases
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Relays
-from tallyhouse.gateway.roster import Kind, Roster, check_hello
+from tallyhouse.gateway.roster import Roster, check_hello, check_kind
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
@@ -55,7 +55,8 @@ class Connections:
         self.unwelcomed = 0  # connections that waited as long as a worker does, while this gateway stalled
         self.shut = ""  # why no worker is let in
         self.opened_until = math.inf  # the owner sets it: any connection yet to be opened came later
-        self.counters: dict[str, float] = defaultdict(float)
+        self.on_link_closed: Callable[[int], object] = lambda connection: None
+        self.counters: Counter[str] = Counter()
         self._node, self._roster, self._outbox, self._tickets = node, roster, outbox, tickets
         self._leases, self._relays, self._authorize = leases, relays, authorize
         self._nodes: dict[str, str] = {}
@@ -97,13 +98,15 @@ class Connections:
         connections = np.array(list(arrivals), np.intp)
         if not arrivals:
             return connections
-        came = [self._came.get(connection, min(now, self.opened_until)) for connection in arrivals]
-        for connection, (worker, hello) in arrivals.items():
+        came = [min(now, self.opened_until)] * len(arrivals)
+        for place in true_at(~self._relays.is_relayed[connections]).tolist():
+            came[place] = self._came.get(connections.item(place), came[place])
+            self._trust(connections.item(place))
+        for worker, _ in arrivals.values():
             if (old := self._roster.connection_of.get(worker)) is not None:
                 self._roster.moving[old] = True
                 self.reject(old, Overloaded(_CONNECTED_AGAIN))
-            self._trust(connection)
-            self.counters["reconnected" if hello.identity else "joined"] += 1
+        self.counters.update("reconnected" if hello.identity else "joined" for _, hello in arrivals.values())
         self._roster.join(arrivals, now)
         self._leases.grant(connections)
         self._tickets.seed(connections, self._roster.worker[connections])
@@ -198,14 +201,20 @@ class Connections:
     def _admit(self, greetings: list[Greeting], now: float) -> dict[int, tuple[int, Hello]]:
         """The id and hello of each worker that may join, by connection. A crowd shares tokens and kinds."""
         arrivals: dict[int, tuple[int, Hello]] = {}  # by worker, until the end
-        authorize, checked = functools.cache(self._authorize), set[tuple[Kind, str]]()
+        authorize, last = functools.cache(self._authorize), None
+        zones: set[str] = set()
         for connection, kind, payload in greetings:
             if connection not in self.streams:
                 continue
             try:
                 if hello := self._read_greeting(connection, kind, payload, now):
-                    authorize(hello.token)
-                    check_hello(hello, checked)
+                    if last and (hello.token, hello.handlers, hello.tags) == last:
+                        hello.token, hello.handlers, hello.tags = last
+                    else:
+                        authorize(hello.token)
+                        check_kind(hello)
+                        last = hello.token, hello.handlers, hello.tags
+                    check_hello(hello, zones)
                     if self.shut:
                         raise Unavailable(self.shut)
                     identity = hello.identity or self._tickets.new_identity()
@@ -215,9 +224,8 @@ class Connections:
                     self._identities[connection], arrivals[worker] = identity, (connection, hello)
             except TallyhouseError as error:
                 self.reject(connection, error)
-        return {
-            number: (worker, hello) for worker, (number, hello) in arrivals.items() if number in self.streams
-        }
+        admitted = self._identities  # which has none that has been rejected since
+        return {number: (worker, hello) for worker, (number, hello) in arrivals.items() if number in admitted}
 
     def _read_greeting(self, connection: int, kind: int, payload: bytes, now: float) -> Hello | None:
         """A relay's is dealt with here."""
@@ -228,8 +236,14 @@ class Connections:
             return None
         if kind != HELLO:
             raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
-        check_protocol(payload, PROTOCOL)
-        return decode(_hello, payload)
+        try:
+            hello = decode(_hello, payload)
+        except ProtocolError:
+            check_protocol(payload, PROTOCOL)  # which is the better reason, if it applies
+            raise
+        if hello.protocol != PROTOCOL:
+            check_protocol(payload, PROTOCOL)
+        return hello
 
     def _trust(self, connection: int) -> None:
         self._strangers.pop(connection, None)
@@ -249,6 +263,7 @@ class Connections:
     def _close_link(self, connection: int) -> None:
         members, since = self._relays.members(connection), self._relays.lost_since(connection)
         self._moved_links.pop(connection, None)
+        self.on_link_closed(connection)
         self._roster.moving[members] = self._roster.live[members]  # most likely, the relay has changed link
         for member in members.tolist():
             self.close(member, Cause.EXCUSED, since)
@@ -275,10 +290,8 @@ class Connections:
 
     def _welcome(self, connections: list[int], now: float) -> None:
         frames = {}
+        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
         for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
-            identity = self._identities[connection]
-            welcome = Welcome(
-                identity=identity, worker=worker, node=self._node, nodes=self._nodes, former=self._former
-            )
+            welcome.identity, welcome.worker = self._identities[connection], worker
             frames[connection] = frame(WELCOME, encode(welcome))
         self._outbox.send(frames, now)

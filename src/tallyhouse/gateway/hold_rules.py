@@ -18,16 +18,19 @@ def sort_out(
     missed_since: Column,
     given: Column,
     received: Column,
+    arrived: bytes,
 ) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], list[int]]:
     """The seats with a live lease, three sets of those with an open one, and the rows of the other holds.
 
     The three are: by attempt, those whose tasks have arrived; by attempt, those whose workers are silent;
-    and those whose workers are missed, by since when.
+    and those whose workers are missed, by since when. The first leaves out the seats in `arrived`, as
+    they are known already. No live lease is behind.
     """
     connections = connections_of(leases)
     is_live, is_behind = live[connections] == leases, is_behind[connections]
     is_open = (of_connection[connections] == leases) & (leases != NO_LEASE)
     has_arrived = tasks <= (given - ((given - received) & 0xFFFF))[connections]
+    has_arrived &= ~bitmaps.contains(bitmaps.unpack(arrived), seats)
     reached, unheard = is_open & has_arrived, is_open & ~is_live & ~is_behind
     missed = is_open & is_behind & np.isfinite(missed_since[connections])
     return (
@@ -54,6 +57,11 @@ def count_able(leases: Column, others: list[int], live: Column, able: Column) ->
 def find_any(rounds: list[Column], wanted: Column) -> list[int]:
     """Which of the rounds' columns have any of the wanted leases, which are sorted."""
     return [index for index, leases in enumerate(rounds) if set(leases.tolist()) & set(wanted.tolist())]
+
+
+def leased(workers: Column, leases: Column, wanted: Column) -> set[int]:
+    """Which of the wanted workers, which are sorted, have a hold with a lease."""
+    return set(workers[leases != NO_LEASE].tolist()) & set(wanted.tolist())
 
 
 def _packed(seats: Column) -> bytes:

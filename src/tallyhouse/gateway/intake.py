@@ -1,5 +1,12 @@
-"""Reads workers' bytes. Whole frames are taken in bulk; only one that is cut short is handled alone."""
+"""Reads workers' bytes. Whole frames are taken in bulk; only one that is cut short is handled alone.
 
+When a node is lost, its relays all bring their workers at once. Greeting them in one step would take so long
+that this gateway's own relays left it. So past a step's budget, a link with a crowd is **put off**, with all
+that follows on it, and such links take their turns in later steps.
+"""
+
+import math
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -13,7 +20,7 @@ from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.outbox import Outbox
-from tallyhouse.gateway.relays import Relays
+from tallyhouse.gateway.relays import Note, Relays
 from tallyhouse.gateway.room import Room
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession
@@ -29,6 +36,10 @@ from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD, RETRYING
 
 SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see room.py
+STEP_JOINS = 800  # and leaves, through relays; passed by at most one link's
+JOINS_PER_S = 16_000  # since the last step, if that is more, so that long steps still get through a crowd
+LONGEST_STEP_S = 0.15
+CROWD_JOINS = 32  # at once on a link. Fewer are never put off, since its other workers' results would wait.
 
 _CROWDED = "the gateway holds too many results that await outcomes"
 _values = Decoder(tuple[bytes, list[bytes]]).decode
@@ -58,21 +69,37 @@ class Intake:
         # By shard, with their addresses and notes: rows of an epoch that it has yet to hear of.
         self._strays: dict[int, list[tuple[int, int, Batch]]] = {}
         self._turned_away: set[int] = set()  # connections, to be rejected once their rows are routed
+        self._put_off: dict[
+            int, tuple[float, bytearray]
+        ] = {}  # by link, in turn: since when, and whole frames
+        self._joins_left, self._received = STEP_JOINS, 0.0
+        connections.on_link_closed = lambda link: self._put_off.pop(link, None)
         self._everyone = np.ones(len(roster.worker), bool)
+
+    @property
+    def put_off_since(self) -> float:
+        """When the first worker came that has yet to be greeted."""
+        return next((since for since, _ in self._put_off.values()), math.inf)
 
     def receive(self, reads: Spans, now: float) -> None:
         """Each connection may come at most once."""
-        crowded = self.room.is_full
+        elapsed_s, self._received = min(now - self._received, LONGEST_STEP_S), now
+        crowded, self._joins_left = self.room.is_full, max(STEP_JOINS, int(JOINS_PER_S * elapsed_s))
         self.room.held_bytes += len(reads.data)
+        self._take_turns(crowded, now)
         between_frames = self._connections.streams.between_frames
+        if self._put_off:
+            between_frames = between_frames.copy()
+            between_frames[list(self._put_off)] = False
         reads = self._take_from_relays(reads, between_frames, crowded, now)
         rests = self._take(reads, between_frames, SMALL_BYTES if crowded else limits.WORKER_FRAME_BYTES, now)
         if rests:
             whole = Spans.of(
-                [(connection, self._split(connection, data, crowded)) for connection, data in rests]
+                (connection, self._split(connection, data, crowded)) for connection, data in rests
             )
             whole = self._take_from_relays(whole, self._everyone, crowded, now)
             self._take(whole, self._everyone, limits.WORKER_FRAME_BYTES, now)
+        self.is_mid_frame |= bool(self._put_off)
         while self._turned_away:
             self._connections.reject(self._turned_away.pop(), Overloaded(_CROWDED))
 
@@ -115,8 +142,39 @@ class Intake:
             reads = Spans(taken.rests, reads.data)
             if not taken.notes:
                 break
-            self._greet(self._joins.take(taken.notes), now)  # before the frames that follow their JOINs
+            notes = self._within_budget(taken.notes, now)
+            if len(notes) < len(taken.notes):
+                reads = self._put_off_rests(reads, between_frames is self._everyone, crowded)
+            self._greet(self._joins.take(notes), now)  # before the frames that follow their JOINs
         return reads
+
+    def _within_budget(self, notes: list[Note], now: float) -> list[Note]:
+        """The others are put off."""
+        for link, joins in Counter(link for link, *_ in notes).items():
+            if joins < CROWD_JOINS or self._joins_left > 0:
+                self._joins_left -= joins
+            elif link in self._relays.hellos:
+                frames = bytearray(joined([note[1:] for note in notes if note[0] == link]))
+                self._put_off[link] = min(now, self._connections.opened_until), frames
+        return [note for note in notes if note[0] not in self._put_off] if self._put_off else notes
+
+    def _put_off_rests(self, reads: Spans, are_whole: bool, crowded: bool) -> Spans:
+        """Returns the other connections' bytes."""
+        others = []
+        for connection, data in reads:
+            if connection not in self._put_off:
+                others.append((connection, data))
+            elif are_whole:
+                self._put_off[connection][1].extend(data)
+            else:
+                self._split(connection, data, crowded)
+        return Spans.of(others)
+
+    def _take_turns(self, crowded: bool, now: float) -> None:
+        while self._put_off and self._joins_left > 0:
+            link = next(iter(self._put_off))
+            _, frames = self._put_off.pop(link)
+            self._take_from_relays(Spans.of([(link, bytes(frames))]), self._everyone, crowded, now)
 
     def _route(
         self, sent: bytes, blobs: list[bytes], faults: dict[int, str], read_bytes: int, now: float
@@ -199,6 +257,9 @@ class Intake:
         """The frames of a worker that these bytes make whole."""
         try:
             frames = self._connections.split(connection, data)
+            if connection in self._put_off:
+                self._put_off[connection][1].extend(joined(frames))
+                return b""
             if connection in self._relays.hellos:
                 self.is_mid_frame = True
                 return joined(frames)

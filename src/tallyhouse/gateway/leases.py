@@ -112,20 +112,20 @@ class Leases:
 
     def close(self, connection: int, cause: Cause, since: float = math.inf) -> None:
         """Call it while the worker is still on the roster. `since` is when its relay was lost, if it was."""
-        roster, lease = self._roster, int(self.of_connection[connection])
-        heard = float(roster.detector.heard[connection])
+        roster, lease = self._roster, self.of_connection.item(connection)
+        heard = roster.detector.heard.item(connection)
         is_silent = not (roster.live[connection] or roster.unsure[connection])
         is_own, is_draining = cause is Cause.OWN, roster.leaving[connection] and not roster.moving[connection]
         if cause is not Cause.DEATH and is_silent and heard < self._reviewed - BEAT_S:
             cause = Cause.SILENCE
-        since = min(since, float(self.missed_since[connection]))
+        since = min(since, self.missed_since.item(connection))
         self.closings[lease] = Closing(
             cause, since, roster.acknowledged(connection), is_own, bool(is_draining)
         )
         # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
-        earliest = heard - float(roster.heard_within[connection]) if roster.ready[connection] else -math.inf
-        mover = Mover(int(roster.worker[connection]), earliest, heard + RECONNECT_S)
-        self._just_closed.append((lease, Kind.of(roster.hellos[connection]), mover))
+        earliest = heard - roster.heard_within.item(connection) if roster.ready[connection] else -math.inf
+        mover = Mover(roster.worker.item(connection), earliest, heard + RECONNECT_S)
+        self._just_closed.append((lease, roster.kinds[connection], mover))
         self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf
         self.is_behind[connection] = False
 

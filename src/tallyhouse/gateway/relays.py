@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tallyhouse import limits
-from tallyhouse.errors import Overloaded
+from tallyhouse.errors import Overloaded, ProtocolError
 from tallyhouse.gateway import _relays
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
@@ -147,15 +147,22 @@ class Relays:
         """The connection of the link that a relayed worker is on."""
         return int(self._links["connection"][self._routes["link"][member]])
 
-    def attach(self, connection: int, number: int, serial: int) -> int:
-        """A connection number for a worker that joins through a link."""
-        if not (member := self._numbers.take()):
-            raise Overloaded("this gateway has as many workers as it can take")
+    def attach(self, connection: int, numbers: list[int], serials: Column) -> list[int]:
+        """Connection numbers for workers that join through a link, which must have none by those numbers."""
         link, tops = self._link_at[connection], self._links["top"]
-        self._members[link, number], self._routes[member] = member, (serial, link, number)
-        self.is_relayed[member], self._flags[member] = True, 0
-        tops[link] = max(tops[link], number + 1)
-        return member
+        if len(set(numbers)) < len(numbers) or self._members[link].take(numbers).any():
+            raise ProtocolError("a relay must send LEAVE before it uses a number again")
+        members = [self._numbers.take() for _ in numbers]
+        if not all(members):
+            for member in filter(None, members):
+                self._numbers.give_back(member)
+            raise Overloaded("this gateway has as many workers as it can take")
+        places, routes = np.array(members), np.empty(len(members), ROUTE)
+        routes["serial"], routes["link"], routes["number"] = serials, link, numbers
+        self._members[link, routes["number"]], self._routes[places] = places, routes
+        self.is_relayed[places], self._flags[places] = True, 0
+        tops[link] = max(tops[link], max(numbers) + 1)
+        return members
 
     def detach(self, member: int) -> None:
         _, link, number = self._routes[member].item()

@@ -2,6 +2,9 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -20,7 +23,9 @@ from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
 
 ZONES = 200
 RELAY_LOOK_S = 0.1  # that a frame may wait for a relay to read it
+_NAMED = "a tag, handler, version or zone"
 _GOLDEN = (math.sqrt(5) - 1) / 2
+_kind_of = attrgetter("handlers", "tags", "token")
 
 
 class Kind(NamedTuple):
@@ -41,6 +46,7 @@ class Roster:
     def __init__(self, size: int) -> None:
         self.top = 1  # no connection number from here up has been used
         self.hellos: dict[int, Hello] = {}
+        self.kinds: dict[int, Kind] = {}
         self.connection_of: dict[int, int] = {}  # by worker id
         self.zones = [""]
         self.versions: dict[tuple[str, str], Counter[str | None]] = defaultdict(
@@ -81,18 +87,19 @@ class Roster:
 
     def join(self, arrivals: dict[int, tuple[int, Hello]], now: float) -> None:
         """Each worker's id and hello, by connection. A relay that switches here brings hundreds at once."""
+        connections = np.fromiter(arrivals, np.intp, len(arrivals))
+        workers, hellos = zip(*arrivals.values(), strict=True)
+        self.hellos.update(zip(arrivals, hellos, strict=True))
+        self.connection_of.update(zip(workers, arrivals, strict=True))
+        self.worker[connections] = workers
         by_kind: dict[Kind, list[int]] = defaultdict(list)
-        rows = []
-        for connection, (worker, hello) in arrivals.items():
-            self.hellos[connection], self.connection_of[worker] = hello, connection
-            self.worker[connection] = worker
-            by_kind[Kind.of(hello)].append(connection)
-            zone = self.zone[connection] = self._zone_number(hello.zone)
-            # Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each.
-            self._place[connection] = self._zone_places[zone] = (self._zone_places[zone] + _GOLDEN) % 1
-            extras = 2 if hello.once else hello.keys
-            rows.append((connection, hello.slots, extras, hello.busy, bool(hello.identity)))
-        connections, slots, all_extras, busy, has_returned = np.array(rows).T
+        for _, run in groupby(arrivals, lambda each: _kind_of(self.hellos[each])):
+            members = list(run)
+            by_kind[Kind.of(self.hellos[members[0]])] += members
+        self._place_in_zones(arrivals)
+        slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
+        all_extras = [2 if hello.once else hello.keys for hello in hellos]
+        has_returned = np.array([hello.identity != b"" for hello in hellos])
         self.top, self._ring = max(self.top, max(arrivals) + 1), None
         self.capacity[connections], self.extras[connections] = slots, all_extras
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
@@ -104,6 +111,7 @@ class Roster:
         self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
         self.straggling_until[connections] = self.held_for[connections] = 0
         for kind, members in by_kind.items():
+            self.kinds.update(dict.fromkeys(members, kind))
             self._last_pool += 1
             self._pool[members] = self._pools.setdefault(kind, self._last_pool)
             for handler, version in kind.handlers:
@@ -112,7 +120,8 @@ class Roster:
                 matches[members] = meets(kind, need)
 
     def leave(self, connection: int) -> None:
-        kind = Kind.of(self.hellos.pop(connection))
+        del self.hellos[connection]
+        kind = self.kinds.pop(connection)
         for handler, version in kind.handlers:
             counts = self.versions[kind.team, handler]
             counts[version] -= 1
@@ -234,6 +243,18 @@ class Roster:
         sums = (np.bincount(places, column[listed]).astype(int).tolist() for column in (slots, free))
         return dict(zip(numbers.tolist(), zip(workers.tolist(), *sums, strict=True), strict=True))
 
+    def _place_in_zones(self, connections: Iterable[int]) -> None:
+        """Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each."""
+        by_zone: dict[str, list[int]] = defaultdict(list)
+        for connection in connections:
+            by_zone[self.hellos[connection].zone].append(connection)
+        for members in by_zone.values():
+            self.zone[members] = 0
+        for name, members in by_zone.items():
+            zone = self.zone[members] = self._zone_number(name)
+            places = (self._zone_places[zone] + _GOLDEN * np.arange(1, len(members) + 1)) % 1
+            self._place[members], self._zone_places[zone] = places, float(places[-1])
+
     def _zone_number(self, name: str) -> int:
         """When the table is full, a zone that has no workers left gives up its number, or else this is 0."""
         if name in self.zones:
@@ -256,18 +277,21 @@ def meets(worker: Kind, need: Need) -> bool:
     )
 
 
-def check_hello(hello: Hello, checked: set[tuple[Kind, str]]) -> None:
-    """`checked` has the kinds and zones that have passed, and gains this worker's."""
+def check_hello(hello: Hello, zones: set[str]) -> None:
+    """All but its kind. `zones` are those that have passed, and gain this worker's."""
     check_name("the worker's name", hello.name)
     if not (1 <= hello.slots <= limits.SLOTS and 0 <= hello.busy <= limits.SLOTS):
         raise Invalid(f"slots must be from 1 to {limits.SLOTS:,}, and busy from 0 to that")
     if not 0 <= (hello.held or 0) <= 2 * UNANSWERED_ROWS:
         raise Invalid(f"held must be from 0 to {2 * UNANSWERED_ROWS:,}")
-    if (Kind.of(hello), hello.zone) in checked:
-        return
+    if hello.zone and hello.zone not in zones:
+        check_name(_NAMED, hello.zone)
+        zones.add(hello.zone)
+
+
+def check_kind(hello: Hello) -> None:
     limits.check_size("tags", len(hello.tags), limits.TAGS, "tags")
     limits.check_size("handlers", len(hello.handlers), limits.TAGS, "handlers")
-    for text in (*hello.tags, *(part for pair in hello.handlers for part in pair), hello.zone or None):
+    for text in (*hello.tags, *(part for pair in hello.handlers for part in pair)):
         if text is not None:
-            check_name("a tag, handler, version or zone", text)
-    checked.add((Kind.of(hello), hello.zone))
+            check_name(_NAMED, text)

@@ -3,8 +3,9 @@
 import asyncio
 import itertools
 import math
+import os
 import random
-from time import monotonic
+from time import monotonic, process_time
 from typing import Any, cast
 
 import numpy as np
@@ -14,6 +15,7 @@ from tallyhouse.cluster.tasks import linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.core import Gateway
+from tallyhouse.gateway.crowding import MORE_GATEWAYS, Crowding
 from tallyhouse.gateway.rebalancer import EMPTY_S
 from tallyhouse.gateway.results import ResultQueue
 from tallyhouse.model.outcome import Code
@@ -33,8 +35,10 @@ RECALL_S = 5.0  # for a follower's answer
 
 
 class Server:
-    def __init__(self, config: NodeConfig, index: int) -> None:
-        self._config = config
+    def __init__(self, config: NodeConfig, index: int, siblings: int | None = None) -> None:
+        """`siblings` is how many gateways the node runs, if that is not yet all that it may."""
+        self._config, self._siblings = config, siblings or config.gateways
+        self._crowding = Crowding()
         self.mesh = Mesh(config, "gateway", index)
         self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
         self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
@@ -59,6 +63,8 @@ class Server:
             began, reads = self._step()
             if monotonic() >= self._census_at - EARLY_S:
                 self._send_census()
+            if await self._rest(began):
+                continue
             pause = self.core.next_step(began) - monotonic()
             await asyncio.sleep(pause if pause >= 0.001 else 0)
             idle = min(self.core.wake_at, self._census_at) - monotonic()
@@ -70,12 +76,36 @@ class Server:
             self.sockets.watch(None)
             timer.cancel()
 
+    async def _rest(self, began: float) -> bool:
+        """Sleeps through to the next tick, if nothing is wanted sooner. Returns whether it has."""
+        loop = asyncio.get_running_loop()
+        while not self.sockets.busy and (until := self.core.rest_until(began)):
+            if until - monotonic() < 0.001:
+                await asyncio.sleep(0)
+                return True
+            self._wake.clear()
+            timer = loop.call_later(until - monotonic(), self._wake.set)
+            await self._wake.wait()
+            timer.cancel()
+            self._wake.set()
+        return False
+
+    def _ask_for_siblings(self) -> None:
+        core = self.core
+        workers = len(core.roster.hellos)
+        direct = len(core.connections.streams) - len(core.relays.hellos) - int(core.relays.is_relayed.sum())
+        if self._crowding.is_crowded(direct, workers, process_time(), monotonic()):
+            self._siblings = self._config.gateways
+            os.kill(os.getppid(), MORE_GATEWAYS)
+
     async def mind_leaders(self) -> None:
         while True:
             before = monotonic()
             await next_beat(CENSUS_S)
             if monotonic() - before < 2 * CENSUS_S:  # after a stall of our own, the links have yet to be read
                 self.open_or_close()
+            if self._siblings < self._config.gateways:
+                self._ask_for_siblings()
 
     async def recall(self) -> None:
         """Results too old for a shard's memory get their outcomes from its history."""
@@ -134,7 +164,7 @@ class Server:
         now = monotonic()
         self._census_at = next_multiple(CENSUS_S, now)
         census = self.core.census(now)
-        census.siblings, census.is_starved = self._config.gateways, self.mesh.patience.is_starved
+        census.siblings, census.is_starved = self._siblings, self.mesh.patience.is_starved
         links = [link for (group, _), link in self.mesh.links.items() if group == CATALOG]
         for link in links:
             link.send(census if link in self._census_links else self.core.census_taker.for_new_link(census))
@@ -193,8 +223,8 @@ class Server:
             self.core.lose(group)
 
 
-async def main(config: NodeConfig, stop: asyncio.Event, index: int) -> None:
-    server = Server(config, index)
+async def main(config: NodeConfig, stop: asyncio.Event, index: int, siblings: int | None = None) -> None:
+    server = Server(config, index, siblings)
     async with running(server.mesh.run(), server.pump(), server.mind_leaders(), server.recall()):
         await stop.wait()
         server.stopping = True

@@ -17,6 +17,7 @@ from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import HELD_S, RESULT
 
 LOOK_S = 0.25
+AMPLE_SLOTS = 64
 FEW_ANSWERS = 4096  # that are kept without a look at whether their rounds have sealed
 
 
@@ -31,8 +32,15 @@ class StuckWorkers:
         self._sift_at = FEW_ANSWERS
 
     def note_answers(self, rows: list[bytes]) -> None:
-        """A hold outlasts its result, since only the leader knows whether that counts."""
-        self._answers += rows
+        """A hold outlasts its result, since only the leader knows whether that counts.
+
+        They are not worth sifting while no worker is anywhere near full. One that fills up all the same is
+        taken to owe those seats until their rounds seal.
+        """
+        roster, top = self._roster, slice(self._roster.top)
+        free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
+        if free_slots.min(where=roster.live[top], initial=AMPLE_SLOTS) < AMPLE_SLOTS:
+            self._answers += rows
 
     def review(self, rounds: Iterable[Assignment], now: float) -> None:
         """`rounds` are all that are not known to have sealed."""

@@ -21,7 +21,7 @@ class Tickets:
         key = hmac.digest(secret, b"tickets", "sha256")
         self.encrypt = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update
         self.seeds = np.zeros(size, "V16")
-        self._secret, self._rng = secret, rng
+        self._signer, self._rng = hmac.new(secret, b"worker", "sha256"), rng
         self._next = 0
 
     def new_identity(self) -> bytes:
@@ -42,4 +42,6 @@ class Tickets:
         self.seeds[connections] = np.frombuffer(self.encrypt(blocks.tobytes()), self.seeds.dtype)
 
     def _sign(self, worker: bytes) -> bytes:
-        return worker + hmac.digest(self._secret, b"worker" + worker, "sha256")[:16]
+        signer = self._signer.copy()
+        signer.update(worker)
+        return worker + signer.digest()[:16]

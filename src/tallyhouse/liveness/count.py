@@ -252,7 +252,8 @@ class LiveCount:
             groups,
             sorting.counted,
             fresh,
-            {node for (node, _), listing in fresh.items() if siblings[node] >= listing.census.siblings},
+            siblings.keys()
+            - {node for (node, _), each in fresh.items() if siblings[node] < each.census.siblings},
             sorting.behind if most - count > MISSING_SHARE * count else set(),
             sorting.oldest_frame,
             oldest_look=min((listing.looked for listing in sorting.counted), default=now),

@@ -10,11 +10,13 @@ import signal
 from asyncio import Event
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.gateway import server as gateway
+from tallyhouse.gateway.crowding import MORE_GATEWAYS
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node import front, porter, watcher
 from tallyhouse.node.binding import choose_host
@@ -28,7 +30,7 @@ from tallyhouse.replica import server as replica
 from tallyhouse.storage.folder import MemoryFolder, sync_path
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
-SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED, watcher.VIEW_REPLACED}
+SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED, watcher.VIEW_REPLACED, MORE_GATEWAYS}
 # Workers move while leaders can still answer them.
 STOP_ORDER = "gateway", "replica", "porter", "front", "watcher"
 IDLE_S = 60.0
@@ -46,7 +48,8 @@ def serve(config: NodeConfig) -> None:
         _prepare(config)
         if not _choose_address(config):
             return
-        children, wanted = Children(config), _wanted(config)
+        gateways = config.settings.gateways or 1
+        children, wanted = Children(config), _wanted(config, gateways)
         log.info("serving on %s:%d", *config.listen(FRONT_PORT), extra={"tls": bool(config.server_tls())})
         while True:
             children.converge(wanted)
@@ -55,8 +58,10 @@ def serve(config: NodeConfig) -> None:
                 break
             if received == watcher.VIEW_REPLACED:
                 children.converge({})
-            if received in (watcher.VIEW_SAVED, watcher.VIEW_REPLACED):
-                wanted = _wanted(config)
+            if received == MORE_GATEWAYS:
+                gateways = config.gateways
+            if received in (watcher.VIEW_SAVED, watcher.VIEW_REPLACED, MORE_GATEWAYS):
+                wanted = _wanted(config, gateways)
         _stop(children, wanted)
 
 
@@ -65,14 +70,15 @@ def _groups(config: NodeConfig) -> list[int]:
     return [group for group in range(len(view.groups)) if config.name in view.holders(group)]
 
 
-def _wanted(config: NodeConfig) -> dict[str, Main]:
+def _wanted(config: NodeConfig, gateways: int) -> dict[str, Main]:
     def numbered(main: Callable[[NodeConfig, Event, int], Awaitable[None]], number: int) -> Main:
         return lambda config, stop: main(config, stop, number)
 
+    serve_workers = partial(gateway.main, siblings=gateways)
     return {
         "porter": porter.main,
         **{f"replica-{group}": numbered(replica.main, group) for group in _groups(config)},
-        **{f"gateway-{index}": numbered(gateway.main, index) for index in range(config.gateways)},
+        **{f"gateway-{index}": numbered(serve_workers, index) for index in range(gateways)},
         "front": front.main,
         "watcher": watcher.main,
     }

@@ -9,6 +9,8 @@
 #define READ_BYTES (256 << 10)
 #define POLL_BYTES (4 << 20) /* past this, each further socket gets only a small read */
 #define SMALL_BYTES 4096
+#define SMALL_WRITE_BYTES (64 << 10) /* which a tick's frames for a relay fit in */
+#define SMALL_WRITES_BYTES (4 << 20) /* past this in all, only writes of SMALL_BYTES are small */
 
 enum { OTHER, DIRECT, BACKLOGGED };
 
@@ -53,11 +55,14 @@ static PyObject *pick_small(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(modes);
     if (!PyArg_ParseTuple(args, "y*w*", &table, &modes)) return NULL;
     BUFFER(small); BUFFER(rest);
+    size_t picked = 0;
     for (size_t at = 0; at < COUNT(table, Span); at++) {
         Span span = AT(table, Span, at);
         REQUIRE(is_within(span, modes.len, UINT32_MAX));
         uint8_t *mode = &AT(modes, uint8_t, span.connection);
-        if (*mode == DIRECT && span.stop - span.start > SMALL_BYTES) *mode = BACKLOGGED;
+        size_t size = span.stop - span.start;
+        if (*mode == DIRECT && size > (picked < SMALL_WRITES_BYTES ? SMALL_WRITE_BYTES : SMALL_BYTES)) *mode = BACKLOGGED;
+        picked += *mode == DIRECT ? size : 0;
         add_span(*mode == DIRECT ? &small : &rest, span.connection, span.start, span.stop);
     }
     return Py_BuildValue("y#y#", BYTES(small), BYTES(rest));

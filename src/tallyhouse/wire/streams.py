@@ -5,6 +5,8 @@ import numpy as np
 from tallyhouse import limits
 from tallyhouse.wire.frames import Splitter
 
+_NO_BYTES = Splitter(0)
+
 
 class Streams:
     """A connection may send only a hello's worth at a time until it is trusted."""
@@ -29,6 +31,11 @@ class Streams:
 
     def open(self, connection: int) -> None:
         self._splitters[connection] = Splitter(limits.HELLO_BYTES)
+
+    def open_carried(self, connections: list[int]) -> None:
+        """Those whose frames come whole, inside another connection's. They have no bytes to split."""
+        self._splitters.update(dict.fromkeys(connections, _NO_BYTES))
+        self.between_frames[connections] = True
 
     def trust(self, connection: int) -> None:
         splitter = self._splitters[connection]

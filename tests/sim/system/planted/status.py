@@ -215,8 +215,9 @@ def the_roll_is_not_called(check, roll_call, seating, labels):
 
 
 @bug(Assignment, "unseat", CHURN, WAITING)
-def a_seats_second_worker_is_forgotten(unseat, round_, worker, seat):
-    round_.end_hold(worker, seat)
+def a_seats_second_worker_is_forgotten(unseat, round_, workers, seats):
+    for worker, seat in zip(workers.tolist(), seats.tolist(), strict=True):
+        round_.end_hold(worker, seat)
 
 
 @bug(Benching, "strike_overdue", UNLIKE, WAITING)

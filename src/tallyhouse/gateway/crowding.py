@@ -1,0 +1,28 @@
+"""When a node needs more than its first gateway.
+
+A gateway costs its node, and every leader, about as much at each tick whatever it carries. Behind relays, one
+is enough for tens of thousands of workers. So unless node.toml gives their number, a node starts with one,
+which asks the supervisor for the rest. They then stay until the node stops.
+"""
+
+import math
+import signal
+
+MORE_GATEWAYS = signal.SIGURG  # to the supervisor
+DIRECT_CONNECTIONS = 2000  # each costs a system call for every frame, and they come in crowds
+WORKERS = 30_000
+BUSY_SHARE = 0.8  # of a core,
+BUSY_S = 3.0  # over this long, which outlasts taking in a lost node's relays
+
+
+class Crowding:
+    def __init__(self) -> None:
+        self._began, self._cpu_s = -math.inf, 0.0
+
+    def is_crowded(self, direct: int, workers: int, cpu_s: float, now: float) -> bool:
+        """`direct` counts the connections that are not relays', and `cpu_s` is the process's so far."""
+        is_busy = False
+        if now >= self._began + BUSY_S:
+            is_busy = cpu_s - self._cpu_s > BUSY_SHARE * (now - self._began)
+            self._began, self._cpu_s = now, cpu_s
+        return is_busy or direct >= DIRECT_CONNECTIONS or workers >= WORKERS

@@ -1,0 +1,49 @@
+"""Holds back the results that can close no round yet, so that a leader meets each round less often.
+
+A leader pays for each round that an entry touches, however few results it has. With hundreds of rounds open,
+every entry would touch them all. So a busy gateway sorts results into **lanes** by job, and each tick's
+report takes one lane, besides all the results of rounds that may soon close. Late work goes in the lanes too.
+
+Workers hold such results for up to a beat themselves, which is twice as long as a lane's wait.
+"""
+
+from collections.abc import Set
+
+import numpy as np
+
+from tallyhouse.gateway import _intake
+from tallyhouse.wire.batches import Batch
+from tallyhouse.wire.mesh import RESULT, TICK_S
+
+LANES = 5
+WAIT_S = LANES * TICK_S
+LEAST_ROWS = 500  # in a tick, under which there is too little to save
+
+
+class Lanes:
+    def __init__(self) -> None:
+        self._early: list[list[bytes]] = [[] for _ in range(LANES)]  # RESULT rows, none with a blob
+        self._late: list[list[bytes]] = [[] for _ in range(LANES)]
+        self._turn = 0
+
+    def __bool__(self) -> bool:
+        return any(self._early) or any(self._late)
+
+    def sort(self, batch: Batch, open_rounds: Set[int], distant: Set[int]) -> Batch:
+        """Returns the results that cannot wait. `distant` are open rounds that will not close meanwhile."""
+        urgent, *parts = _intake.sort_into_lanes(batch[0], open_rounds, distant, LANES)
+        for lane, part in zip((*self._early, *self._late), parts, strict=True):
+            if part:
+                lane.append(part)
+        return np.frombuffer(urgent, RESULT), batch[1]
+
+    def take_next(self) -> tuple[list[Batch], list[Batch]]:
+        """The fresh work and the late work of the lane whose turn it is."""
+        self._turn = (self._turn + 1) % LANES
+        return _empty(self._early[self._turn]), _empty(self._late[self._turn])
+
+
+def _empty(lane: list[bytes]) -> list[Batch]:
+    rows = np.frombuffer(b"".join(lane), RESULT)
+    lane.clear()
+    return [(rows, [])] if len(rows) else []

@@ -1,0 +1,158 @@
+"""What a gateway puts off when it has much to do, and what it never does."""
+
+import numpy as np
+import pytest
+
+from tallyhouse.gateway import _intake, lanes, news, results, supply
+from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
+from tallyhouse.values import BLOB
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import RESULT, TICK_S, FillSeats, Terms, round_key
+from tests.gateway.bench import NEED, SHARD, Bench
+
+
+@pytest.fixture
+def bench(monkeypatch):
+    """Forty workers that pass for thousands."""
+    monkeypatch.setattr(news, "GATHER_WORKER_S", 1.0)
+    monkeypatch.setattr(news, "WIDE_HOLDS", 10)
+    monkeypatch.setattr(results, "LEAST_ROWS", 1)
+    return Bench(workers=40)
+
+
+def ask(bench, number, seats, hold_s):
+    """Returns the tasks, once they have been acknowledged and reported."""
+    key, times = round_key(1, number), [bench.now + later for later in (0, 60, hold_s, 90)]
+    terms = Terms(NEED, "job", None, b"\x01", *times)
+    bench.update(opened=[key], fills=[FillSeats(key, bitmaps.pack(bitmaps.every(seats)), terms)])
+    bench.run(0.5)
+    held = ((slot, task) for slot, core in bench.workers.items() for task in core.tasks.values())
+    return {slot: task for slot, task in held if task.round == number}
+
+
+def silence(bench, slots):
+    bench.frozen |= set(slots)
+    while bench.gateway.roster.live[list(slots)].any():
+        bench.run(0.01)
+    bench.run(0.05)
+
+
+@pytest.mark.parametrize(("hold_s", "running"), [(0, 14), (30, 15)])
+def test_a_wide_round_hears_of_a_loss_at_once_only_if_it_may_close(bench, hold_s, running):
+    first, *_ = ask(bench, 1, 15, hold_s)
+    bench.run(0.2)
+    bench.fail_over(1)  # which has it described just now
+    bench.run(0.05)
+    bench.gateway.connections.close(first)
+    del bench.workers[first]
+    bench.run(0.05)
+    assert len(bench.seats(1, "running")) == running
+    bench.run(news.FAR_GATHERS * news.GATHER_S)
+    assert len(bench.seats(1, "running")) == 14
+
+
+def test_a_wide_round_that_is_far_from_closing_hears_at_once_of_a_great_loss(bench):
+    tasks = ask(bench, 1, 15, 30)
+    silence(bench, list(tasks)[:12])
+    assert len(bench.seats(1, "running")) == 3
+
+
+def test_a_seat_that_is_owed_again_is_never_put_off(bench):
+    first, *_ = ask(bench, 1, 15, 30)
+    silence(bench, [first])
+    while len(bench.seats(1, "running")) == 15:
+        bench.run(0.01)
+    bench.frozen.clear()
+    bench.run(0.05)
+    assert len(bench.seats(1, "running")) == 15
+
+
+def test_a_round_with_few_workers_to_spare_is_not_wide(bench):
+    first, *_ = ask(bench, 1, 21, 30)
+    bench.gateway.connections.close(first)
+    del bench.workers[first]
+    bench.run(news.GATHER_S + 0.05)
+    assert len(bench.seats(1, "running")) == 20
+
+
+def test_results_that_can_close_no_round_wait_for_their_lane_and_others_do_not(bench):
+    far, near = ask(bench, 1, 15, 30), ask(bench, 2, 15, 0)
+    queue = bench.gateway.sessions[SHARD].results
+    rows = np.zeros(2, RESULT)
+    rows["key"], rows["kind"] = [round_key(1, 1), round_key(1, 2)], 1
+    rows["connection"] = min(far), min(near)
+    rows["worker"] = bench.gateway.roster.worker[rows["connection"]]
+    sent = []
+    for _ in range(2 * lanes.LANES):
+        queue.add((rows.copy(), []))
+        bench.update(tick=bench.now + 0.01)
+        bench.run(0.01)
+        sent.append((np.concatenate(bench.rows)["key"] & 0xFFFF).tolist())
+        bench.update(outcomes=[bytes(4 * len(each)) for each in bench.rows])
+        bench.rows = []
+    assert all(each.count(2) == 1 for each in sent)
+    assert sum(1 in each for each in sent) == 2
+    bench.update()  # the shard has stopped ticking
+    bench.run(0.01)
+    assert sum(each.count(1) for each in sent) + sum(map(len, bench.rows)) == 2 * lanes.LANES
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_sorting_into_lanes_keeps_every_row_in_order_and_a_job_in_one_lane(seed):
+    random = np.random.default_rng(seed)
+    rows = np.zeros(random.integers(0, 9000), RESULT)
+    rows["key"] = random.integers(1, 3000, len(rows)) << 32 | random.integers(1, 3, len(rows))
+    rows["word"], rows["kind"] = np.arange(len(rows)), random.choice([1, 1, 2, BLOB], len(rows))
+    keys = rows["key"].tolist()
+    open_rounds, distant = set(keys[::2]), set(keys[::3])
+    urgent, *parts = (
+        np.frombuffer(each, RESULT) for each in _intake.sort_into_lanes(rows, open_rounds, distant, 5)
+    )
+    is_urgent = np.isin(rows["key"], np.array(list(open_rounds - distant), "u8")) | (rows["kind"] >= BLOB)
+    assert urgent.tobytes() == rows[is_urgent].tobytes()
+    assert np.sort(np.concatenate(parts), order="word").tobytes() == rows[~is_urgent].tobytes()
+    lane_of = {}
+    for place, part in enumerate(parts):
+        assert (np.diff(part["word"].astype(int)) > 0).all()
+        for key in part["key"].tolist():
+            assert (key in open_rounds) == (place < 5)
+            assert lane_of.setdefault(key >> 32, place % 5) == place % 5
+
+
+def test_a_ticking_gateway_rests_until_the_tick_unless_a_task_is_due(bench):
+    ask(bench, 1, 15, 30)
+    assert bench.gateway.rest_until(bench.now) is None
+    bench.update(tick=bench.now + TICK_S)
+    assert bench.gateway.rest_until(bench.now) == pytest.approx(bench.now + TICK_S)
+    terms = Terms(NEED, "job", None, b"\x01", bench.now, *[bench.now + 2] * 3)
+    fill = FillSeats(round_key(1, 2), b"\x01", terms)
+    bench.update(tick=bench.now + TICK_S, opened=[fill.key], fills=[fill])
+    assert bench.gateway.rest_until(bench.now) is None
+
+
+def test_an_ample_supply_is_counted_seldom_but_at_once_for_a_worker_that_returns(monkeypatch):
+    monkeypatch.setattr(supply, "AMPLE_WORKERS", 2)
+    monkeypatch.setattr(supply, "AMPLE_REST_S", 5.0)
+    bench = Bench(workers=4, slots=100)
+
+    def counted():
+        return bench.gateway._supply.supplies[NEED][NEED].able
+
+    bench.join(5, slots=100)
+    bench.run(0.2)
+    assert counted() == 4
+    returner = bench.workers.pop(1)
+    bench.gateway.connections.close(1)
+    bench.join(6, returner)
+    bench.run(0.1)
+    assert counted() == 5
+
+
+def test_a_node_asks_for_more_gateways_for_a_crowd_or_for_lasting_work_but_not_for_a_burst():
+    assert Crowding().is_crowded(DIRECT_CONNECTIONS, DIRECT_CONNECTIONS, 0, 0)
+    assert Crowding().is_crowded(0, WORKERS, 0, 0)
+    crowding = Crowding()
+    assert not crowding.is_crowded(10, 14_000, 50, 0)
+    assert not crowding.is_crowded(10, 14_000, 51, 1)
+    assert not crowding.is_crowded(10, 14_000, 51.5, BUSY_S)
+    assert crowding.is_crowded(10, 14_000, 51.5 + BUSY_S, 2 * BUSY_S)
