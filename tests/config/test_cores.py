@@ -60,7 +60,7 @@ def test_the_least_quota_counts(machine, membership, files, expected):
         (4, APART, {}, 2),
         (8, APART, {}, 4),
         (64, APART, {}, 4),
-        (64, APART, {"tls": False}, 2),
+        (64, APART, {"tls": False}, 4),
         (6, TOGETHER, {}, 1),
         (12, TOGETHER, {"tls": True}, 2),
         (1, APART, {"gateways": 6}, 6),

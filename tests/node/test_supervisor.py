@@ -1,12 +1,13 @@
 import asyncio
 import json
 import os
+import resource
 import signal
 import socket
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import psutil
 import pytest
@@ -14,7 +15,8 @@ import pytest
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.init import init_node
 from tallyhouse.errors import Unavailable
-from tallyhouse.model.view import CATALOG
+from tallyhouse.gateway.crowding import DIRECT_CONNECTIONS, FIRST_GATEWAYS
+from tallyhouse.model.view import CATALOG, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.api import AddNode, RemoveNode
@@ -47,6 +49,21 @@ def test_any_child_is_restarted_alone(cluster):
         until(lambda: cluster.pids("a").get(name) not in (None, before[name]))  # noqa: B023
         assert cluster.pids("a") | {name: before[name]} == before
     cluster.wait()
+
+
+def test_a_crowd_of_connections_starts_the_rest_of_a_nodes_gateways():
+    def gateways():
+        return sum(name.startswith("gateway") for name in cluster.pids("a"))
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    with LocalCluster(nodes=1) as cluster, ExitStack() as crowd:
+        config = cluster.config("a")
+        if config.gateways <= FIRST_GATEWAYS:
+            pytest.skip("it has cores for no more")
+        until(lambda: gateways() == FIRST_GATEWAYS)
+        for _ in range(FIRST_GATEWAYS * DIRECT_CONNECTIONS + 50):
+            crowd.enter_context(socket.create_connection(config.listen(WORKER_PORT)))
+        until(lambda: gateways() == config.gateways)
 
 
 def test_children_share_the_group_and_die_with_the_supervisor(cluster):

@@ -23,8 +23,7 @@ from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
 SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
 SECRET_BYTES = 32
-GATEWAYS = 2  # enough for 40,000 workers on three nodes when one is lost
-TLS_GATEWAYS = 4  # likewise
+GATEWAYS = 4  # at most, unless node.toml says: see gateway/crowding.py
 CORES_PER_GATEWAY = 2  # with fewer they would only compete, with each other and with the replicas
 MAX_GATEWAYS = 64
 MAX_SHARDS = GROUPS - 1
@@ -202,7 +201,7 @@ class NodeConfig:
         """Nodes on one host share its cores."""
         hosts = {name: endpoint(address, 0)[0] for name, address in self.settings.nodes.items()}
         cores = usable_cores() / list(hosts.values()).count(hosts[self.name])
-        return min(math.ceil(cores / CORES_PER_GATEWAY), TLS_GATEWAYS if self._server else GATEWAYS)
+        return min(math.ceil(cores / CORES_PER_GATEWAY), GATEWAYS)
 
 
 def load_node(folder: str | os.PathLike[str]) -> NodeConfig:

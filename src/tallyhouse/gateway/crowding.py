@@ -1,16 +1,17 @@
-"""When a node needs more than its first gateway.
+"""When a node needs more than its first gateways.
 
-A gateway costs its node, and every leader, about as much at each tick whatever it carries. Behind relays, one
-is enough for tens of thousands of workers. So unless node.toml gives their number, a node starts with one,
-which asks the supervisor for the rest. They then stay until the node stops.
+A gateway costs its node, and every leader, about as much at each tick whatever it carries. Behind relays one
+could carry a node's workers, but not a lost node's as well. So unless node.toml gives their number, a node
+starts with two, and either may ask the supervisor for the rest. They then stay until the node stops.
 """
 
 import math
 import signal
 
 MORE_GATEWAYS = signal.SIGURG  # to the supervisor
+FIRST_GATEWAYS = 2
 DIRECT_CONNECTIONS = 2000  # each costs a system call for every frame, and they come in crowds
-WORKERS = 30_000
+WORKERS = 15_000
 BUSY_SHARE = 0.8  # of a core,
 BUSY_S = 3.0  # over this long, which outlasts taking in a lost node's relays
 

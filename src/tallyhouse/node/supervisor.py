@@ -16,7 +16,7 @@ from time import monotonic
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.gateway import server as gateway
-from tallyhouse.gateway.crowding import MORE_GATEWAYS
+from tallyhouse.gateway.crowding import FIRST_GATEWAYS, MORE_GATEWAYS
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node import front, porter, watcher
 from tallyhouse.node.binding import choose_host
@@ -48,7 +48,7 @@ def serve(config: NodeConfig) -> None:
         _prepare(config)
         if not _choose_address(config):
             return
-        gateways = config.settings.gateways or 1
+        gateways = config.settings.gateways or min(FIRST_GATEWAYS, config.gateways)
         children, wanted = Children(config), _wanted(config, gateways)
         log.info("serving on %s:%d", *config.listen(FRONT_PORT), extra={"tls": bool(config.server_tls())})
         while True:
