@@ -13,6 +13,7 @@ from itertools import accumulate, pairwise
 from msgspec.structs import replace
 
 from tallyhouse.model.seal import SEAT_STATES
+from tallyhouse.worker.core import PARTING_S
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import SETTLE_S, WAY_BACK_S
 from tests.sim.system.fleet import ANY_VERSION
@@ -308,7 +309,12 @@ class SealedRound:
             for worker, visits in seen.visits.items()
             for before, after in pairwise(visits)
         ]
-        moves += [(v.end, v.end) for visits in seen.visits.values() for v in visits if v.ended_by != "loss"]
+        moves += [  # one that returns to its relay says so before it hangs up
+            (v.end - PARTING_S * (v.ended_by == "move"), v.end)
+            for visits in seen.visits.values()
+            for v in visits
+            if v.ended_by != "loss"
+        ]
         return (
             any(start <= self.at and end >= since for start, end in upsets + moves)
             or any(since <= at <= self.at for at in seen.elections)
