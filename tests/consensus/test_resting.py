@@ -67,3 +67,15 @@ def test_a_resting_leader_that_is_cut_off_steps_down():
     leader = group.leader
     group.network.partition([leader.name], group.nodes)
     assert group.until(lambda: leader.service.term is None) < SMALL.quorum_s + 2 * 0.2
+
+
+def test_a_leader_is_overdue_long_before_an_election_unless_the_group_rests():
+    for group, is_busy in (resting(), False), (Group("abc", 0).start().settle(), True):
+        leader = group.leader
+        followers = [replica for replica in group.up if replica is not leader]
+        assert not any(each.member.overdue_leader(each.now) for each in followers)
+        leader.kill(resets=False)
+        group.run(0.06)
+        assert {each.member.overdue_leader(each.now) for each in followers} == {
+            leader.name if is_busy else None
+        }

@@ -1,9 +1,14 @@
 """Histories that number the same records differently, as two builds that share a format number can."""
 
 import math
+from unittest.mock import Mock
 
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tallyhouse.replica import server
+from tallyhouse.rounds.replicated.entry import FORMAT, Entry
+from tallyhouse.wire.calls import ReplicaStatus
 from tallyhouse.wire.history import Record
 from tests.replica.archives import everything, in_loop, pairs, records
 
@@ -63,3 +68,14 @@ async def test_a_replay_that_numbers_every_record_afresh_leaves_no_alarm(shard, 
     a = shard.start("a", with_expired(SEALS, 40))
     assert await everything(a) == pairs(SEALS)
     await shard.run_until(lambda: not a.alarm)
+
+
+def test_a_replica_that_numbers_otherwise_than_its_leader_says_so_once(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(server, "Host", Mock())
+    config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock-1")
+    config.view.return_value = Mock(groups=[["a", "b"], ["a", "b"]])
+    app, status = server.Server(config, 1).app, ReplicaStatus(group=1, member=Mock(), alarm="")
+    app.service.apply(encode(Entry(FORMAT, 0.0, numbering=(7, 7))), 0.0)
+    app.describe(status), app._log_alarm(), app._log_alarm()
+    assert "numbered differently from its leader's" in status.alarm
+    assert caplog.text.count(status.alarm) == 1
