@@ -1,12 +1,12 @@
-/* A relay's work for each task, result and outcome. _tasks.pyi describes the functions. */
+/* A relay's work for each task, result and outcome. _tasks.pyi describes the methods. */
 
 #include "../model/outcome.h"
 #include "../wire/boxes.h"
 #include "../wire/mesh.h"
 #include "../wire/relay.h"
+#include "kept.h"
 
-#define KEY_BYTES 12               /* a ticket's job, round and seat */
-#define ENTRY_BYTES 160            /* what Python spends on a kept task, besides its blob */
+#define ENTRY_BYTES 160            /* for a kept task, with its share of free places, besides its blob */
 #define FRAME_BLOB_BYTES (2 << 20) /* a ROWS frame ends with the blob that takes it past this */
 #define BULKY_WAIT_MS 10000         /* in the HELD for a bulky result, whose deadline is not kept */
 #define LONGEST_MS (1ull << 40)
@@ -18,52 +18,50 @@ typedef struct {
     uint8_t greeted, welcomed, filled;
 } Worker;
 
-/* A worker's dict of kept tasks, or NULL with an exception. */
-static PyObject *tasks_of(PyObject *all, size_t number) {
-    PyObject *tasks = PyList_GetItem(all, number);
-    if (!tasks) return NULL;
-    REQUIRE(PyDict_Check(tasks));
-    return tasks;
+enum { WORKERS, DONE, RECEIVED, IS_DRAINING, IS_READY, IS_LIVE, HEARD, COLUMNS };
+
+/* The columns are borrowed once, since that costs more than a look at forty workers. */
+typedef struct {
+    PyObject_HEAD
+    Py_buffer columns[COLUMNS];
+    size_t size;
+    Kept *kept;
+    Box *boxes;
+    WorkerState *states; /* as last described */
+} Tasks;
+
+#define WORKER(number) (&AT(tasks->columns[WORKERS], Worker, number))
+#define OF(column, type, number) AT(tasks->columns[column], type, number)
+
+/* Keep a row, unless its task already has a result. Returns the task's entry, or NULL with an exception. */
+static Entry *keep(Tasks *tasks, size_t number, Row row, const char *blob, size_t blob_bytes) {
+    Entry *entry = room_for(&tasks->kept[number], &row);
+    int is_new = !entry->row.kind;
+    if (!is_new && entry->row.kind != KIND_HELD) return entry;
+    if (blob_bytes) {
+        if (!(entry->result = PyBytes_FromStringAndSize(NULL, sizeof row + blob_bytes))) return NULL;
+        memcpy(mempcpy(PyBytes_AS_STRING(entry->result), &row, sizeof row), blob, blob_bytes);
+    }
+    entry->row = row;
+    tasks->kept[number].count += is_new;
+    WORKER(number)->kept_bytes += blob_bytes + (is_new ? ENTRY_BYTES : 0);
+    return entry;
 }
 
-static int is_running(PyObject *entry) {
-    return PyBytes_Check(entry) && PyBytes_GET_SIZE(entry) == sizeof(Row) &&
-           ((Row *)PyBytes_AS_STRING(entry))->kind == KIND_HELD;
-}
-
-/* Keep a row, unless its task already has a result. These two return -1 with an exception. */
-static int keep(PyObject *tasks, Worker *worker, Row row, const char *blob, size_t blob_bytes) {
-    OWNED key = PyBytes_FromStringAndSize((char *)&row, KEY_BYTES);
-    OWNED entry = PyBytes_FromStringAndSize(NULL, sizeof row + blob_bytes);
-    if (!key || !entry) return -1;
-    memcpy(PyBytes_AS_STRING(entry), &row, sizeof row);
-    if (blob_bytes) memcpy(PyBytes_AS_STRING(entry) + sizeof row, blob, blob_bytes);
-    PyObject *kept = PyDict_SetDefault(tasks, key, entry);
-    if (!kept) return -1;
-    if (kept != entry && !is_running(kept)) return 0;
-    worker->kept_bytes += blob_bytes + (kept == entry ? ENTRY_BYTES : 0);
-    return kept == entry ? 0 : PyDict_SetItem(tasks, key, entry);
-}
+static size_t blob_bytes_of(const Entry *entry) { return entry->result ? PyBytes_GET_SIZE(entry->result) - sizeof(Row) : 0; }
 
 /* Forget a task if it is running, or else if it has a result. */
-static int forget(PyObject *tasks, Worker *worker, const void *ticket, int running) {
-    OWNED key = PyBytes_FromStringAndSize(ticket, KEY_BYTES);
-    PyObject *kept = key ? PyDict_GetItemWithError(tasks, key) : NULL;
-    if (!kept) return PyErr_Occurred() ? -1 : 0;
-    if (is_running(kept) != running) return 0;
-    worker->kept_bytes -= ENTRY_BYTES + PyObject_Length(kept) - sizeof(Row);
-    return PyDict_DelItem(tasks, key);
+static void forget(Tasks *tasks, size_t number, const void *ticket, int running) {
+    Entry *entry = find(&tasks->kept[number], ticket);
+    if (!entry || (entry->row.kind == KIND_HELD) != running) return;
+    WORKER(number)->kept_bytes -= ENTRY_BYTES + blob_bytes_of(entry);
+    take_out(&tasks->kept[number], entry);
 }
 
-/* Keep a bulky result, and add it to the list. Returns -1 with an exception. */
-static int set_aside(PyObject *bulky, PyObject *tasks, Worker *worker, Sent one, const char *blob, uint64_t now_ms) {
-    OWNED key = PyBytes_FromStringAndSize((char *)&one.row, KEY_BYTES);
-    if (!key) return -1;
-    PyObject *held = PyDict_GetItem(tasks, key);
-    int is_late = held && is_running(held) && ((Row *)PyBytes_AS_STRING(held))->word < now_ms;
-    if (keep(tasks, worker, one.row, blob, one.row.word)) return -1;
-    PyObject *kept = PyDict_GetItem(tasks, key);
-    OWNED item = Py_BuildValue("ION", one.sender, kept, PyBool_FromLong(is_late));
+/* Add a kept result to the list of bulky ones. Returns -1 with an exception. */
+static int set_aside(PyObject *bulky, size_t number, const Entry *entry, int is_late) {
+    OWNED bare = entry->result ? NULL : PyBytes_FromStringAndSize((char *)&entry->row, sizeof(Row));
+    OWNED item = Py_BuildValue("nON", number, entry->result ? entry->result : bare, PyBool_FromLong(is_late));
     return item ? PyList_Append(bulky, item) : -1;
 }
 
@@ -81,49 +79,43 @@ static void add_row(Buffer *frames, Buffer *rows, Buffer *blobs, Sent one, const
     if (rows->size == FRAME_ROWS * sizeof(Sent) || blobs->size > FRAME_BLOB_BYTES) end_rows(frames, rows, blobs);
 }
 
-static PyObject *inventory(PyObject *module, PyObject *args) {
-    PyObject *all_tasks;
+static PyObject *inventory(Tasks *tasks, PyObject *args) {
     double now;
-    if (!PyArg_ParseTuple(args, "O!d", &PyList_Type, &all_tasks, &now)) return NULL;
+    if (!PyArg_ParseTuple(args, "d", &now)) return NULL;
     BUFFER(frames); BUFFER(rows); BUFFER(blobs);
     OWNED bulky = PyList_New(0);
     if (!bulky) return NULL;
     uint64_t now_ms = now * 1000;
-    for (Py_ssize_t number = 0; number < PyList_GET_SIZE(all_tasks); number++) {
-        PyObject *tasks = tasks_of(all_tasks, number), *entry;
-        if (!tasks) return NULL;
-        for (Py_ssize_t place = 0; PyDict_Next(tasks, &place, NULL, &entry);) {
-            REQUIRE(PyBytes_Check(entry) && (size_t)PyBytes_GET_SIZE(entry) >= sizeof(Row));
-            Sent one = {*(Row *)PyBytes_AS_STRING(entry), number};
-            size_t blob_bytes = PyBytes_GET_SIZE(entry) - sizeof(Row);
+    for (size_t number = 0; number < tasks->size; number++)
+        for (size_t at = 0; at < tasks->kept[number].places; at++) {
+            const Entry *entry = &tasks->kept[number].entries[at];
+            if (!entry->row.kind) continue;
+            Sent one = {entry->row, number};
+            size_t blob_bytes = blob_bytes_of(entry);
             if (one.row.kind == KIND_HELD) one.row.word = one.row.word > now_ms ? one.row.word - now_ms : 0;
             if (blob_bytes > BULKY_BYTES) {
-                OWNED item = Py_BuildValue("IOO", one.sender, entry, Py_False);
-                if (!item || PyList_Append(bulky, item)) return NULL;
+                if (set_aside(bulky, number, entry, 0)) return NULL;
                 one.row.kind = KIND_HELD, one.row.word = BULKY_WAIT_MS, blob_bytes = 0;
             }
-            add_row(&frames, &rows, &blobs, one, PyBytes_AS_STRING(entry) + sizeof(Row), blob_bytes);
+            add_row(&frames, &rows, &blobs, one, blob_bytes ? PyBytes_AS_STRING(entry->result) + sizeof(Row) : "", blob_bytes);
         }
-    }
     end_rows(&frames, &rows, &blobs);
     return Py_BuildValue("y#O", BYTES(frames), bulky);
 }
 
-static PyObject *take_rows(PyObject *module, PyObject *args) {
-    BORROWED(sent); BORROWED(workers);
-    PyObject *all_blobs, *all_tasks;
+static PyObject *take_rows(Tasks *tasks, PyObject *args) {
+    BORROWED(sent);
+    PyObject *all_blobs;
     double now;
-    if (!PyArg_ParseTuple(args, "y*O!w*O!d", &sent, &PyList_Type, &all_blobs, &workers, &PyList_Type, &all_tasks, &now))
-        return NULL;
+    if (!PyArg_ParseTuple(args, "y*O!d", &sent, &PyList_Type, &all_blobs, &now)) return NULL;
     BUFFER(frames); BUFFER(rows); BUFFER(blobs);
     OWNED bulky = PyList_New(0);
     if (!bulky) return NULL;
+    uint64_t now_ms = now * 1000;
     for (size_t at = 0; at < COUNT(sent, Sent); at++) {
         Sent one = AT(sent, Sent, at);
-        REQUIRE(one.sender < COUNT(workers, Worker));
-        Worker *worker = &AT(workers, Worker, one.sender);
-        PyObject *tasks = tasks_of(all_tasks, one.sender);
-        if (!tasks) return NULL;
+        REQUIRE(one.sender < tasks->size && one.row.kind);
+        Worker *worker = WORKER(one.sender);
         char *blob = NULL;
         Py_ssize_t blob_bytes = 0;
         if (has_blob(one.row.kind)) {
@@ -137,45 +129,49 @@ static PyObject *take_rows(PyObject *module, PyObject *args) {
             continue;
         }
         if (blob_bytes > BULKY_BYTES && worker->welcomed) {
-            if (set_aside(bulky, tasks, worker, one, blob, now * 1000)) return NULL;
+            const Entry *entry = find(&tasks->kept[one.sender], &one.row);
+            int is_late = entry && entry->row.kind == KIND_HELD && entry->row.word < now_ms;
+            entry = keep(tasks, one.sender, one.row, blob, blob_bytes);
+            if (!entry || set_aside(bulky, one.sender, entry, is_late)) return NULL;
             continue;
         }
         Row kept = one.row;
-        if (kept.kind == KIND_HELD) kept.word = Py_MIN(kept.word, LONGEST_MS) + (uint64_t)(now * 1000);
-        if (kept.kind == KIND_RELEASED ? forget(tasks, worker, &kept, 1) : keep(tasks, worker, kept, blob, blob_bytes))
-            return NULL;
+        if (kept.kind == KIND_HELD) kept.word = Py_MIN(kept.word, LONGEST_MS) + now_ms;
+        if (kept.kind == KIND_RELEASED) forget(tasks, one.sender, &kept, 1);
+        else if (!keep(tasks, one.sender, kept, blob, blob_bytes)) return NULL;
         if (worker->welcomed) add_row(&frames, &rows, &blobs, one, blob, blob_bytes);
     }
     end_rows(&frames, &rows, &blobs);
     return Py_BuildValue("y#O", BYTES(frames), bulky);
 }
 
-static PyObject *take_answers(PyObject *module, PyObject *args) {
-    BORROWED(answers); BORROWED(workers); BORROWED(boxes);
-    PyObject *all_tasks;
-    if (!PyArg_ParseTuple(args, "y*w*O!w*", &answers, &workers, &PyList_Type, &all_tasks, &boxes)) return NULL;
-    REQUIRE(COUNT(boxes, Box) == COUNT(workers, Worker) && answers.len % sizeof(Answer) == 0);
+static PyObject *take_answers(Tasks *tasks, PyObject *args) {
+    BORROWED(answers);
+    if (!PyArg_ParseTuple(args, "y*", &answers)) return NULL;
+    REQUIRE(answers.len % sizeof(Answer) == 0);
     BUFFER(table); BUFFER(data);
+    for (size_t at = 0; at < COUNT(answers, Answer); at++) { /* so that the waits for memory overlap */
+        const Answer *answer = &AT(answers, Answer, at);
+        REQUIRE(answer->number < tasks->size);
+        const Kept *kept = &tasks->kept[answer->number];
+        if (kept->places) __builtin_prefetch(&kept->entries[home_of(kept, &answer->outcome)]);
+    }
     for (size_t at = 0; at < COUNT(answers, Answer); at++) {
         Answer answer = AT(answers, Answer, at);
-        REQUIRE(answer.number < COUNT(workers, Worker));
-        Worker *worker = &AT(workers, Worker, answer.number);
+        Worker *worker = WORKER(answer.number);
         if (!worker->welcomed) continue;
-        PyObject *tasks = tasks_of(all_tasks, answer.number);
-        if (!tasks || forget(tasks, worker, &answer.outcome, answer.outcome.outcome == CANCELLED)) return NULL;
-        put_in_box(&table, &data, answer.number, &AT(boxes, Box, answer.number), &worker->filled, answer.outcome);
+        forget(tasks, answer.number, &answer.outcome, answer.outcome.outcome == CANCELLED);
+        put_in_box(&table, &data, answer.number, &tasks->boxes[answer.number], &worker->filled, answer.outcome);
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }
 
-static PyObject *take_offers(PyObject *module, PyObject *args) {
-    BORROWED(payload); BORROWED(workers); BORROWED(boxes);
-    PyObject *all_tasks;
+static PyObject *take_offers(Tasks *tasks, PyObject *args) {
+    BORROWED(payload);
     Py_ssize_t offer_count;
     double now;
-    if (!PyArg_ParseTuple(args, "y*nw*O!w*d", &payload, &offer_count, &workers, &PyList_Type, &all_tasks, &boxes, &now))
-        return NULL;
-    REQUIRE(COUNT(boxes, Box) == COUNT(workers, Worker) && offer_count <= LINK_OFFERS);
+    if (!PyArg_ParseTuple(args, "y*nd", &payload, &offer_count, &now)) return NULL;
+    REQUIRE(offer_count <= LINK_OFFERS);
     BUFFER(table); BUFFER(data);
     Encoded offers[LINK_OFFERS];
     uint64_t deadlines_ms[LINK_OFFERS];
@@ -193,97 +189,122 @@ static PyObject *take_offers(PyObject *module, PyObject *args) {
     REQUIRE((end - next) % sizeof(LinkTask) == 0);
     for (const LinkTask *task = (LinkTask *)next; task < (LinkTask *)end;) { /* each pass makes one frame */
         size_t number = task->number, count = 0;
-        REQUIRE(number < COUNT(workers, Worker));
-        Worker *worker = &AT(workers, Worker, number);
+        REQUIRE(number < tasks->size);
+        Worker *worker = WORKER(number);
         if (!worker->welcomed) {
             task++;
             continue;
         }
-        PyObject *tasks = tasks_of(all_tasks, number);
-        if (!tasks) return NULL;
         Ticket tickets[MOST_OFFERS];
         const Encoded *chosen[MOST_OFFERS];
         for (; task < (LinkTask *)end && task->number == number && count < MOST_OFFERS; task++, count++) {
             REQUIRE(task->offer < offer_count);
             tickets[count] = task->ticket;
             chosen[count] = &offers[task->offer];
-            if (keep(tasks, worker, (Row){task->ticket, KIND_HELD, deadlines_ms[task->offer]}, NULL, 0)) return NULL;
+            keep(tasks, number, (Row){task->ticket, KIND_HELD, deadlines_ms[task->offer]}, NULL, 0);
         }
         worker->given += count;
         worker->written = now;
-        add_tasks(&table, &data, number, &AT(boxes, Box, number), &worker->filled, tickets, chosen, count);
+        add_tasks(&table, &data, number, &tasks->boxes[number], &worker->filled, tickets, chosen, count);
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }
 
-static PyObject *collect(PyObject *module, PyObject *args) {
-    BORROWED(workers); BORROWED(boxes); BORROWED(done); BORROWED(draining);
+static PyObject *collect(Tasks *tasks, PyObject *args) {
     Py_ssize_t top;
     int prompt;
     double due_before, now;
-    if (!PyArg_ParseTuple(args, "nw*w*y*y*pdd", &top, &workers, &boxes, &done, &draining, &prompt, &due_before, &now))
-        return NULL;
-    size_t most = COUNT(workers, Worker);
-    REQUIRE((size_t)top <= most && COUNT(boxes, Box) == most);
-    REQUIRE(COUNT(done, uint16_t) == most && (size_t)draining.len == most);
+    if (!PyArg_ParseTuple(args, "npdd", &top, &prompt, &due_before, &now)) return NULL;
+    REQUIRE((size_t)top <= tasks->size);
     BUFFER(table); BUFFER(data);
     for (Py_ssize_t number = 0; number < top; number++) {
-        Worker *worker = &AT(workers, Worker, number);
-        int waits = prompt || worker->given == AT(done, uint16_t, number) || AT(draining, uint8_t, number);
+        Worker *worker = WORKER(number);
+        int waits = prompt || worker->given == OF(DONE, uint16_t, number) || OF(IS_DRAINING, uint8_t, number);
         if (!worker->greeted || !(worker->written < due_before || (worker->filled && waits))) continue;
         size_t start = data.size;
         if (!worker->filled) add_header(&data, 0, BEAT, 0);
-        empty_box(&data, &AT(boxes, Box, number), &worker->filled);
+        empty_box(&data, &tasks->boxes[number], &worker->filled);
         add_span(&table, number, start, data.size);
         worker->written = now;
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
 }
 
-static PyObject *describe(PyObject *module, PyObject *args) {
-    BORROWED(workers); BORROWED(done); BORROWED(received); BORROWED(draining); BORROWED(ready); BORROWED(live);
-    BORROWED(heard); BORROWED(states);
+static PyObject *describe(Tasks *tasks, PyObject *args) {
     Py_ssize_t top;
     double now;
-    if (!PyArg_ParseTuple(args, "ny*y*y*y*y*y*y*w*d", &top, &workers, &done, &received, &draining, &ready, &live, &heard,
-                          &states, &now))
-        return NULL;
-    size_t most = COUNT(workers, Worker);
-    REQUIRE((size_t)top <= most && COUNT(done, uint16_t) == most && COUNT(heard, double) == most);
-    REQUIRE((size_t)draining.len == most && ready.len == draining.len && live.len == draining.len);
-    REQUIRE(COUNT(states, WorkerState) == most && received.len == done.len);
+    if (!PyArg_ParseTuple(args, "nd", &top, &now)) return NULL;
+    REQUIRE((size_t)top <= tasks->size);
     int changed = 0;
     long long kept_bytes = 0;
     for (Py_ssize_t number = 0; number < top; number++) {
-        Worker *worker = &AT(workers, Worker, number);
-        WorkerState state = {0}, *last = &AT(states, WorkerState, number);
+        Worker *worker = WORKER(number);
+        WorkerState state = {0}, *last = &tasks->states[number];
         if (worker->welcomed) {
-            double silence = (now - AT(heard, double, number)) * SILENCE_UNITS_PER_S;
-            state.done = AT(done, uint16_t, number) - worker->done_at_join;
-            state.received = AT(received, uint16_t, number) - worker->done_at_join;
+            double silence = (now - OF(HEARD, double, number)) * SILENCE_UNITS_PER_S;
+            state.done = OF(DONE, uint16_t, number) - worker->done_at_join;
+            state.received = OF(RECEIVED, uint16_t, number) - worker->done_at_join;
             state.silence = silence > 0 ? Py_MIN(silence, UINT8_MAX) : 0;
-            state.flags = WELCOMED | (AT(ready, uint8_t, number) ? READY : 0) | (AT(live, uint8_t, number) ? LIVE : 0) |
-                          (AT(draining, uint8_t, number) ? DRAINING : 0);
+            state.flags = WELCOMED | (OF(IS_READY, uint8_t, number) ? READY : 0) | (OF(IS_LIVE, uint8_t, number) ? LIVE : 0) |
+                          (OF(IS_DRAINING, uint8_t, number) ? DRAINING : 0);
         }
         changed |= state.done != last->done || state.flags != last->flags;
         kept_bytes += worker->kept_bytes;
         *last = state;
     }
-    return Py_BuildValue("NL", PyBool_FromLong(changed), kept_bytes);
+    return Py_BuildValue("NLy#", PyBool_FromLong(changed), kept_bytes, tasks->states, top * sizeof(WorkerState));
 }
 
-static PyMethodDef functions[] = {
-    {"inventory", inventory, METH_VARARGS, NULL},
-    {"take_rows", take_rows, METH_VARARGS, NULL},
-    {"take_answers", take_answers, METH_VARARGS, NULL},
-    {"take_offers", take_offers, METH_VARARGS, NULL},
-    {"collect", collect, METH_VARARGS, NULL},
-    {"describe", describe, METH_VARARGS, NULL},
+static PyObject *clear(Tasks *tasks, PyObject *args) {
+    Py_ssize_t number;
+    if (!PyArg_ParseTuple(args, "n", &number)) return NULL;
+    REQUIRE((size_t)number < tasks->size);
+    clear_kept(&tasks->kept[number]);
+    Py_RETURN_NONE;
+}
+
+static void free_tasks(Tasks *tasks) {
+    for (size_t number = 0; tasks->kept && number < tasks->size; number++) clear_kept(&tasks->kept[number]);
+    for (size_t at = 0; at < COLUMNS; at++) PyBuffer_Release(&tasks->columns[at]);
+    PyMem_Free(tasks->kept), PyMem_Free(tasks->boxes), PyMem_Free(tasks->states);
+    Py_TYPE(tasks)->tp_free(tasks);
+}
+
+static PyObject *new_tasks(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    static const size_t widths[COLUMNS] = {sizeof(Worker), 2, 2, 1, 1, 1, sizeof(double)};
+    REQUIRE(PyTuple_GET_SIZE(args) == COLUMNS);
+    OWNED made = type->tp_alloc(type, 0);
+    Tasks *tasks = (Tasks *)made;
+    if (!made) return NULL;
+    for (size_t at = 0; at < COLUMNS; at++) {
+        if (PyObject_GetBuffer(PyTuple_GET_ITEM(args, at), &tasks->columns[at], PyBUF_WRITABLE)) return NULL;
+        tasks->size = COUNT(tasks->columns[WORKERS], Worker);
+        REQUIRE((size_t)tasks->columns[at].len == tasks->size * widths[at]);
+    }
+    tasks->kept = PyMem_Calloc(tasks->size, sizeof(Kept));
+    tasks->boxes = PyMem_Calloc(tasks->size, sizeof(Box));
+    tasks->states = PyMem_Calloc(tasks->size, sizeof(WorkerState));
+    return tasks->kept && tasks->boxes && tasks->states ? Py_NewRef(made) : PyErr_NoMemory();
+}
+
+static PyMethodDef methods[] = {
+    {"inventory", (PyCFunction)inventory, METH_VARARGS, NULL},
+    {"take_rows", (PyCFunction)take_rows, METH_VARARGS, NULL},
+    {"take_answers", (PyCFunction)take_answers, METH_VARARGS, NULL},
+    {"take_offers", (PyCFunction)take_offers, METH_VARARGS, NULL},
+    {"collect", (PyCFunction)collect, METH_VARARGS, NULL},
+    {"describe", (PyCFunction)describe, METH_VARARGS, NULL},
+    {"clear", (PyCFunction)clear, METH_VARARGS, NULL},
     {NULL},
 };
 
+static PyTypeObject TasksType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tallyhouse.relay._tasks.Tasks", .tp_basicsize = sizeof(Tasks),
+    .tp_flags = Py_TPFLAGS_DEFAULT, .tp_new = new_tasks, .tp_dealloc = (destructor)free_tasks, .tp_methods = methods,
+};
+
 PyMODINIT_FUNC PyInit__tasks(void) {
-    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_tasks", NULL, -1, functions};
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_tasks", NULL, -1, NULL};
     OWNED module = PyModule_Create(&definition);
-    return module && !PyModule_AddIntConstant(module, "BOX_BYTES", sizeof(Box)) ? Py_NewRef(module) : NULL;
+    return !module || PyModule_AddType(module, &TasksType) ? NULL : Py_NewRef(module);
 }

@@ -21,7 +21,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.gateway import _intake
 from tallyhouse.liveness.detector import Detector
-from tallyhouse.relay import _tasks
+from tallyhouse.relay._tasks import Tasks
 from tallyhouse.relay.bulky import Bulky
 from tallyhouse.timers import GATEWAY_BEAT_S
 from tallyhouse.wire import relay as link
@@ -82,10 +82,9 @@ class Workers:
         self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
         self._received = np.zeros(size, "u2")
         self._everyone = np.ones(size, bool)
-        self._boxes = np.zeros(size * _tasks.BOX_BYTES, "u1")
-        self._states = bytearray(size * link.WORKER_STATE.size)
-        self._tasks: list[dict[bytes, bytes]] = [{}]
         self._detector = Detector(size, STALL_S, CROWD_LEAST)
+        flags = self._draining, self._ready, self.live
+        self._tasks = Tasks(self._rows, self._done, self._received, *flags, self._detector.heard)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
         self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link
         self._backlogged: Sequence[int] = ()  # as last described
@@ -105,7 +104,6 @@ class Workers:
     def connect(self, number: int, now: float) -> None:
         self._streams.open(number)
         self._detector.heard[number] = self.stirred_at = now
-        self._tasks += [{} for _ in range(len(self._tasks), number + 1)]
 
     def closed(self, number: int, now: float) -> None:
         """A closed socket is a dead process, unless the relay stalled and the worker gave up on it."""
@@ -150,25 +148,24 @@ class Workers:
 
     def describe(self, backlogged: Sequence[int], now: float) -> tuple[bool, bytes]:
         """Each worker's WORKER_STATE, and before that whether a gateway would act on a change in them."""
-        top, heard = self.numbers.top, self._detector.heard
-        columns = self._rows, self._done, self._received, self._draining, self._ready, self.live, heard
-        changed, self.kept_bytes = _tasks.describe(top, *columns, self._states, now)
+        changed, self.kept_bytes, states = self._tasks.describe(self.numbers.top, now)
         if self.kept_bytes > limits.RELAY_KEPT_BYTES:
             largest = int(self._rows["kept_bytes"].argmax())
             self.reject(largest, Overloaded("the relay holds too many results that await outcomes"))
-        states = self._states[: top * link.WORKER_STATE.size]
-        for number in backlogged:
-            states[(number + 1) * link.WORKER_STATE.size - 1] |= link.BACKLOGGED
+        if backlogged:
+            marked = bytearray(states)
+            for number in backlogged:
+                marked[(number + 1) * link.WORKER_STATE.size - 1] |= link.BACKLOGGED
+            states = bytes(marked)
         changed |= backlogged != self._backlogged
         self._backlogged = backlogged
-        return changed, bytes(states)
+        return changed, states
 
     def take_offers(self, payload: bytes, count: int, now: float) -> None:
-        frames = _tasks.take_offers(payload, count, self._rows, self._tasks, self._boxes, now)
-        self.writes.append(Spans(*frames))
+        self.writes.append(Spans(*self._tasks.take_offers(payload, count, now)))
 
     def take_answers(self, payload: bytes) -> None:
-        table, data = _tasks.take_answers(payload, self._rows, self._tasks, self._boxes)
+        table, data = self._tasks.take_answers(payload)
         if table:
             self.writes.append(Spans(table, data))
 
@@ -191,9 +188,7 @@ class Workers:
 
     def flush(self, prompt: bool, now: float) -> None:
         """Write to whoever is due a frame. Unless `prompt`, a busy worker's outcomes wait for tasks."""
-        table, data = _tasks.collect(
-            self.numbers.top, self._rows, self._boxes, self._done, self._draining, prompt, now - DUE_S, now
-        )
+        table, data = self._tasks.collect(self.numbers.top, prompt, now - DUE_S, now)
         if table:
             self.writes.append(Spans(table, data))
 
@@ -203,7 +198,7 @@ class Workers:
         self._welcomed[:] = self._greeted & has_link
         if has_link:
             self._join(list(self.hellos))
-            self._send_rows(*_tasks.inventory(self._tasks, now))
+            self._send_rows(*self._tasks.inventory(now))
 
     def upkeep(self, now: float) -> None:
         top = self.numbers.top
@@ -222,7 +217,7 @@ class Workers:
             blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
         if sent:
             self.counters["rows"] += len(sent) // link.SENT.size
-            self._send_rows(*_tasks.take_rows(sent, blobs, self._rows, self._tasks, now))
+            self._send_rows(*self._tasks.take_rows(sent, blobs, now))
         for number, fault in faults.items():
             self.reject(number, ProtocolError(fault))
         return heard, Spans(rests, reads.data)
@@ -296,7 +291,7 @@ class Workers:
         self._streams.close(number)
         self.bulky.discard(number)
         self.hellos.pop(number, None)
-        self._tasks[number] = {}
+        self._tasks.clear(number)
         self._rows[number] = self._done[number] = 0
         self._unready.discard(number)
         self.live[number] = self._ready[number] = self._draining[number] = False
