@@ -50,7 +50,7 @@ FACTS = {
     ],
     "wire/relay.h": [
         *equal(relay, "LINK JOIN LEAVE STATE ROWS PING TELL OFFERS ANSWERS PULSE"),
-        *equal(relay, "WELCOMED READY LIVE DRAINING LONGEST_PROMISE_S BULKY_BYTES"),
+        *equal(relay, "WELCOMED READY LIVE DRAINING LONGEST_PROMISE_S BURST_WRITES BULKY_BYTES"),
         f"SILENCE_UNITS_PER_S == {round(1 / relay.SILENCE_UNIT_S)} && LINK_OFFERS >= {dispatch.STACK}",
         *laid_out("StateHead", packed(relay.STATE_HEAD), "stamp within busy"),
         *laid_out("WorkerState", packed(relay.WORKER_STATE), "done received silence flags"),
@@ -62,6 +62,7 @@ FACTS = {
     "gateway/_relays.c": [
         *laid_out("Link", relays.LINK),
         *laid_out("Route", relays.ROUTE),
+        f"FIELDS_BEFORE_START == {worker.Offer.__struct_fields__.index('start_ms')}",
         f"LINK_WORKERS == {limits.RELAY_WORKERS + 1} && FRAME_BYTES == {limits.WORKER_FRAME_BYTES}",
     ],
     "relay/_tasks.c": laid_out("Worker", workers.WORKER),

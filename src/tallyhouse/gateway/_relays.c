@@ -11,13 +11,14 @@
 #define LINK_WORKERS 4096
 #define FRAME_BYTES (4 << 20)
 #define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
+#define FIELDS_BEFORE_START 4 /* of an Offer, each of them nil, a string or bytes */
 #define LONGEST_TRANSIT_S 0.5
 #define LATE_S 0.3 /* past a promise. One that is kept little later takes live workers out of the count. */
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 
 typedef struct {
-    double transit, promised, arrived, arrived_late, written, pulse_by;
-    uint64_t taken, told_taken;
+    double transit, promised, arrived, arrived_late, written, pulse_by, free_at, held_at;
+    uint64_t held, taken, told_taken;
     uint16_t connection, top;
     uint8_t busy;
 } Link;
@@ -274,13 +275,48 @@ static void add_answers(Buffer *data, const Link *link, const Members *members, 
     if (!(((Header *)(data->data + start))->size = data->size - start - sizeof(Header))) data->size = start;
 }
 
+/* Where a MessagePack nil, string or byte string ends. */
+static uint8_t *past_text(uint8_t *at) {
+    size_t width = *at >= 0xD9 ? 1 << (*at - 0xD9) : *at >= 0xC4 ? 1 << (*at - 0xC4) : 0;
+    size_t size = *at < 0xC0 ? *at & 0x1F : 0;
+    for (size_t place = 1; place <= width; place++) size = size << 8 | at[place];
+    return at + 1 + width + size;
+}
+
+/* Takes from a MessagePack unsigned integer, down to 0. It keeps its width. */
+static void reduce(uint8_t *at, uint64_t by) {
+    size_t width = *at >= 0xCC ? 1 << (*at - 0xCC) : 1;
+    uint64_t value = 0;
+    at += *at >= 0xCC;
+    for (size_t place = 0; place < width; place++) value = value << 8 | at[place];
+    for (value -= Py_MIN(value, by); width--; value >>= 8) at[width] = value;
+}
+
+/* An offer's times count from its arrival, so those that have waited in an outbox are brought forward. */
+static void age_offers(Link *link, PyObject *outbox, double now) {
+    uint32_t waited_ms = (int64_t)(now * 1000) - (int64_t)(link->held_at * 1000);
+    char *at = PyByteArray_AS_STRING(outbox), *end = at + Py_MIN(link->held, (size_t)PyByteArray_GET_SIZE(outbox));
+    for (; at < end; at += sizeof(Header) + ((Header *)at)->size) {
+        OfferHead *head = (OfferHead *)(at + sizeof(Header));
+        for (size_t left = ((Header *)at)->kind == OFFERS ? ((Header *)at)->count : 0; left; left--) {
+            uint8_t *field = (uint8_t *)(head + 1);
+            field += *field == 0xDC ? 3 : 1; /* the array's header */
+            for (size_t before = 0; before < FIELDS_BEFORE_START; before++) field = past_text(field);
+            reduce(field, waited_ms);
+            head->due_ms -= Py_MIN(head->due_ms, waited_ms);
+            head = (OfferHead *)((char *)(head + 1) + head->size);
+        }
+    }
+    link->held = PyByteArray_GET_SIZE(outbox), link->held_at = now;
+}
+
 static PyObject *flush(PyObject *module, PyObject *args) {
     BORROWED(links); BORROWED(members); BORROWED(boxes); BORROWED(filled);
     PyObject *outboxes;
     int prompt;
-    double tick, gather, busy_s, idle_s, allowance_s, now, next = INFINITY;
-    if (!PyArg_ParseTuple(args, "w*y*O!y*w*p(dd)(ddd)d", &links, &members, &PyList_Type, &outboxes, &boxes, &filled, &prompt,
-                          &tick, &gather, &busy_s, &idle_s, &allowance_s, &now))
+    double tick, gather, busy_s, idle_s, allowance_s, spacing_s, now, next = INFINITY;
+    if (!PyArg_ParseTuple(args, "w*y*O!y*w*p(dd)(dddd)d", &links, &members, &PyList_Type, &outboxes, &boxes, &filled, &prompt,
+                          &tick, &gather, &busy_s, &idle_s, &allowance_s, &spacing_s, &now))
         return NULL;
     REQUIRE(COUNT(members, Members) == COUNT(links, Link) && (size_t)PyList_GET_SIZE(outboxes) <= COUNT(links, Link));
     REQUIRE(COUNT(boxes, Box) == (size_t)filled.len);
@@ -294,14 +330,19 @@ static PyObject *flush(PyObject *module, PyObject *args) {
         /* A link that has turned idle still has its last promise to keep. One that was idle is written a little
          * early, so that idle links come to share wake-ups. */
         link->pulse_by = Py_MIN(link->pulse_by, link->written + within);
-        int due = PyByteArray_GET_SIZE(outbox) || now >= Py_MIN(link->pulse_by, link->written + 0.8 * idle_s);
+        size_t waiting = PyByteArray_GET_SIZE(outbox), start = data.size;
+        int is_free = now >= link->free_at;
+        int due = (waiting && is_free) || now >= Py_MIN(link->pulse_by, link->written + 0.8 * idle_s);
         due |= link->taken - link->told_taken >= TELL_TAKEN_BYTES;
-        size_t start = data.size;
-        if (due || prompt) add_answers(&data, link, &AT(members, Members, index), boxes, filled);
+        if (waiting && (due || waiting != link->held)) age_offers(link, outbox, now);
+        if (due || (prompt && is_free)) add_answers(&data, link, &AT(members, Members, index), boxes, filled);
+        if (!due && !is_free && (waiting || prompt)) next = Py_MIN(next, link->free_at);
         if (due || data.size > start) {
+            link->free_at = fmin(fmax(link->free_at, now - (BURST_WRITES - 1) * spacing_s), now) + spacing_s;
+            link->held = 0;
             append(&data, PyByteArray_AS_STRING(outbox), PyByteArray_GET_SIZE(outbox));
             if (PyByteArray_Resize(outbox, 0)) return NULL;
-            add_header(&data, sizeof(Pulse), PULSE, 0);
+            add_header(&data, sizeof(Pulse), PULSE, spacing_s * 1000);
             Pulse pulse = {now, tick - link->transit, gather, within + allowance_s, link->taken};
             append(&data, &pulse, sizeof pulse);
             link->told_taken = link->taken;

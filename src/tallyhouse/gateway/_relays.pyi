@@ -56,12 +56,13 @@ def flush(
     filled: Column,
     prompt: bool,
     tick_and_gather_s: tuple[float, float],
-    pulses_s: tuple[float, float, float],
+    times_s: tuple[float, float, float, float],
     now: float,
     /,
 ) -> tuple[bytes, bytes, float]:
-    """One span for each link that has frames waiting or is due a pulse: its outcomes, those frames, a PULSE.
+    """One span for each link that is due a pulse, or has frames and credit: outcomes, those frames, a PULSE.
 
-    `pulses_s` is the time between pulses on a busy link, that on an idle one, and what to add to a promise.
-    If `prompt`, outcomes alone are worth a write. Returns Spans' fields, and when a link is next due.
+    `times_s` is the time between pulses on a busy link, that on an idle one, what to add to a promise, and
+    the spacing. If `prompt`, outcomes alone are worth a write. Offers that have waited have their times cut.
+    Returns Spans' fields, and when a link is next due.
     """

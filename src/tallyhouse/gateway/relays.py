@@ -17,6 +17,7 @@ import numpy as np
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError
 from tallyhouse.gateway import _relays
+from tallyhouse.gateway.packets import Budget, Senders
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import CAP_S
@@ -35,6 +36,7 @@ STALL_S = 0.2  # between two of this gateway's steps, that can make a link's byt
 USUAL_LATENESS_S = 0.03
 MOST_ALLOWANCE_S = 0.4
 LATENESS_HALF_LIFE_S = 2.0
+PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
 
 LINK = np.dtype(
@@ -45,6 +47,9 @@ LINK = np.dtype(
         ("arrived_late", "f8"),  # and when any last did long after they were promised
         ("written", "f8"),
         ("pulse_by", "f8"),
+        ("free_at", "f8"),  # from then the budget allows it a write
+        ("held_at", "f8"),  # when the offers that wait in its outbox were last brought up to date
+        ("held", "u8"),  # the bytes of its outbox that were there by then
         ("taken", "u8"),  # bytes of bulky values
         ("told_taken", "u8"),
         ("connection", "u2"),  # its socket's; 0 if the row is unused
@@ -83,6 +88,8 @@ class Relays:
         self.due_at = math.inf  # when a link must next be written to
         self.congested_since = math.inf  # from then most links have lagged together, with bytes still coming
         self.stalled_s = 0.0  # the owner's measure of its recent stalls
+        self.budget = Budget()
+        self._planned = -math.inf
         self._numbers, self._roster, self._tickets = numbers, roster, tickets
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
         self._links = np.zeros(self._link_numbers.limit, LINK)
@@ -105,19 +112,11 @@ class Relays:
             self._outboxes.append(bytearray())
         self.hellos[connection], self._link_at[connection] = hello, link
         self._deserted_at[link] = -math.inf
-        self._links[link] = (
-            math.inf,
-            now + wire.LONGEST_PROMISE_S,
-            now,
-            -math.inf,
-            now,
-            now,
-            0,
-            0,
-            connection,
-            0,
-            False,
-        )
+        self._links[link] = 0
+        row = self._links[link]
+        row["connection"], row["transit"], row["arrived_late"] = connection, math.inf, -math.inf
+        row["arrived"] = row["written"] = row["pulse_by"] = now
+        row["promised"], row["free_at"] = now + wire.LONGEST_PROMISE_S, -math.inf
 
     def close(self, connection: int) -> None:
         """Its members must have been detached."""
@@ -282,19 +281,29 @@ class Relays:
 
     def flush(self, boxes: Column, filled: Column, rhythm: Rhythm, now: float) -> Spans:
         """At most one write for each link. While the shards are busy, outcomes wait for other frames."""
+        if now - self._planned >= PLAN_S:
+            self._planned = now
+            self.budget.plan(self._senders())
         prompt = rhythm.gather_s < wire.BUSY_GATHER_S
         remembered_s = self._lateness_s * 0.5 ** ((now - self._flushed) / LATENESS_HALF_LIFE_S)
         self._lateness_s = min(max(remembered_s, now - self.due_at - USUAL_LATENESS_S), MOST_ALLOWANCE_S)
         self._flushed = now
-        pulses_s = (
-            wire.BUSY_PULSE_S,
-            wire.IDLE_PULSE_S,
-            min(max(2 * self._lateness_s, 2 * self.stalled_s), MOST_ALLOWANCE_S),
-        )
+        spacing_s = self.budget.spacing_s
+        allowance_s = min(max(2 * self._lateness_s, 2 * self.stalled_s), MOST_ALLOWANCE_S)
+        times_s = max(wire.BUSY_PULSE_S, spacing_s), wire.IDLE_PULSE_S, allowance_s, spacing_s
         table, data, self.due_at = _relays.flush(
-            self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, pulses_s, now
+            self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, times_s, now
         )
         return Spans(table, data)
+
+    def _senders(self) -> Senders:
+        """A link that has gone silent sends nothing."""
+        links, top = self._links[: self._link_numbers.top], slice(self._roster.top)
+        is_heard = (links["connection"] != 0) & (links["arrived"] > self._planned - GATEWAY_SILENT_S)
+        carriers = int(np.count_nonzero(is_heard & (links["top"] != 0)))
+        busy = int(np.count_nonzero(is_heard & links["busy"]))
+        direct = int(np.count_nonzero(self._roster.live[top] & ~self.is_relayed[top]))
+        return Senders(busy, carriers - busy, int(np.count_nonzero(is_heard)) - carriers, direct)
 
 
 def _is_lagging(links: Column, now: float) -> Column:

@@ -6,6 +6,7 @@ looks at all of its workers at once, as seldom as the work allows:
 - While the shards tick, once a tick, timed so that the results reach the gateway just before it reports.
 - Otherwise, after a fiftieth of the time since the last task, so that waiting adds at most 2% to a round.
 - With no task in hand, ten times a second, which is enough to judge who is live.
+- Never sooner than its link's spacing allows it to write, unless liveness needs a look.
 
 What a gateway sends is passed on at once, since tasks' starts count from their arrival.
 """
@@ -62,6 +63,7 @@ class Relay:
         self._tick = math.nan  # a moment at which results would be just in time for a tick
         self._gather_s = self._lateness_s = 0.0
         self._drain_per_s = self._drain_owed = 0.0
+        self._has_news = False  # of workers' states, that no STATE has told
         self._quiet = True  # the last look found nothing
 
     def receive(self, link: Link, data: bytes, now: float) -> None:
@@ -117,6 +119,7 @@ class Relay:
     def _obey(self, link: Link, kind: int, count: int, payload: bytes, now: float) -> None:
         if kind == wire.PULSE:
             self._take_pulse(link, payload, now)
+            link.spacing_s = min(count / 1000, wire.MOST_SPACING_S)
         elif kind == WELCOME:
             self.links.welcomed(link, decode(_welcome, payload), now)
         elif kind == REJECT:
@@ -167,13 +170,21 @@ class Relay:
     def _report(self, current: bool, backlogged: Sequence[int], now: float) -> None:
         workers, active, standby = self.workers, self.links.active, self.links.standby
         changed, states = workers.describe(backlogged, now)
-        upward, workers.upward = workers.upward, []
-        if active:
-            active.outbox += upward
-            within = self._report_within()
+        self._has_news |= changed
+        if active is None:
+            workers.upward = []
+        else:
+            within = max(self._report_within(), active.spacing_s + LOOK_S / 2)
             is_due = now - active.reported > min(within, active.promised_s) - LOOK_S / 2
-            if current and (upward or changed or is_due):
-                self._send_state(active, states, within, now)
+            # Bulky results go as their window allows, and must not overtake what their workers sent before.
+            is_free = now >= active.free_at - TICK_S / 4 or bool(workers.bulky)
+            if is_due or (is_free and (workers.upward or self._has_news)):
+                active.outbox += workers.upward
+                workers.upward = []
+                active.spend(now)
+                if current:
+                    self._has_news = False
+                    self._send_state(active, states, within, now)
         if standby and standby.node and now - standby.reported > EMPTY_REPORT_S:
             self._send_state(standby, b"", EMPTY_REPORT_S, now)
 
@@ -191,28 +202,32 @@ class Relay:
             return
         link.reported, link.promised_s = now, within
         stamp = self.workers.current_at + link.offset
-        head = wire.STATE_HEAD.pack(stamp, within, within == BUSY_REPORT_S)
+        head = wire.STATE_HEAD.pack(stamp, within, bool(states and self.workers.kept_bytes))
         link.outbox.append(frame(wire.STATE, head + states, len(states) // wire.WORKER_STATE.size))
 
     def _plan(self, now: float) -> None:
-        workers = self.workers
+        workers, active = self.workers, self.links.active
         busy = workers.kept_bytes or self._tasked >= self._looked
         wait_s = max(self._gather_s, WAIT_SHARE * (now - self._tasked)) if busy else LOOK_S
         wait_s = max(LEAST_LOOK_S, min(wait_s, LOOK_S, self._looked - workers.stirred_at))
+        free_at = min(active.free_at if active else -math.inf, self._looked + LOOK_S)
         self.listening = False
-        if workers.upward or self.draining:
+        if self.draining:
             look_at = self._looked + LEAST_LOOK_S
-        elif not workers.connections and workers.stirred_at < self._looked:
+        elif not workers.connections and not workers.upward and workers.stirred_at < self._looked:
             self.listening, look_at = True, self._looked + EMPTY_REPORT_S
-        elif wait_s >= TICK_S and math.isfinite(self._tick):
-            look_at = self._before_tick(self._looked + wait_s)
-        elif self._quiet and wait_s < LOOK_S / 2:
+        elif workers.upward and free_at <= self._looked:
+            look_at = self._looked + LEAST_LOOK_S
+        elif wait_s >= self._gather_s > 0 and math.isfinite(self._tick):
+            about = max(self._looked + wait_s, free_at + self._gather_s / 4)
+            look_at = self._before_tick(about)
+        elif self._quiet and wait_s < LOOK_S / 2 and free_at <= self._looked:
             self.listening, look_at = True, self._looked + LOOK_S
         else:
-            look_at = self._looked + wait_s
+            look_at = max(self._looked + (LEAST_LOOK_S if workers.upward else wait_s), free_at)
         self.wake_at = min(look_at, max(now, self.links.wake_at))
 
     def _before_tick(self, about: float) -> float:
         """The moment nearest to `about` at which a look is just in time for a tick."""
         phase = self._tick - LEAD_S[0] - self._lateness_s
-        return phase + round((about - phase) / TICK_S) * TICK_S
+        return phase + round((about - phase) / self._gather_s) * self._gather_s

@@ -21,7 +21,7 @@ from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import BALANCER_TRIES
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
-from tallyhouse.wire.relay import IDLE_PULSE_S, LINK, PING, LinkHello
+from tallyhouse.wire.relay import BURST_WRITES, IDLE_PULSE_S, LINK, PING, LinkHello
 from tallyhouse.wire.worker import Welcome
 from tallyhouse.worker.dialer import Dial, Dialer, Moved, NoWelcome
 
@@ -47,6 +47,13 @@ class Link:
     pulsed: float = 0.0  # when that was last worked out
     reported: float = -math.inf  # when it was last sent a STATE,
     promised_s: float = 0.0  # and how soon that said the next would come
+    spacing_s: float = 0.0  # as the gateway last named it
+    free_at: float = -math.inf  # from then that allows a write
+
+    def spend(self, now: float) -> None:
+        """Note a write. One that was made without credit runs up no debt."""
+        saved_at = max(self.free_at, now - (BURST_WRITES - 1) * self.spacing_s)
+        self.free_at = min(saved_at, now) + self.spacing_s
 
 
 class Links:
@@ -67,7 +74,10 @@ class Links:
 
     @property
     def wake_at(self) -> float:
-        return min([self._links_wake_at, *(link.give_up_at for link in self._overtaken)])
+        wake_at = self._links_wake_at
+        for link in self._overtaken:
+            wake_at = min(wake_at, link.give_up_at)
+        return wake_at
 
     @property
     def _links_wake_at(self) -> float:

@@ -8,6 +8,7 @@ enum { WELCOMED = 1, READY = 2, LIVE = 4, DRAINING = 8 };
 
 #define SILENCE_UNITS_PER_S 100
 #define LONGEST_PROMISE_S 1
+#define BURST_WRITES 3
 #define BULKY_BYTES 2048
 #define LINK_OFFERS 64 /* in one OFFERS frame */
 

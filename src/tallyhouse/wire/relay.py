@@ -10,6 +10,9 @@ inventories and a STATE in one write, and waits for no answer.
 Nothing on a link is sent for one worker, except when it joins, leaves or is told something rare. Each side's
 regular frame (STATE, PULSE) promises when the next will come, so silence is judged against that promise
 and a link with no work can be nearly quiet.
+
+The gateway names a **spacing**, from its node's budget of packets. Each side writes at once while it has
+credit, which grows by one write in each spacing and holds BURST_WRITES. Otherwise its frames wait for that.
 """
 
 import struct
@@ -30,7 +33,7 @@ PING = 37  # empty: send a PULSE now
 TELL = 48  # count is the worker's number; SERIAL, then one frame for that worker
 OFFERS = 49  # count offers, each an OFFER_HEAD and its bytes; then TASK rows, with each worker's together
 ANSWERS = 50  # ANSWER rows
-PULSE = 51  # PULSE_BODY. It ends each write.
+PULSE = 51  # count is the link's spacing in milliseconds; PULSE_BODY. It ends each write.
 
 SERIAL = struct.Struct("<I")
 # When the verdicts were current, on the gateway's clock as the relay counts it on from pulses; the seconds to
@@ -60,6 +63,8 @@ SILENCE_UNIT_S = 0.01
 BUSY_PULSE_S = 0.06  # between a gateway's writes to a link with work in hand
 IDLE_PULSE_S = 0.5
 LONGEST_PROMISE_S = 1.0
+MOST_SPACING_S = 0.2
+BURST_WRITES = 3
 BUSY_GATHER_S = 0.02  # when results may gather for this long, outcomes too may wait for other frames
 
 
