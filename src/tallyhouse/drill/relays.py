@@ -6,10 +6,12 @@ Its relays share an event loop and nothing else. It hosts no worker, so all its 
 import asyncio
 import gc
 import logging
+import os
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
 from math import inf
-from pathlib import Path
 
 import numpy as np
 import uvloop
@@ -30,24 +32,26 @@ LAG_S = 0.02  # between two looks at how late this loop runs
 class TimedRelay(HostedRelay):
     """Counts the time that it takes from the loop, which the other relays wait for."""
 
-    spent_s = 0.0
+    def __init__(self, profile: Profile, listen: str, number: int, spent_s: dict[int, float]) -> None:
+        super().__init__(profile, listen)
+        self._number, self._spent_s = number, spent_s
 
     def step(self) -> None:
         began = time.monotonic()
-        super().step()
-        self.spent_s += time.monotonic() - began
+        HostedRelay.step(self)
+        self._spent_s[self._number] += time.monotonic() - began
 
     def link_received(self, link: Link, data: bytes) -> None:
         began = time.monotonic()
-        super().link_received(link, data)
-        self.spent_s += time.monotonic() - began
+        HostedRelay.link_received(self, link, data)
+        self._spent_s[self._number] += time.monotonic() - began
 
 
 class Machine:
     """One machine's relay. Faults may overlap, and it is in the state that all of them together give."""
 
-    def __init__(self, profile: Profile, listen: str) -> None:
-        self._profile, self._listen = profile, listen
+    def __init__(self, boot: Callable[[], TimedRelay]) -> None:
+        self._boot = boot
         self._harms: Counter[Harm] = Counter(["killed"])  # until it boots
         self._frozen = self._cut = False
         self.relay: TimedRelay | None = None
@@ -60,19 +64,13 @@ class Machine:
         self._harms[harm] -= 1
         self._settle()
 
-    def take_spent_s(self) -> float:
-        if not self.relay:
-            return 0.0
-        spent_s, self.relay.spent_s = self.relay.spent_s, 0.0
-        return spent_s
-
     def _settle(self) -> None:
         if self._harms["killed"]:
             if self.relay:
                 self.relay.close()
             self.relay, self._frozen, self._cut = None, False, False
             return
-        relay, new = self.relay or TimedRelay(self._profile, self._listen), self.relay is None
+        relay, new = self.relay or self._boot(), self.relay is None
         frozen, cut = self._harms["frozen"] > 0, self._harms["cut"] > 0
         if cut != self._cut:
             (relay.cut if cut else relay.heal)()
@@ -89,7 +87,11 @@ class RelayHost:
         self._plan = plan = Plan(orders.scenario, orders.relay)
         profile = load_profile(orders.worker_profile)
         mine = plan.relays_in(orders.part, orders.parts)[post.index :: orders.relay_hosts].tolist()
-        self._machines = {number: Machine(profile, str(orders.relay_of(number))) for number in mine}
+        self._spent_s: dict[int, float] = defaultdict(float)  # by machine, since the last look at the lag
+        self._machines = {
+            number: Machine(partial(TimedRelay, profile, str(orders.relay_of(number)), number, self._spent_s))
+            for number in mine
+        }
         self._first_born = np.full(plan.machines, inf)
         np.minimum.at(self._first_born, plan.workers["machine"], plan.workers["born"])
         self._down: list[tuple[int, float, float]] = []
@@ -144,15 +146,18 @@ class RelayHost:
 
     async def _watch_lag(self, clock: Clock) -> None:
         """To the cluster, a relay that the drill held up was frozen."""
+        everyone = dict.fromkeys(self._machines, 0.0)
+        schedstat = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
         while True:
-            before, queued_s = clock.now(), _queued_s()
+            before, queued_s = clock.now(), _queued_s(schedstat)
             await asyncio.sleep(LAG_S)
             lag_s = clock.now() - before - LAG_S
-            spent_s = {number: machine.take_spent_s() for number, machine in self._machines.items()}
+            spent_s = self._spent_s.copy()
+            self._spent_s.clear()
             if self._plan.scenario.is_timed(before):
                 self._lag_ms[max(0, round(lag_s * 1000))] += 1
             if lag_s > STALL_S:
-                excused = held_up(lag_s, _queued_s() - queued_s, spent_s)
+                excused = held_up(lag_s, _queued_s(schedstat) - queued_s, everyone | spent_s)
                 self._down += [(number, before, clock.now()) for number in excused]
 
 
@@ -162,9 +167,9 @@ def held_up(lag_s: float, queued_s: float, spent_s: dict[int, float]) -> list[in
     return [number for number, own_s in spent_s.items() if lag_s - queued_s - (all_s - own_s) <= STALL_S]
 
 
-def _queued_s() -> float:
+def _queued_s(schedstat: int) -> float:
     """How long this thread has waited for a core, in all."""
-    return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+    return int(os.pread(schedstat, 100, 0).split()[1]) / 1e9
 
 
 def main(post: Post) -> None:

@@ -71,14 +71,19 @@ class Relay:
         self.links.hear(link, now)
         try:
             for kind, count, payload in link.splitter.feed(data):
+                if kind != wire.TELL:
+                    self.workers.pass_on()
                 self._obey(link, kind, count, payload, now)
         except errors.TallyhouseError as error:
             self.links.fail(link, error, now)
         except (ValueError, struct.error) as error:
             self.links.fail(link, errors.ProtocolError(f"the node sent a bad frame: {error}"), now)
+        self.workers.pass_on()
         self._send_bulky()
-        self.workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
-        self._plan(now)
+        if self._gather_s < wire.BUSY_GATHER_S:  # or else outcomes can wait for the next look
+            self.workers.flush(True, now)
+        if link is not self.links.active or self.wake_at - now > link.spacing_s + self._gather_s:
+            self._plan(now)
 
     def lose(self, link: Link, why: errors.TallyhouseError, now: float) -> None:
         """It could not be opened, or has closed."""

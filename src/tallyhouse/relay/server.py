@@ -146,9 +146,10 @@ class RelayServer:
         """Do what the core has asked for since the last time."""
         self.serve_links()
         workers, sockets = self.core.workers, self._sockets
-        writes, workers.writes = workers.writes, []
-        for spans in writes:
-            sockets.write(spans)
+        if workers.writes:
+            writes, workers.writes = workers.writes, []
+            for spans in writes:
+                sockets.write(spans)
         while workers.drops:
             sockets.close(workers.drops.pop())
         if self.core.listening and not self._watching:
@@ -171,8 +172,8 @@ class RelayServer:
             self._link_sockets.pop(link).close()
             if not isinstance(why, Moved):
                 self._note_failure(link, why)
-        if self.node != self._node:
-            self._node = self.node
+        if (node := links.active and links.active.node) != self._node:
+            self._node = node
             log.info("linked to node %r", self._node) if self._node else log.warning("linked to no node")
 
     def _note_failure(self, link: Link, why: TallyhouseError) -> None:

@@ -87,6 +87,7 @@ class Workers:
         self._tasks = Tasks(self._rows, self._done, self._received, *flags, self._detector.heard)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
         self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link
+        self._told: list[tuple[int, bytes]] = []  # frames for workers, so that a crowd's go in one call
         self._backlogged: Sequence[int] = ()  # as last described
         self._serial = itertools.count()
         self._doubted_until = -math.inf
@@ -178,13 +179,20 @@ class Workers:
         if kind == wire.REJECT:
             del self._serials[number]  # the gateway has let it go already
             self.counters["rejected"] += 1
+            self.pass_on()
             self._dismiss(number, told)
             return
         if kind == wire.WELCOME and self._greeted[number]:
             told += _HURRY  # one may have gone to the last link
         elif kind == wire.WELCOME:
             self._greet(number, decode(_welcome, told[HEADER.size :]), now)
-        self.writes.append(Spans.of([(number, told)]))
+        self._told.append((number, told))
+
+    def pass_on(self) -> None:
+        """Call it after a run of `tell`, before anything else is written."""
+        if self._told:
+            self.writes.append(Spans.of(self._told))
+            self._told = []
 
     def flush(self, prompt: bool, now: float) -> None:
         """Write to whoever is due a frame. Unless `prompt`, a busy worker's outcomes wait for tasks."""
