@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: "Relays keep falling behind. `tallyhouse status` names them. Give them more CPU."
 
+      - alert: TallyhouseOverPacketBudget
+        expr: tallyhouse_over_packet_budget == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node has more relays and direct workers than its network is sized for. Add nodes."
+
       - alert: TallyhouseRelayUnlinked
         expr: tallyhouse_relay_linked == 0 or up{job="tallyhouse-relay"} == 0
         for: 2m

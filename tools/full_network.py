@@ -24,7 +24,7 @@ from typing import Any
 
 import tallyhouse as th
 
-NODES, PORT = "abc", 11000
+NODES, PORT = "abcdefghi", 11000
 CLONE_NEWNET, SET_DEATH_SIGNAL = 0x40000000, 1
 PHASE_S = 5
 TALLYHOUSE = sys.executable, "-m", "tallyhouse"
@@ -63,6 +63,11 @@ class Machine:
         shell(f"ip link set lo up; ip addr add {net}.2/24 dev eth0; ip link set eth0 up", *self.inside)
         shell(f"ip route add default via {net}.1", *self.inside)
 
+    def carry_at_most(self, mtu: int) -> None:
+        """The kernel then counts the packets that a wire would carry."""
+        shell(f"ip link set to-{self.name} mtu {mtu} gso_max_segs 1")
+        shell(f"ip link set eth0 mtu {mtu} gso_max_segs 1", *self.inside)
+
     def narrow(self, mbit: float, queue_ms: int) -> None:
         self._set_queues("add", f"tbf rate {mbit}mbit burst 16kb latency {queue_ms}ms")
 
@@ -71,8 +76,18 @@ class Machine:
 
     @property
     def received_mbit(self) -> float:
+        return self._counts[8] * 8 / 1e6
+
+    @property
+    def packets(self) -> tuple[int, int]:
+        """Received and sent."""
+        return self._counts[9], self._counts[1]
+
+    @property
+    def _counts(self) -> list[int]:
+        """The kernel's, at the router's end of its cable."""
         lines = Path("/proc/self/net/dev").read_text().splitlines()
-        return next(int(line.split()[9]) for line in lines if f"to-{self.name}:" in line) * 8 / 1e6
+        return next(list(map(int, line.split()[1:])) for line in lines if f"to-{self.name}:" in line)
 
     def _set_queues(self, verb: str, queue: str) -> None:
         shell(f"tc qdisc {verb} dev to-{self.name} root {queue}")
@@ -92,17 +107,32 @@ async def serve_workers(options: argparse.Namespace) -> None:
     await asyncio.gather(*(worker.serve() for worker in workers))
 
 
-def start_cluster(home: Path, options: argparse.Namespace) -> list[Machine]:
+def start_nodes(home: Path, count: int, *settings: str, mtu: int = 0) -> list[Machine]:
     if libc.unshare(CLONE_NEWNET):
         raise OSError(ctypes.get_errno(), "cannot make a network namespace")
     shell("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
-    machines = [Machine(name) for name in NODES]
+    machines = [Machine(name) for name in NODES[:count]]
+    for each in machines if mtu else ():
+        each.carry_at_most(mtu)
     nodes = (f"--node={each.name}={each.address}" for each in machines)
-    if spawn(*TALLYHOUSE, "init", home, *nodes, "--gateways=1", f"--shards={options.shards}").wait(60):
+    if spawn(*TALLYHOUSE, "init", home, *nodes, *settings).wait(60):
         raise RuntimeError("init failed")
     with (home / "nodes.log").open("ab") as log:
         for each in machines:
             spawn(*each.inside, *TALLYHOUSE, "serve", home / each.name, output=log)
+    return machines
+
+
+def end_children() -> None:
+    for child in children:
+        if child.poll() is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+
+
+def start_cluster(home: Path, options: argparse.Namespace) -> list[Machine]:
+    machines = start_nodes(home, 3, "--gateways=1", f"--shards={options.shards}")
     for number in range(options.relays):
         spawn(*TALLYHOUSE, "relay", "--profile", home / "worker.toml", "--listen", home / f"{number}.sock")
     return machines
@@ -175,11 +205,7 @@ def main() -> None:
         try:
             is_kept = asyncio.run(measure(home, start_cluster(home, options), options))
         finally:
-            for child in children:
-                if child.poll() is None:
-                    with contextlib.suppress(ProcessLookupError):
-                        os.killpg(child.pid, signal.SIGKILL)
-                    child.wait()
+            end_children()
         if options.log:
             print((home / "nodes.log").read_text())
     sys.exit(not is_kept)

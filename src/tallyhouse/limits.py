@@ -33,7 +33,7 @@ STRANGERS = 2048  # connections to one process that have shown no token; one mor
 WORKER_FRAME_BYTES = 4 * MIB
 RELAY_WORKERS = 4095  # connections to one relay
 RELAY_KEPT_BYTES = 256 * MIB  # of the tasks and results that one relay holds until their outcomes
-RELAY_LINKS = 2047  # links, standbys included, to one gateway
+RELAY_LINKS = 4095  # links, standbys included, to one gateway
 LINK_FRAME_BYTES = 80 * MIB  # between nodes, and from a node to a client
 CALL_BYTES = 2 * MIB  # from a client to a node
 

@@ -75,6 +75,9 @@ def status(profile: str | None, through: str | None, as_json: bool) -> None:
         click.echo(f"Relayed workers: {live.relayed:,}, through {counted(live.relays, 'relay')}")
     if live.lagging_relays:
         click.echo(printable(f"Lagging relays: {', '.join(live.lagging_relays)}"))
+    if live.over_budget:
+        nodes = ", ".join(sorted(live.over_budget))
+        click.echo(f"Over the budget of packets: {nodes}. Add nodes, or put direct workers behind relays.")
     if leaderless := [str(group or "catalog") for group, leader in enumerate(seen.leaders) if leader is None]:
         click.echo(f"No leader: {', '.join(leaderless)}")
     for node in seen.nodes:

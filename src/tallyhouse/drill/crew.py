@@ -21,7 +21,7 @@ Role = Literal["fleet", "relays", "driver", "proxy"]
 Stage = Literal["starting", "ready", "idle", "done"]
 STAGES: tuple[Stage, ...] = ("starting", "ready", "idle", "done")
 NOTE_S = 0.25
-# A fleet process waits for memory above all, and with small pages each wait includes a page walk.
+# A process of workers or relays waits for memory above all, and small pages add a page walk to each wait.
 HUGE_PAGES = {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 ORDERS_FILE = "orders.msgpack"
 
@@ -132,7 +132,9 @@ class Crew:
         """A child that fails fails the group."""
         pipe = asyncio.subprocess.PIPE
         environment = (
-            os.environ | {"OPENBLAS_NUM_THREADS": "1"} | (HUGE_PAGES if self.role == "fleet" else {})
+            os.environ
+            | {"OPENBLAS_NUM_THREADS": "1"}
+            | (HUGE_PAGES if self.role in ("fleet", "relays") else {})
         )
         for index in range(count):
             command = sys.executable, "-P", "-m", "tallyhouse.drill.child", self.role, str(folder), str(index)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from tallyhouse.wire.relay import MOST_SPACING_S
 
 PACKETS_PER_S = 15_000  # that a node receives, with small values: a third of what filled the networks tested
-NODES_AND_CLIENTS_PER_S = 1500
+NODES_AND_CLIENTS_PER_S = 2000
 EXCHANGE = 2  # a relay's write, and its acknowledgement of the gateway's
 IDLE_RELAY_PER_S = 7.5
 STANDBY_PER_S = 3.5
@@ -35,7 +35,8 @@ class Budget:
 
     def share(self, own_workers: int, workers_by_gateway: Sequence[int]) -> None:
         """A node's gateways divide its budget as they do its workers."""
-        self._share = (own_workers + 1) / (max(own_workers, sum(workers_by_gateway)) + 1)
+        others = max(0, sum(workers_by_gateway) - own_workers) if len(workers_by_gateway) > 1 else 0
+        self._share = (own_workers + 1) / (own_workers + others + 1)
 
     def plan(self, senders: Senders) -> None:
         whole = self._share * (PACKETS_PER_S - NODES_AND_CLIENTS_PER_S)

@@ -38,9 +38,10 @@ class Rebalancer:
 
     def balance(self, workers: dict[str, list[int]]) -> None:
         """Move this node's excess to emptier nodes, or else this gateway's to the others on its node."""
+        live = int(np.count_nonzero(self._roster.live))
+        self._relays.budget.share(live, workers.get(self._node, ()))
         if self._connections.shut:
             return
-        live = int(np.count_nonzero(self._roster.live))
         if (
             workers and self._node in self.slowness
         ):  # it may be too starved to be counted, and must still shed

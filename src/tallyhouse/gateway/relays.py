@@ -36,6 +36,7 @@ STALL_S = 0.2  # between two of this gateway's steps, that can make a link's byt
 USUAL_LATENESS_S = 0.03
 MOST_ALLOWANCE_S = 0.4
 LATENESS_HALF_LIFE_S = 2.0
+PULSE_SPACINGS = 2  # between pulses that carry nothing else, each of which draws an acknowledgement
 PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
 
@@ -244,6 +245,7 @@ class Relays:
         self._lagged_at = {name: at for name, at in self._lagged_at.items() if now - at < LAG_SHOWN_S}
         census.relayed, census.relays = int(np.count_nonzero(relayed & roster.live[top])), len(carriers)
         census.lagging_relays = list(self._lagged_at)[:LAGGING_RELAYS]
+        census.is_over_budget = bool(self.hellos) and self.budget.is_exceeded
 
     def silent_links(self, before: float) -> list[int]:
         links = self._links[: self._link_numbers.top]
@@ -290,7 +292,12 @@ class Relays:
         self._flushed = now
         spacing_s = self.budget.spacing_s
         allowance_s = min(max(2 * self._lateness_s, 2 * self.stalled_s), MOST_ALLOWANCE_S)
-        times_s = max(wire.BUSY_PULSE_S, spacing_s), wire.IDLE_PULSE_S, allowance_s, spacing_s
+        times_s = (
+            max(wire.BUSY_PULSE_S, PULSE_SPACINGS * spacing_s),
+            wire.IDLE_PULSE_S,
+            allowance_s,
+            spacing_s,
+        )
         table, data, self.due_at = _relays.flush(
             self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, times_s, now
         )

@@ -41,6 +41,8 @@ def add_detail(live: Live, listings: Collection[Listing], viewer: Viewer) -> Non
             live.benched += part.benched[: BENCHED - len(live.benched)]
         for name, total in census.counters.items() if sees_all else ():
             live.counters[name] = live.counters.get(name, 0) + total
+        if census.is_over_budget and node not in live.over_budget:
+            live.over_budget.append(node)
 
 
 def add_slots_and_relays(

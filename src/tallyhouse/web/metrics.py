@@ -30,6 +30,7 @@ HELP = {
     "relayed_workers": "Live workers that are behind relays.",
     "relays": "Relays that carry workers.",
     "lagging_relays": "Those that are behind with their reports, up to 100.",
+    "over_packet_budget": "1 if this node gets more packets than its budget, though it has slowed its relays.",
     "pool_workers": "Live workers that have the handler and tags.",
     "pool_slots": "Their slots.",
     "pool_free_slots": "Those that could take a task now.",
@@ -121,6 +122,7 @@ def _add_cluster(samples: Samples, status: Status) -> None:
         samples.add("relayed_workers", live.relayed)
         samples.add("relays", live.relays)
         samples.add("lagging_relays", len(live.lagging_relays))
+        samples.add("over_packet_budget", status.node in live.over_budget)
         samples.add("node_workers", live.nodes.get(status.node, 0))
         for event in GATEWAY_EVENTS:
             samples.add("gateway_events", live.counters.get(event, 0), event=event)

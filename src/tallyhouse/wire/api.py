@@ -152,6 +152,7 @@ class Live(Struct, kw_only=True, omit_defaults=True):
     relays: int = 0  # that carry workers
     lagging_relays: list[str] = []  # their machines' names
     groups: list[WorkerGroup] = []
+    over_budget: list[str] = []  # the nodes that get more packets than their budget
 
 
 class ReadCapacity(Call, kw_only=True):

@@ -65,3 +65,4 @@ class LiveWorkers(Struct, tag=True, array_like=True, kw_only=True):
     kinds: list[KindChange] = []
     heard_of: dict[str, float] = {}  # by node: the age of a leader's word that it is taking workers
     recovered: list[int] = []  # as in a Report
+    is_over_budget: bool = False  # it has slowed its relays all that it may, and still gets too many packets
