@@ -1,7 +1,7 @@
 """Counts what shards' leaders and gateways cost as a cluster grows, with its load in proportion.
 
 Run `python tools/count_messages.py [NODES ...]`. It joins the real cores on a made-up clock, so it needs one
-core, and prints a Markdown table. Each node has four gateways and leads one shard, with the storm's rate of
+core, and prints a Markdown table. Each node has one gateway and leads one shard, with the storm's rate of
 rounds and a twentieth of its workers and results. Entries commit at once, and sockets cost nothing.
 """
 
@@ -14,6 +14,7 @@ from time import thread_time
 
 import click
 from msgspec.msgpack import Decoder, encode
+from msgspec.structs import replace
 
 from tallyhouse import values
 from tallyhouse.aggregates import Sum
@@ -23,8 +24,9 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.rounds.leading.homes import LEAST_RELAYS
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.calls import CreateJob
+from tallyhouse.wire.calls import CreateJob, Submit
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.mesh import Report, Update
 from tallyhouse.wire.spans import Spans
@@ -32,10 +34,12 @@ from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import results
 from tallyhouse.worker.core import WorkerCore
 
-GATEWAYS, WORKERS, REPLICAS = 4, 168, 3  # for each node, gateway and shard
+GATEWAYS, WORKERS, REPLICAS = 1, 672, 3  # for each node, gateway and shard
 JOBS, FANOUT, PERIOD_S = 167, 100, 2.0  # for each shard
 WORK_S = 0.1, 0.7  # the least and the most
-STEP_S, JOIN_S, WARM_S, TIMED_S = 0.002, 0.6, 4.0, 2.0
+SLOTS = {None: 256, "rate": 256, "slots": 5}  # for each worker, by what queued inputs wait for
+QUEUED = 6  # inputs for each job
+STEP_S, JOIN_S, WARM_S, TIMED_S = 0.002, 0.6, 3.0, 2.0
 
 _report, _update, _one = Decoder(Report), Decoder(Update), results.of_value(1)
 
@@ -43,7 +47,7 @@ _report, _update, _one = Decoder(Report), Decoder(Update), results.of_value(1)
 class Workers:
     """One gateway's. Their work is not counted."""
 
-    def __init__(self, gateway: Gateway, name: Name, now: float) -> None:
+    def __init__(self, gateway: Gateway, name: Name, slots: int, now: float) -> None:
         self.unread: dict[int, bytes] = defaultdict(bytes)
         self._cores: dict[int, WorkerCore] = {}
         self._timers: list[tuple[float, int, int, object]] = []
@@ -51,7 +55,7 @@ class Workers:
         self._rng, self._serials = Random(str(name)), itertools.count()
         for number in range(1, WORKERS + 1):
             hello = Hello(
-                protocol=PROTOCOL, token="", name=f"{name}{number}", handlers=[("h", None)], slots=256
+                protocol=PROTOCOL, token="", name=f"{name}{number}", handlers=[("h", None)], slots=slots
             )
             self._cores[number] = WorkerCore(hello, lambda welcome: None)
             gateway.connections.connect(number, now)
@@ -90,15 +94,17 @@ class Workers:
 
 
 class Cluster:
-    def __init__(self, nodes: int, relayed: bool) -> None:
-        self.now, self._relayed = 100.0, relayed
+    def __init__(self, nodes: int, relayed: bool, queued: str | None) -> None:
+        self.now, self._relayed, self._queued = 100.0, relayed, queued
         self.counts: dict[str, float] = defaultdict(float)
         self.statuses: Counter[str] = Counter()
         names = [(index, f"n{node:02}") for node in range(nodes) for index in range(GATEWAYS)]
         self._gateways = {
-            name: Gateway(name[1], b"secret", lambda token: None, Random(str(name)), 256) for name in names
+            name: Gateway(name[1], b"secret", lambda token: None, Random(str(name)), 1024) for name in names
         }
-        self._workers = {name: Workers(each, name, self.now) for name, each in self._gateways.items()}
+        self._workers = {
+            name: Workers(each, name, SLOTS[queued], self.now) for name, each in self._gateways.items()
+        }
         self._steps = dict.fromkeys(names, (0.0, 0.0))  # the soonest and the latest time of its next
         self._updates: dict[Name, list[tuple[int, bytes]]] = defaultdict(list)
         self._reports: dict[int, list[tuple[Name, bytes]]] = defaultdict(list)
@@ -112,11 +118,21 @@ class Cluster:
 
     def create_jobs(self) -> None:
         spec = JobSpec(handler="h", aggregate=Sum(), fanout=FANOUT, every=PERIOD_S, deadline=PERIOD_S)
-        for (number, shard), index in itertools.product(self._shards.items(), range(JOBS)):
-            job, start_in = number * JOBS + index, PERIOD_S * (index + self._rng.random()) / JOBS
-            call = CreateJob(job=job, name=f"j{job}", spec=spec, input=values.encode(0), start_in=start_in)
-            assert shard.leader
-            shard.leader.command(call, lambda answer: None)
+        if self._queued:
+            spec = replace(spec, every=None, rate=FANOUT / PERIOD_S if self._queued == "rate" else None)
+        for index in range(JOBS):
+            for number, shard in self._shards.items():
+                assert shard.leader
+                job, input = number * JOBS + index, values.encode(0)
+                standing = {} if self._queued else {"input": input, "start_in": 0.5}
+                shard.leader.command(CreateJob(job=job, name=f"j{job}", spec=spec, **standing), id)
+            self.run(PERIOD_S / JOBS)
+            for (number, shard), turn in itertools.product(
+                self._shards.items(), range(QUEUED if self._queued else 0)
+            ):
+                assert shard.leader
+                submit = Submit(job=number * JOBS + index, input=input, request=f"{index} {turn}".encode())
+                shard.leader.command(CheckedSubmit(submit, 1 << 30), id)
 
     def run(self, seconds: float, deaths: float = 0.0) -> None:
         """`deaths` is the share of the workers that fall silent each second."""
@@ -176,8 +192,8 @@ class Cluster:
         return data
 
 
-def measure(nodes: int, relayed: bool, deaths: float) -> list[str]:
-    cluster = Cluster(nodes, relayed)
+def measure(nodes: int, relayed: bool, deaths: float, queued: str | None) -> list[str]:
+    cluster = Cluster(nodes, relayed, queued)
     cluster.run(JOIN_S)
     cluster.create_jobs()
     cluster.run(WARM_S)
@@ -202,12 +218,13 @@ def measure(nodes: int, relayed: bool, deaths: float) -> list[str]:
 @click.argument("sizes", nargs=-1, type=click.IntRange(REPLICAS))
 @click.option("--direct", is_flag=True, help="Deal as to direct workers, and not as behind relays.")
 @click.option("--deaths", type=click.FloatRange(0, 0.1), default=0.0, help="The share that die each second.")
-def main(sizes: tuple[int, ...], direct: bool, deaths: float) -> None:
+@click.option("--queued", type=click.Choice(["rate", "slots"]), help="Submit inputs, which wait for that.")
+def main(sizes: tuple[int, ...], direct: bool, deaths: float, queued: str | None) -> None:
     heads = [
         "Nodes", "Gateways' links a node", "Reports a second a node", "Updates", "Messages a result",
         "Bytes", "Leaders' µs", "Gateways' µs", "Mean round, ms", "Complete",
     ]  # fmt: skip
-    rows = (measure(nodes, not direct, deaths) for nodes in sizes or (3, 12, 24, 48))
+    rows = (measure(nodes, not direct, deaths, queued) for nodes in sizes or (3, 12, 24, 48))
     for row in itertools.chain([heads, ["---"] * len(heads)], rows):
         print(f"| {' | '.join(row)} |", flush=True)
 

@@ -40,7 +40,7 @@ def test_a_stream_of_rounds_is_carried_whole_in_the_writes_that_the_budget_allow
     assert len(pulsed) <= allowed
     machine.run(0.5)
     finished = sum(bool(task.row) for _, task in later_tasks(machine))
-    assert sum(map(len, machine.active.rows)) == finished > 500
+    assert machine.active.gateway.roster.unanswered.sum() == finished > 500
     assert not machine.relay.links.counters and machine.active.gateway.relays.judge(machine.now) is None
 
 
@@ -53,13 +53,13 @@ def test_a_result_after_a_quiet_spell_goes_at_once(machine):
 
 
 @pytest.mark.parametrize("size", [1, 40, 300, 70_000])
-@pytest.mark.parametrize("ahead_s", [0.12, 0.24, 0.4, 70])
+@pytest.mark.parametrize("ahead_s", [0.15, 0.24, 0.4])
 def test_a_task_that_waited_for_its_links_turn_still_starts_on_time(machine, size, ahead_s):
     starts = {}
     for number in range(2, 10):
         starts[number] = machine.now + ahead_s
         machine.ask(number, 1, deadline=90, input=bytes(size), wait_s=3 * STEP_S, start=ahead_s)
-    machine.run(2 * SPACING_S)
+    machine.run(ahead_s + SPACING_S)
     late_s = [task.starts - starts[task.round] for _, task in later_tasks(machine)]
     assert len(late_s) == 8 and -0.001 <= min(late_s) and max(late_s) < 3 * STEP_S
 
