@@ -106,3 +106,10 @@ def test_a_round_waits_for_workers_that_a_bystander_has_yet_to_report():
     bench.submit()
     until(bench, lambda: bench.seals, 0.5)
     assert counts(bench.seals[0]) == {"fresh": 3}
+
+
+def test_inputs_that_wait_only_for_their_rate_recall_nobody():
+    bench, _ = round_on_a(deadline=20, rate=0.1)
+    bench.submit(2)
+    bench.run(1)
+    assert len(bench.shards[1].machine.jobs[1].queue) == 2 and standing_by(bench) == "bc"

@@ -151,6 +151,11 @@ class Admission:
     def has_jobs(self) -> bool:
         return bool(self._lines or self._aside or self._cancelled)
 
+    @property
+    def awaits_slots(self) -> bool:
+        """Whether news of free slots could start an input. It cannot for a job that stands aside."""
+        return any(line.claims for line in self._lines.values())
+
     def review(self, job: Job) -> None:
         spec = job.spec
         if spec.every is None and job.queue and job.queue[0].is_withdrawn:
