@@ -1,5 +1,6 @@
 """The real dialer is back within the longest grace, whatever a serving cluster does to it."""
 
+from collections import Counter
 from random import Random
 
 import pytest
@@ -86,6 +87,23 @@ def test_from_a_frozen_relay(size):
         trip.spoil_a_minority()
         trip.wait(GATEWAY_SILENT_S)
         trip.assert_back_in_time(Lost(), 0.0)
+
+
+@clusters
+def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_over_a_second_and_more(size):
+    left_at = []
+    for seed in SEEDS:
+        trip = Trip(seed, size, "/run/relay.sock")
+        trip.welcome()
+        trip.spoil_a_minority()
+        trip.dialer.failed(Broken(), 0.0)
+        freezes_at = trip.random.choice([trip.random.uniform(0, 2), 9])  # as it starts again
+        while trip.dialer.dial.node == RELAY:
+            trip.faults[RELAY] = "frozen" if trip.dialer.dial.at > freezes_at else "refusing"
+            trip.fail_one_dial()
+        left_at.append(trip.dialer.dial.at)
+        trip.assert_back_in_time(None, 0.0)
+    assert max(Counter(int(at / 0.3) for at in left_at).values()) < len(SEEDS) / 3
 
 
 @clusters

@@ -26,6 +26,7 @@ from tallyhouse.timers import (
     CONNECT_S,
     FIRST_PATIENCE_S,
     FIRST_PAUSE_S,
+    GATEWAY_SILENT_S,
     GREETING_S,
     LONGEST_GRACE_S,
     MOST_BAD_NODES,
@@ -39,6 +40,7 @@ from tallyhouse.wire.worker import BEAT, Welcome
 MOVE_PAUSE_S = 0.02
 FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or take a half...
 MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it takes the worker back and then fails it,
+RELAY_RETRY_S = 0.2
 RELAY_CALM_S = 30.0  # unless it served for this long in between
 RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
 
@@ -86,7 +88,8 @@ class Dialer:
     """`dial` is the attempt to make, or the one in use."""
 
     __slots__ = (
-        "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes", "_patience_s", "_random",
+        "_await_relay_until", "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
+        "_patience_s", "_random",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
         "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
@@ -95,6 +98,7 @@ class Dialer:
     _patience_s: float
     _spare_at: float
     _failing_since: float
+    _await_relay_until: float  # it may be restarting, and its machine's handshakes are spread out meanwhile
 
     def __init__(
         self, profile: Mapping[str, str], random: Random, now: float, relay: str | None = None
@@ -166,8 +170,12 @@ class Dialer:
             is_relay_due = now >= self._relay_at and (was_welcomed or not self._failures % RELAY_TURN)
             if self.relay and (is_relay_due or (isinstance(why, Moved) and RELAY in why.nodes)):
                 return self._dial_relay(now)
+        elif not was_welcomed and now + RELAY_RETRY_S < self._await_relay_until:
+            return self._dial_relay(now + RELAY_RETRY_S)
         elif self._leave_relay(was_welcomed, now) and isinstance(why, Lost):
             self._patience_s /= self._bad_nodes
+            if isinstance(why, Broken):  # with the time that it would have taken to notice a frozen one
+                self._await_relay_until = now + self._random.uniform(0, GATEWAY_SILENT_S)
             return self._dial_relay(now)  # one more try may spare the nodes a whole machine's handshakes
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
@@ -247,7 +255,7 @@ class Dialer:
 
     def _forgive(self) -> None:
         self._failures, self._spare_at, self._failing_since = 0, inf, inf
-        self._patience_s = FIRST_PATIENCE_S
+        self._patience_s, self._await_relay_until = FIRST_PATIENCE_S, -inf
         self._refusers: set[str] = set()
 
     def _plan(self, wanted: list[str], at: float) -> Dial:
