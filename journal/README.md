@@ -87,6 +87,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Relays](relay.md) | One link carries all of a machine's workers, and sends less than they would. | Yes, but [acknowledged tasks](facts-about-seats.md) replaced its guess at what had arrived |
 | [Teams](teams.md) | A token carries its team, and the replica that has a job checks it. Each group keeps its own audit log. | Yes |
 | [One node a round](one-node-a-round.md) | A relayed round goes to a few gateways on its leader's node, so a lost node delays only its own shards. | Yes |
+| [Mending relays](mending-relays.md) | A parent holds the socket and forks another, and a relay keeps its workers through an outage. | Yes |
 | [Every shard and every gateway](bystanders.md) | Gateways with no stake report rarely, which cuts messages at 48 nodes to under a quarter. All groups share one port. | Yes, though the cost is not yet flat |
 | [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | Still open |
 

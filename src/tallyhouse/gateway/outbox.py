@@ -34,6 +34,11 @@ class Outbox:
         self._boxes, self._filled = np.zeros(size * _mail.BOX_BYTES, "u1"), np.zeros(size, "u1")
         self._allowance, self._allowed, self._looked = float(PROMPT_WRITES), 0.0, 0.0
 
+    @property
+    def spacing_s(self) -> float:
+        """How long a frame may wait for its relay's turn."""
+        return self._relays.budget.spacing_s if self._relays.hellos else 0.0
+
     def send(self, frames: dict[int, bytes], now: float) -> None:
         """One frame for each of these connections."""
         self.writes.append(Spans.of(frames.items()))
