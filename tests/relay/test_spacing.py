@@ -61,7 +61,7 @@ def test_a_task_that_waited_for_its_links_turn_still_starts_on_time(machine, siz
         machine.ask(number, 1, deadline=90, input=bytes(size), wait_s=3 * STEP_S, start=ahead_s)
     machine.run(ahead_s + SPACING_S)
     late_s = [task.starts - starts[task.round] for _, task in later_tasks(machine)]
-    assert len(late_s) == 8 and -0.001 <= min(late_s) and max(late_s) < 3 * STEP_S
+    assert len(late_s) == 8 and min(late_s) >= -0.001 and max(late_s) < 3 * STEP_S
 
 
 def planned(senders, share=None):

@@ -172,7 +172,7 @@ class RelayServer:
             self._link_sockets.pop(link).close()
             if not isinstance(why, Moved):
                 self._note_failure(link, why)
-        if (node := links.active and links.active.node) != self._node:
+        if (node := links.active.node if links.active else None) != self._node:
             self._node = node
             log.info("linked to node %r", self._node) if self._node else log.warning("linked to no node")
 

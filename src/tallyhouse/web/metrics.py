@@ -30,7 +30,7 @@ HELP = {
     "relayed_workers": "Live workers that are behind relays.",
     "relays": "Relays that carry workers.",
     "lagging_relays": "Those that are behind with their reports, up to 100.",
-    "over_packet_budget": "1 if this node gets more packets than its budget, though it has slowed its relays.",
+    "over_packet_budget": "1 if this node gets more packets than its budget, even with its relays slowed.",
     "pool_workers": "Live workers that have the handler and tags.",
     "pool_slots": "Their slots.",
     "pool_free_slots": "Those that could take a task now.",
