@@ -457,3 +457,65 @@ The [search](exhaustive-search.md) at depth 2 passed in all 18 scenes.
 | 9604, 12155, 12252 | An input waited beside free slots | Not traced | No |
 
 A large gateway gathers changes for up to 0.25 s, so by reading, the fault of seed 13975 may remain there. That has not been reproduced.
+
+## Patience, and a simulator that guards it
+
+### The problem
+
+A design review switched off six guards of promise 4 together, and 312 simulations still passed. The planted bugs were weak too. With seeds
+0 to 13, 4 of the 30 were never caught and 9 only once. One had been first caught at seed 259, so any change of timing could lose it.
+
+The reason is that a seal shows a dropped seat only if nothing else keeps the round open. With several slow workers, a fault must drop all
+of them at once. Otherwise the dropped one is back by the time that the round seals, and the seal is right.
+
+### The checks
+
+They were rewritten from the words of promise 4, before the product had patience. On the old product they failed 5 of 300 seeds, and 27 of 48
+when workers stalled under rounds that needed them all. Two first readings were too strict, and were withdrawn:
+
+- A drained seat need not be waiting again. A drain is evidence about its worker, so the seat may be silent, at no cost in attempts.
+- A spare worker whose own connection closed keeps no seat in the base past its reconnection. The patience is for seats that it has.
+
+### What made bugs show
+
+| Change | Planted bug | Seeds of 12 that caught it, before and after |
+| --- | --- | --- |
+| One slow worker, at which all faults are aimed | Moving workers are silent | 2, 12 |
+| The same | No patience after a lost gateway | 1, 9 |
+| The same | No seat waits for a silent worker | 0, 7 |
+| A fault that is a short script: a stall, with a blackout inside it | The clock of patience never stops | 0, 12 |
+| Another: a stall, and the death of the worker that stands in | A second worker ends the wait for the first | 0, 12 |
+| One fault in place of a draw among five | A lagging gateway's seats are silent | 1, 9 |
+
+So each planted bug now names a story, and `aimed` is a tenth of all seeds. Larger fleets were the expected cure, and no story needs more than 24 workers.
+They found another kind of fault, below.
+
+A shorter patience was a wrong guess too. With none, the checker has a ground against any worker that moves, and so demands nothing.
+The roll call is a backstop, and shows only when another count is wrong, so its story miscounts the candidates.
+
+### What it found
+
+All but the last were in patience's first version, and were mended before it was merged.
+
+| Finding | Cause |
+| --- | --- |
+| A round was exhausted 1.5 s into a patience of 4.5 s | One gateway's old word that a seat's first worker had ended cut short the wait for its second. |
+| `complete` without a live worker, 20 ms after every replica thawed | Patience had run while there was no majority. |
+| The same, in a blackout | A silence was dated in plain time, though the clock of patience had stood still. |
+| The same, after a gateway's stall | Frames that waited out the stall were dated before they had come. |
+| The same, after a node lost its only worker for 1 s | A task that never arrived counted as taken. It took three fixes: the first leader, a late frame, and the log. |
+| Seats were unknown for a second patience | A relay dropped workers that had been silent for 15 s, which restarted the wait. |
+| **A seal counted a result under the wrong zone** | A crowd's inventories gather for 0.15 s. By then a connection's number could be another worker's. Eleven of 160 seeds with constant moves failed, ten in this way. |
+
+### Checks that were eased
+
+| Check | Now allows | By which words |
+| --- | --- | --- |
+| Unknown seats | A worker that is awaited also keeps one vacant seat unknown | "its patience has not run out". No report says whether it has had a seat, so this is wider than need be. |
+| The same | Doubt until a mover's upload ends, and when a cut ends that hid a move | "workers are still reconnecting" |
+| Running seats | A task whose worker's hang-up is held behind a cut | As for an upload |
+| Attempts | One more for a task that was unacknowledged while its node may have been deaf | "the coordinator's faults" |
+| Being exhausted | A job's only attempt, unacknowledged for 3 s in a split. The seat stays in the base. | "unless the job has only one" |
+| A well node has a count | Unknown a little sooner and longer, when a stalled gateway or relay has a paused worker | "too far behind to know" |
+| Patience in a blackout | Only its first 0.7 s stop the clock | After that it looks like the death of every worker. |
+
