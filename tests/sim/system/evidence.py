@@ -11,7 +11,7 @@ A ground stands until the cluster has surely heard the worker again, since its l
 import math
 from bisect import bisect
 from collections import defaultdict
-from functools import cache
+from functools import cache, cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -125,6 +125,16 @@ class Evidence:
         seen = self._seen
         elections = [at for at in seen.elections if start <= at <= end]
         return not (seen.troubles(start, end) or seen.relay_troubles(start, end) or elections)
+
+    @cached_property
+    def late_partings(self):
+        """When a cut ended that had kept a gateway from learning that a worker had left it."""
+        return [
+            span.end
+            for worker, spans in self._seen.absences.items()
+            for span in spans
+            if span.is_cut and any(span.start <= visit.end <= span.end for visit in self._seen.visits[worker])
+        ]
 
     def may_have_been_deaf(self, nodes, start, end):
         """So many of a node's direct workers were silent at once that it cannot rule out its own network."""

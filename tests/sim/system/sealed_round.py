@@ -284,7 +284,10 @@ class SealedRound:
         return task.second or any(told == "second_seat" for _, told in self.seen.outcomes.get(task.work, []))
 
     def _most_unknown(self):
-        """Unless the cluster itself was in trouble, one seat for each worker that it may be patient with."""
+        """Unless the cluster itself was in trouble, it may be patient only with workers that are away.
+
+        Each keeps its own seat unknown, and one that has no worker, since no report says who has had one.
+        """
         if self._has_cause_for_doubt():
             return self.seal.fanout
         awaited = {
@@ -294,7 +297,7 @@ class SealedRound:
         }
         tasks = [one for one in self.assignments if one.work.worker in awaited]
         seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
-        return len(seats) + len(awaited - {one.work.worker for one in tasks if one.work.seat in seats})
+        return len(seats) + len(awaited)
 
     def _has_cause_for_doubt(self, most_s=math.inf):
         """A fault, an election or a reconnection was so recent that patience had not long run out.
@@ -315,6 +318,7 @@ class SealedRound:
             for v in visits
             if v.ended_by != "loss"
         ]
+        moves += [(at, at) for at in self.evidence.late_partings]
         return (
             any(start <= self.at and end >= since for start, end in upsets + moves)
             or any(since <= at <= self.at for at in seen.elections)
