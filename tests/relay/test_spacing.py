@@ -4,7 +4,9 @@ import pytest
 
 from tallyhouse.gateway import packets
 from tallyhouse.gateway.packets import Budget, Senders
+from tallyhouse.wire.frames import frame
 from tallyhouse.wire.relay import BURST_WRITES, MOST_SPACING_S
+from tallyhouse.wire.worker import BEAT
 from tallyhouse.worker import results
 from tests.relay.bench import STEP_S, Machine
 
@@ -92,3 +94,27 @@ def test_a_gateway_that_is_over_its_budget_says_so(machine, monkeypatch):
     machine.run(1)
     assert machine.active.gateway.census(machine.now).is_over_budget
     assert len(machine.ask(2, 4, wait_s=0.5)) == 4
+
+
+def test_over_its_budget_a_gateway_gives_a_worker_that_lost_its_relay_only_the_seats_that_are_left(
+    machine, monkeypatch
+):
+    for _ in range(2):
+        machine.join()
+    machine.run(0.5)
+    monkeypatch.setattr(packets, "PACKETS_PER_S", 1)
+    gateway, stray = machine.active.gateway, machine.workers[6]
+    machine.kill(6)
+    stray.disconnect()
+    gateway.connections.connect(direct := gateway.numbers.take(), machine.now)
+    machine.active.unread[direct] = stray.connect(machine.now + 1)
+
+    def tasks_after(number, seats):
+        machine.ask(number, seats, wait_s=0)
+        for _ in range(4):
+            machine.run(0.1)
+            machine.active.unread[direct] += frame(BEAT)
+        return int(gateway.roster.given[direct])
+
+    assert tasks_after(2, 1) == tasks_after(3, 5) == tasks_after(4, 5) == 0
+    assert gateway.roster.live[direct] and tasks_after(5, 6) == 1

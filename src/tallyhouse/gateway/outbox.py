@@ -39,6 +39,11 @@ class Outbox:
         """How long a frame may wait for its relay's turn."""
         return self._relays.budget.spacing_s if self._relays.hellos else 0.0
 
+    @property
+    def strays(self) -> Column:
+        """The connections of the workers whose packets the gateway can least afford."""
+        return self._relays.strays
+
     def send(self, frames: dict[int, bytes], now: float) -> None:
         """One frame for each of these connections."""
         self.writes.append(Spans.of(frames.items()))

@@ -37,6 +37,8 @@ USUAL_LATENESS_S = 0.03
 MOST_ALLOWANCE_S = 0.4
 LATENESS_HALF_LIFE_S = 2.0
 PULSE_SPACINGS = 2  # between pulses that carry nothing else, each of which draws an acknowledgement
+STRAY_S = 30.0  # since a direct worker reconnected
+STRAY_SHARE = 0.25  # of the workers, at most, so that the others are not overworked
 PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
 
@@ -60,6 +62,7 @@ LINK = np.dtype(
     align=True,
 )
 ROUTE = np.dtype([("serial", "u4"), ("link", "u2"), ("number", "u2")])
+_NOBODY: Column = np.zeros(0, np.intp)
 
 
 Note = tuple[int, int, int, bytes]  # a frame: its link's connection, and its type, count and payload
@@ -90,6 +93,7 @@ class Relays:
         self.congested_since = math.inf  # from then most links have lagged together, with bytes still coming
         self.stalled_s = 0.0  # the owner's measure of its recent stalls
         self.budget = Budget()
+        self.strays = _NOBODY  # direct workers that should get only the seats that no other can take
         self._planned = -math.inf
         self._numbers, self._roster, self._tickets = numbers, roster, tickets
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
@@ -127,6 +131,7 @@ class Relays:
         self._gone_links.append(link)
         if not self.hellos:
             self.due_at = self.congested_since = math.inf
+            self.strays = _NOBODY
 
     def members(self, connection: int) -> Column:
         """The connections of the workers on a link."""
@@ -286,6 +291,7 @@ class Relays:
         if now - self._planned >= PLAN_S:
             self._planned = now
             self.budget.plan(self._senders())
+            self.strays = self._find_strays(now)
         prompt = rhythm.gather_s < wire.BUSY_GATHER_S
         remembered_s = self._lateness_s * 0.5 ** ((now - self._flushed) / LATENESS_HALF_LIFE_S)
         self._lateness_s = min(max(remembered_s, now - self.due_at - USUAL_LATENESS_S), MOST_ALLOWANCE_S)
@@ -302,6 +308,14 @@ class Relays:
             self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, times_s, now
         )
         return Spans(table, data)
+
+    def _find_strays(self, now: float) -> Column:
+        """Over its budget, a gateway spares itself the results of workers that seem to have lost relays."""
+        if not self.budget.is_exceeded:
+            return _NOBODY
+        roster, top = self._roster, slice(self._roster.top)
+        strays = true_at(roster.live[top] & ~self.is_relayed[top] & (roster.returned_at[top] > now - STRAY_S))
+        return strays if len(strays) <= STRAY_SHARE * np.count_nonzero(roster.live[top]) else _NOBODY
 
     def _senders(self) -> Senders:
         """A link that has gone silent sends nothing."""

@@ -82,7 +82,7 @@ class Workers:
         self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
         self._received = np.zeros(size, "u2")
         self._everyone = np.ones(size, bool)
-        self._detector = Detector(size, STALL_S, CROWD_LEAST)
+        self._detector = Detector(size, STALL_S, CROWD_LEAST, has_network=False)
         flags = self._draining, self._ready, self.live
         self._tasks = Tasks(self._rows, self._done, self._received, *flags, self._detector.heard)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
