@@ -10,6 +10,7 @@ import numpy as np
 from tallyhouse.aggregates import Aggregate, coerce
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
+from tallyhouse.wire.calls import AskAgain
 
 
 class Settings(TypedDict, total=False):
@@ -63,6 +64,12 @@ def _unwrap(value: object) -> object:
     if not isinstance(value, np.generic):
         raise Invalid(f"a job's setting cannot be a {type(value).__name__}")
     return value.item()
+
+
+def check_retry(retry: AskAgain) -> AskAgain:
+    if isinstance(retry, str) and retry != "thin":
+        raise Invalid(f"retry must be True, False or 'thin', not {retry!r:.80}")
+    return retry if retry == "thin" else bool(retry)
 
 
 def seconds_until(unix_time: float) -> float:

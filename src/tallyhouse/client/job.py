@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
-from tallyhouse.client.definition import Settings, plain, seconds_until
+from tallyhouse.client.definition import Settings, check_retry, plain, seconds_until
 from tallyhouse.client.feed import Feed
 from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.judges import Named
@@ -103,7 +103,7 @@ class Job:
         data = encode_input(input)
         call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
         call.input_hash, call.raw_hash = hashes = hashes_of_input(data)
-        call.retry, call.replace = _check_retry(retry), bool(replace)
+        call.retry, call.replace = check_retry(retry), bool(replace)
         named = self._named.at(version)
         call.version, call.needs = named
         await self._maps.after_those_left()
@@ -370,7 +370,7 @@ class Job:
             raise Invalid(f"timeout must be a number of seconds above 0, not {timeout!r:.80}")
         timeout = None if timeout is None or timeout == math.inf else float(timeout)
         owner = self._owner or (b"" if timeout is None else os.urandom(16))
-        named, retry = self._named.at(version), _check_retry(retry)
+        named, retry = self._named.at(version), check_retry(retry)
         options = Options(named, retry, bool(replace), owner, keys, timeout, self._connection.timeout)
         calls = MapCalls(self.id, self.name, self._caller, self._forward, self._connection.deadline)
         return Mapper(calls, window, Ramp(self.spec.fanout), options)
@@ -445,12 +445,6 @@ class Job:
             )
 
         return await self._connection.call(forward, reply, deadline)
-
-
-def _check_retry(retry: AskAgain) -> AskAgain:
-    if isinstance(retry, str) and retry != "thin":
-        raise Invalid(f"retry must be True, False or 'thin', not {retry!r:.80}")
-    return retry if retry == "thin" else bool(retry)
 
 
 def _checked(seal: "Seal", namings: list[Named]) -> "Seal":

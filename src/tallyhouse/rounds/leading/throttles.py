@@ -71,6 +71,12 @@ class Throttles:
             answered = table.fresh | table.failures.get(Code.ABSTAINED, 0)
             throttle.note_answers(round_.number, _parts(open_round), answered, clock)
 
+    def is_slowed(self, job_id: int) -> bool:
+        return job_id in self._by_job and not self._by_job[job_id].is_free
+
+    def reset(self, job_id: int) -> None:
+        del self._by_job[job_id]
+
     def slowdown(self, job: Job) -> str:
         """How its tasks' trouble holds the job back, or ""."""
         return self.trouble(job) if job.queue or job.opened > job.sealed else ""
