@@ -52,3 +52,17 @@ def test_a_task_that_lies_in_a_frozen_relay_never_counts_as_having_reached_its_w
     machine.run(0.3)
     [progress] = node.rounds[1].progress
     assert progress.sent and not progress.reached
+
+
+def test_a_task_that_never_reached_a_relay_is_not_taken_for_drained_because_the_relay_was_asked_to_move():
+    machine = Machine(workers=1)
+    node = machine.active
+    (link,) = node.links
+    machine.frozen.add("relay")
+    machine.ask(1, 1, deadline=10)
+    node.gateway.connections.move_relay(link, [], machine.now)
+    machine.run(1.3)
+    node.hang_up(link)
+    machine.run(0.3)
+    (progress,) = node.rounds[1].progress
+    assert progress.sent and not progress.drained and not progress.reached

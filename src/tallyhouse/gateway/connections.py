@@ -264,7 +264,7 @@ class Connections:
         members, since = self._relays.members(connection), self._relays.lost_since(connection)
         self._moved_links.pop(connection, None)
         self.on_link_closed(connection)
-        self._roster.moving[members] = self._roster.live[members]  # most likely, the relay has changed link
+        self._roster.moving[members] |= self._roster.live[members]  # most likely, the relay has changed link
         for member in members.tolist():
             self.close(member, Cause.EXCUSED, since)
         self._relays.close(connection)
