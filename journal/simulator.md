@@ -517,5 +517,24 @@ All but the last were in patience's first version, and were mended before it was
 | Attempts | One more for a task that was unacknowledged while its node may have been deaf | "the coordinator's faults" |
 | Being exhausted | A job's only attempt, unacknowledged for 3 s in a split. The seat stays in the base. | "unless the job has only one" |
 | A well node has a count | Unknown a little sooner and longer, when a stalled gateway or relay has a paused worker | "too far behind to know" |
+| Waiting seats | Leaving out a spare worker whose welcome the network holds for longer than the patience | "It runs from the worker's last frame", which was its hello |
 | Patience in a blackout | Only its first 0.7 s stop the clock | After that it looks like the death of every worker. |
 
+### Sweeps, and what is left
+
+Seeds 0 to 2,569 passed. Of 3,336 more, three failed, each by an unknown seat that the first two rows above now allow. Then 389 seeds with `--mix hearing`
+and 359 with `--mix outages` passed. Two failures were seen once each under other timings, and were not traced: a seat that was unknown 4 s after a
+relay had thawed, and a relayed worker's seat that left the base 28 ms before its patience ended.
+
+There are now 54 planted bugs, and each takes a few short seeds. The simulator is no faster. Its profile is flat and nearly all the product's, and turning off
+the garbage collector gained nothing.
+
+Ten guards can still be switched off, one at a time, with no finding or almost none in 100 aimed seeds:
+
+| Guard | Probably because |
+| --- | --- |
+| A starved gateway's word that it is slow; the stop for lossy networks; waiting for unread results | The simulator has no cost of CPU and no loss of single packets. |
+| The horizon; calling a lagging gateway's seats unknown; allowing for bystanders; holding every seat through an outage | Patience covers the same moments, unless it is almost none, and then the checker demands nothing. |
+| Reserving an awaited seat; a free attempt after a cut; workers that are counted twice | They save attempts or tell waiting from unknown, and the seat is owed either way. |
+
+So the simulator does not guard those. Some may no longer be needed.

@@ -73,6 +73,10 @@ class Evidence:
             closings = [cause.at + RECONNECT_S for cause in gap.causes if cause.kind == "closed"]
             return min([self.patience_ends(gap, plan.shard, min(plan.patience_s, WAY_BACK_S)), *closings])
 
+        for held_at in self._seen.held_welcomes[worker]:  # and so its hello was its last frame for a while
+            is_overdue = plan.patience_s < RECONNECT_S and held_at + plan.patience_s <= at
+            if is_overdue and not self.heard_between(worker, held_at, at):
+                return f"said nothing after its hello at {held_at:.3f}"
         return self._ground(worker, at, ends)
 
     def _ground(self, worker, at, ends):

@@ -111,6 +111,7 @@ class HearingFaults:
             worker.on_dial, pairs = None, [(worker.end.peer.process.machine.name, worker.name)]
             if pairs[0][0] in self.seen.nodes and not self.world.closing:
                 self.network.block(pairs)
+                self.seen.held_welcomes[worker.name].append(self.clock.now)
                 self._lasting(None, partial(self.network.unblock, pairs), seconds=0.2, harm="lag")
 
         if not self.active:

@@ -168,6 +168,7 @@ class Seen:
     heard: dict = field(default_factory=_lists)  # by worker: when its bytes reached a gateway's machine
     absences: dict = field(default_factory=_lists)  # by worker: a Span for each freeze or cut, and its death
     visits: dict = field(default_factory=_lists)  # by worker
+    held_welcomes: dict = field(default_factory=_lists)  # by worker: when the network began to hold one
     uploads: dict = field(default_factory=_lists)  # by worker: a Span for each write that was slow to leave
     tally: Counter = field(default_factory=Counter)  # of faults injected and checks made
 
