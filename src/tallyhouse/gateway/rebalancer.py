@@ -21,6 +21,7 @@ SIBLINGS_LEAST = 500  # between a node's gateways, where only their CPU is at st
 BALANCE_SHARE = 0.04  # of its workers, that a gateway moves in a second to even out
 EMPTY_S = 3.0  # and the time in which it moves them all when it is closing
 RELAY_LEAD = 1.5  # times a relay's workers, that this gateway or node must lead by for a move to help
+SIBLING_RELAY_LEAD = 0.5  # of its workers. A relay's move has every open round described again.
 RUSH_SHARE = 0.02  # of its workers; while more join between two counts, moves would only lengthen the queue
 
 
@@ -107,7 +108,10 @@ class Rebalancer:
             return 0
         link, shut = self._relays.carrier(member), self._connections.shut
         workers = len(self._relays.members(link))
-        if shut or (self._lead >= RELAY_LEAD * workers and self._rng.randrange(workers) == 0):
+        least = RELAY_LEAD * workers
+        if self._node in self._targets:
+            least = max(least, SIBLING_RELAY_LEAD * len(self._roster.hellos))
+        if shut or (self._lead >= least and self._rng.randrange(workers) == 0):
             self._connections.move_relay(link, self._pick_target(), now)
             self._lead -= 2 * workers
         return workers if shut else 1

@@ -15,7 +15,7 @@ from random import Random
 import numpy as np
 
 from tallyhouse.model.job import Need
-from tallyhouse.model.outcome import LAST_FAILURE
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
 from tallyhouse.rounds.leading.gateways import Session, deal
 from tallyhouse.rounds.leading.homes import tasks_each
 from tallyhouse.wire import bitmaps
@@ -61,14 +61,22 @@ class Spread:
         return None
 
 
-def answers_zones(
+def answered_by_zone(
     wanted: dict[int, Bitmap], session: Session, report: Report, outcomes: bytes
-) -> Iterator[tuple[int, int, int, str]]:
-    """The round's key, seat, outcome and zone of each result that has answered one of the wanted seats."""
+) -> Iterator[tuple[int, Bitmap, bool, str]]:
+    """The wanted seats that these results have answered: each round's, by whether they count, and by zone."""
     rows, told = np.frombuffer(report.results, RESULT), np.frombuffer(outcomes, "<u4")
-    is_near = among(rows["key"], np.array(sorted(wanted), "u8")) & (told <= LAST_FAILURE)
-    is_near &= among(rows["seat"], bitmaps.numbers(bitmaps.union(wanted.values())))
-    for row in true_at(is_near).tolist():
-        key, seat = int(rows["key"][row]), int(rows["seat"][row])
-        if wanted[key] >> seat & 1:
-            yield key, seat, int(told[row]), session.zones[report.result_zones[row]]
+    keys = np.array(sorted(wanted), "u8")
+    picked = true_at(among(rows["key"], keys) & (told <= LAST_FAILURE))
+    seats = rows["seat"][picked].astype("i8")
+    is_near = bitmaps.contains(bitmaps.union(wanted.values()), seats)
+    picked, seats = picked[is_near], seats[is_near]
+    zones = np.frombuffer(report.result_zones, "u1")[picked]
+    groups = (np.searchsorted(keys, rows["key"][picked]) << 1 | (told[picked] < FIRST_CODE)) << 8 | zones
+    found: dict[int, Bitmap] = {}
+    for group, seat in zip(groups.tolist(), seats.tolist(), strict=True):
+        found[group] = found.get(group, 0) | 1 << seat
+    for group, answered in found.items():
+        key = keys.item(group >> 9)
+        if answered := answered & wanted[key]:
+            yield key, answered, bool(group >> 8 & 1), session.zones[group & 0xFF]
