@@ -48,6 +48,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Passing the head](passing-the-head.md) | The head of a line saves free slots for 0.75 s, and other jobs may then pass it. | Within one priority. [Claims](claims.md) save for longer against a lower one |
 | [Claims](claims.md) | A line's head leaves a claim at the gateways, so priorities and weights hold across shards. | Yes |
 | [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes |
+| [`map` by facts](map-by-facts.md) | `map` reads settled rounds, tries a few canaries on an unproven version, and asks a failed input once more. A task that keeps asking to retry moves. | Yes |
 | [Refusing new jobs](capacity.md) | Fixed limits on the load of a shard and of a gateway, in which a round counts as 800 seats. | Yes |
 | [Overload](overload.md) | Timeouts stretch under starvation, and a leader sheds new starts by the lag that it measures. | Yes |
 | [Many open rounds](many-open-rounds.md) | A leader's step and a gateway's report are bounded, and jobs take turns. | Yes |
