@@ -90,7 +90,10 @@ The fault came 1 s into 64 rounds with `quorum=1`. Each figure is of one run.
 | A node freezes | 10 s | not run | **64** |
 
 So patience mends this only where it is long. The likely cause, from reading the dialer: such a worker takes 1.5 s to leave, spends 0.45 s on each address that its welcome named, and may then be sent to
-the frozen node again. That does not fit in 3 s. The dialer would have to keep to the balancer.
+the frozen node again. That does not fit in 3 s. The dialer now [keeps to the balancer](teams.md#one-address).
+
+That alone gave 32, 39 and 43 of 64, each lacking one worker: the balancer still took the frozen node in turn, and
+the kernel there accepts connections, so a TCP check never fails. With an HTTP check every 0.25 s, as in `deploy/haproxy.cfg`, it gave 0 in three runs of three.
 
 ## Two reports that were seen once
 
