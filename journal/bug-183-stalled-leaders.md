@@ -23,7 +23,7 @@ With 2,600 open rounds there was no election. With 16,000 there were two while t
 On a bench, a new leader takes 0.39 s to inherit so many, and a full collection 0.55 s. An election's timeout is 0.13 s.
 
 A profile showed no one call to remove: the largest that could go is a sixth of the inheriting. That would have to be done in steps, while reports arrive for rounds that the
-leader does not know yet, and Python 3.11 cannot collect in steps. Neither was built. `tests/known/test_183_many_open_rounds.py` shows it.
+leader does not know yet, and Python 3.11 cannot collect in steps. Neither was built. [Quiet rounds](quiet-rounds.md) later did away with both.
 
 ## A flood of submits, and a slowed leader
 

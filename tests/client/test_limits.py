@@ -53,7 +53,8 @@ def test_a_flood_of_submits_is_told_overloaded_and_another_job_goes_on(shared, c
     async def flood():
         async with th.aio.connect(shared.profile()) as client:
             job = await client.job(flooded.name)
-            return await asyncio.gather(*(job.submit(n) for n in range(16_000)), return_exceptions=True)
+            inputs = range(limits.QUEUED_INPUTS + 6000)
+            return await asyncio.gather(*map(job.submit, inputs), return_exceptions=True)
 
     with ThreadPoolExecutor(1) as pool:
         outcomes = pool.submit(asyncio.run, flood())

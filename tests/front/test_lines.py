@@ -20,7 +20,7 @@ async def refusals(monkeypatch, submits_by_job, answered_jobs, waited_s):
     shard = lines.Lines(answer)
     for job, count in submits_by_job.items():
         for _ in range(count):
-            shard.join(job, Submit(job=job, input=b"", request=b""))
+            shard.join(job, [Submit(job=job, input=b"", request=b"")])
     await asyncio.sleep(0.01)
     monkeypatch.setattr(lines, "monotonic", lambda: waited_s)
     return {job for job in [*submits_by_job, "idle"] if shard.refusal(job)}
@@ -52,10 +52,10 @@ def test_submits_behind_a_stalled_batch_are_a_flood_only_if_they_fill_another(
     async def refusal():
         monkeypatch.setattr(lines, "monotonic", lambda: 0.0)
         shard = lines.Lines(lambda job, calls: asyncio.Event().wait())
-        shard.join(1, Submit(job=1, input=b"", request=b""))
+        shard.join(1, [Submit(job=1, input=b"", request=b"")])
         await asyncio.sleep(0)
         for _ in range(count):
-            shard.join(1, Submit(job=1, input=bytes(size), request=b""))
+            shard.join(1, [Submit(job=1, input=bytes(size), request=b"")])
         monkeypatch.setattr(lines, "monotonic", lambda: 2.0)
         return shard.refusal(1)
 

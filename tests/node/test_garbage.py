@@ -4,6 +4,8 @@ import subprocess
 import sys
 import weakref
 
+import pytest
+
 from tallyhouse.node import garbage
 
 FREED_BY_A_THREAD = """
@@ -26,7 +28,8 @@ class Cycle:
         self.itself = self
 
 
-def test_young_cycles_go_soon_and_old_ones_once_the_heap_has_grown(monkeypatch):
+@pytest.mark.parametrize("is_small", [True, False])
+def test_young_cycles_go_soon_and_old_ones_once_the_heap_has_grown(monkeypatch, is_small):
     async def run():
         garbage.collect_steadily()
         young, kept = weakref.ref(Cycle()), Cycle()
@@ -38,9 +41,14 @@ def test_young_cycles_go_soon_and_old_ones_once_the_heap_has_grown(monkeypatch):
         assert old()
         ballast = [object() for _ in range(2 * sys.getallocatedblocks())]
         await asyncio.sleep(0.05)
-        assert ballast and old() is None
+        assert ballast and (old() is None) == is_small
+        garbage.LEAK_S = 0
+        await asyncio.sleep(0.05)
+        assert old() is None
 
     monkeypatch.setattr(garbage, "YOUNG_S", 0.01)
+    monkeypatch.setattr(garbage, "SMALL_BLOCKS", 10**9 if is_small else 0)
+    monkeypatch.setattr(garbage, "LEAK_S", 3600)
     try:
         asyncio.run(run())
     finally:

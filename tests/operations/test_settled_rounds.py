@@ -57,3 +57,20 @@ def test_settled_rounds_outlast_a_restart_and_a_restore_and_a_cancel_frees_slots
             assert job.seal(1, timeout=20).value == 3
             job.seal(8, timeout=20)
             assert [seal.record for seal in job.seals(1, follow=False)] == early
+
+
+def test_more_running_inputs_than_a_job_may_hold_are_read_back_for_second_tries(cluster):
+    inputs, started = {f"k{n}": f"{n} " + "x" * 900_000 for n in range(90)}, set()
+
+    async def fail_once_all_have_started(task):
+        if task.key in started:
+            return task.input == inputs[task.key] and 1
+        started.add(task.key)
+        while len(started) < len(inputs):
+            await asyncio.sleep(0.05)
+        raise RuntimeError("the first try")
+
+    with fleet(cluster.profile("worker"), 4, handler=fail_once_all_have_started), th.connect() as client:
+        client.wait_for_workers(4, timeout=20)
+        job = job_of(client, "j", 1, deadline=60)
+        assert [seal.value for seal in job.map(inputs, window=90, retry=False)] == [1] * 90

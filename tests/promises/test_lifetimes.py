@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 import tallyhouse as th
+from tallyhouse.model.outcome import Code
 from tests.promises.by_hand import NOT_OFFERED, ByHand
 from tests.worker.hosts import leader_of
 
@@ -26,7 +27,7 @@ def test_a_ticket_counts_for_no_other_worker_and_in_no_recreated_job(cluster):
         own = new.ticket(1, not_job=ticket[:4])  # it may also get the first job's seat, offered again
         old.connect("a")
         old.answer(ticket, 7)
-        assert old.outcome(ticket) == 1  # a deleted job's open round still runs, but cannot be read
+        assert old.outcome(ticket) == Code.JOB_CLOSED  # the delete stopped its round
         with pytest.raises(th.NotFound):
             deleted.seal(1)
         for worker, node, stale in ((old, "c", own), (new, "b", ticket)):

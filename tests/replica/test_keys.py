@@ -36,7 +36,7 @@ def found_in_order(*batches):
         lines = Lines(look_up)
 
         async def find(key):
-            answers.append((key, await lines.join(1, Submit(job=1, input=b"\0", request=b"r" * 16, key=key))))
+            answers.append((key, *await lines.join(1, [Submit(job=1, input=b"\0", request=b"r", key=key)])))
 
         finding = []
         for batch in batches:

@@ -2,6 +2,7 @@
 
 import itertools
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.msgpack import encode
@@ -51,12 +52,13 @@ def test_open_rounds_count_toward_a_jobs_bound_but_did_not_in_format_1():
     assert Log(1, format=1).fill(1, LARGE, opens=True) == 257 + 64
 
 
-def test_the_fullest_job_fits_in_a_page_of_a_backup():
+@pytest.mark.parametrize("size", [1, 1500])
+def test_the_fullest_job_fits_in_a_page_of_a_backup(size):
     log = Log(1)
     for opens in True, False:
-        log.fill(1, bytes(1500), opens, lambda count, opens=opens: f"{opens}{count}".ljust(200, "\U0001f600"))
+        log.fill(1, bytes(size), opens, lambda count, opens=opens: f"{opens}{count}".ljust(200, "\U0001f600"))
     job = log.machine.jobs[1]
-    assert job.opened > limits.QUEUED_INPUTS
+    assert job.opened > 10_000 and log.machine.jobs.held.refusal(job, 5000)
     assert len(encode(rewound(log.machine, job))) < limits.LINK_FRAME_BYTES - 2 * PAGE_BYTES
 
 

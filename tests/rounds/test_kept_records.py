@@ -45,7 +45,8 @@ def test_a_close_that_drops_a_replacement_leaves_the_key_its_open_round():
     bench.change(state="closed")
     machine = bench.follower.machine
     assert asyncio.run(keys.latest(machine, None, machine.jobs[1], [LABEL]))[LABEL].round == 1
-    assert rewound(machine, machine.jobs[1]).labels[LABEL][0] == 1
+    put_back(job := rewound(machine, machine.jobs[1]), {1 << 32 | 1: b"old"})
+    assert job.labels[LABEL][0] == 1
 
 
 def test_a_label_that_an_earlier_release_dropped_is_mended():

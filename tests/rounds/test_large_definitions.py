@@ -35,11 +35,9 @@ def test_rounds_share_one_aggregate_through_updates_and_a_snapshot():
 
 def test_the_copies_in_an_earlier_formats_snapshot_are_read_once():
     machine = updated_between_rounds()
-    _, (live, *rest, _) = decode(snapshot.capture(machine)())
-    live = decode(zstandard.decompress(live))
-    live[2][0][2:4] = machine.jobs[1].spec, machine.jobs[1].first_spec
-    for stored, round_ in zip(live[3], machine.rounds.values(), strict=True):
-        stored[1] = round_.spec
-    again = snapshot.restore(encode((3, (zstandard.compress(encode(live)), *rest))))
+    rounds, cells = list(machine.rounds.values()), [sheet.cells for sheet in machine.sheets.values()]
+    live = machine.clock, machine.seq, list(machine.jobs.values()), rounds, machine.names, machine.retiring
+    pieces = [zstandard.compress(b"".join(cells[at : at + 32])) for at in range(0, len(cells), 32)]
+    again = snapshot.restore(encode((1, (zstandard.compress(encode(live)), [()] * len(rounds), pieces))))
     assert (again.rounds, again.jobs) == (machine.rounds, machine.jobs)
     assert len(aggregates_in(again)) == 5

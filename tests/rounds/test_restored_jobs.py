@@ -32,7 +32,7 @@ def restored(opened, queued, *, paused=False, held=False, workers=10, version=No
         put_back(job, {round_key(1, n): values.encode(n) for n in range(1, opened + queued + 1)})
         job.spec, job.state = bench.spec, "paused" if paused else "running"
         job.awaits_workers, job.held = True, held
-        shard.machine.jobs.recount([])
+        shard.machine.jobs.recount()
     bench.elect(2)
     bench.run(4)
     return bench, bench.follower.machine.jobs[1]
@@ -111,8 +111,8 @@ def test_inputs_past_the_limits_leave_room_for_other_jobs_and_count_down_to_noth
     large, other = machine.jobs.values()
     large.queue = [Queued(data, None, b"r%d" % n) for n in range(300)]
     excuse_excess(machine.jobs.values())
-    machine.jobs.recount([])
+    machine.jobs.recount()
     assert not machine.jobs.held.refusal(other, limits.MIB)
     while large.queue:
-        machine.jobs.release(1, machine.jobs.next_input(large))
+        machine.jobs.release(1, machine.jobs.next_inputs(large, 1)[0])
     assert machine.jobs.held.total == 0

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.outcome import Code
-from tallyhouse.rounds.replicated import machine, snapshot
+from tallyhouse.rounds.replicated import machine, settling, snapshot
 from tallyhouse.rounds.replicated.state import Queued
 from tallyhouse.wire.calls import ChangeJob, CreateJob
 from tests.rounds.bench import Bench, spec_of
@@ -52,7 +52,7 @@ def test_a_periodic_job_skips_starts_while_too_many_rounds_wait_for_late_work(mo
 
 
 def test_a_periodic_job_that_can_have_no_late_work_keeps_few_rounds_and_skips_none(monkeypatch):
-    monkeypatch.setattr(machine, "MANY_ROUNDS", 10)
+    monkeypatch.setattr(settling, "MANY_ROUNDS", 10)
     monkeypatch.setattr(limits, "SEALED_ROUNDS", 80)
     bench = Bench(input=0, every=0.05, deadline=0.05, late_window=3600, late="refuse")
     bench.run(10)
@@ -62,8 +62,8 @@ def test_a_periodic_job_that_can_have_no_late_work_keeps_few_rounds_and_skips_no
 
 def straggling(monkeypatch, late_seats):
     """For 100 periods, eight of ten seats are fresh, and these come in the next round."""
-    monkeypatch.setattr(machine, "MANY_ROUNDS", 5)
-    monkeypatch.setattr(machine, "REVIEW_S", 1)
+    monkeypatch.setattr(settling, "MANY_ROUNDS", 5)
+    monkeypatch.setattr(settling, "REVIEW_S", 1)
     monkeypatch.setattr(limits, "SEALED_ROUNDS", 40)
     bench = Bench(input=0, every=0.2, deadline=0.2, late_window=3600)
     job = bench.follower.machine.jobs[1]

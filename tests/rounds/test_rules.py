@@ -152,6 +152,8 @@ class Twins:
         wanted = {key: None for key, held in self.plain.items() if not held.sealed}
         assert _sheet.seats_by_outcome(runs, wanted) == run_rules.seats_by_outcome(runs, wanted)
         assert _sheet.rounds_given_blobs(runs) == run_rules.rounds_given_blobs(runs)
+        assert _sheet.spans_by_target(runs) == run_rules.spans_by_target(runs)
+        assert _sheet.origins(runs) == run_rules.origins(runs)
         for key in wanted:
             some_blobs = self.random.choice([0, 0, 3]), self.random.choice([0, 22, 10**9])
             arguments = key, bytes(self.native[key].accepted_runs), runs, *some_blobs

@@ -3,6 +3,7 @@ from itertools import pairwise
 import pytest
 
 from tallyhouse.errors import Conflict, JobClosed
+from tallyhouse.rounds.replicated.entry import decode_entry
 from tallyhouse.wire.calls import ChangeJob
 from tests.rounds.bench import Bench
 
@@ -83,7 +84,7 @@ def test_a_submitted_round_opens_in_the_entry_that_takes_it_unless_its_job_has_j
     bench.run(0.2)
     before = len(bench.entries)
     bench.submit()
-    assert (len(bench.entries) - before, len(bench.fills)) == (1, 1)
+    assert decode_entry(bench.entries[before]).commands[0].opening and len(bench.fills) == 1
     bench.shard.leader.command(ChangeJob(job=1, client=b"other", serial=1, state="paused"), lambda _: None)
     assert (bench.submit(), bench.follower.machine.jobs[1].opened) == (2, 1)
 

@@ -153,7 +153,7 @@ def test_a_restore_keeps_settled_rounds_and_asks_only_the_open_ones_again():
     for shard in bench.shard, bench.follower:
         job = shard.machine.jobs[1] = decode(data, type=Job)
         put_back(job, {round_key(1, n): values.encode(n) for n in range(1, 6)})
-        shard.machine.jobs.recount([])
+        shard.machine.jobs.recount()
     kept = filter(None, (as_restored(shard.machine, each) for each in old.follower.machine.records))
     assert [records.round_of(each) for each in kept if records.is_seal(each.key)] == [2, 5]
     bench.elect(2)

@@ -200,7 +200,7 @@ class Bench:
     def labels(self, number=1, job=1):
         """How many seats of an open round have each label, leaving out those that none has."""
         leader = self._homes[job].leader
-        open_round = leader.rounds.by_key[round_key(job, number)]
+        open_round = leader.rounds[round_key(job, number)]
         labels = leader._tending.offers_for(open_round).labels(open_round)
         return {name: seats.bit_count() for name, seats in labels._asdict().items() if seats}
 

@@ -52,7 +52,7 @@ def test_a_seat_that_waits_at_one_lost_gateway_after_another_uses_no_attempt(wit
         bench.restart(lost)
         bench.run(3.5)
         assert bench.labels(2) == {"waiting": 1}
-    assert not bench.shards[1].leader.rounds.by_key[1 << 32 | 2].seats.retried
+    assert not bench.shards[1].leader.rounds[1 << 32 | 2].seats.retried
     busy.work_s = 0
     bench.run(0.5)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 1}] * 2

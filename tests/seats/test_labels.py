@@ -11,6 +11,7 @@ from tallyhouse.rounds.leading.labels import Evidence, label
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.sessions import Sessions
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Queued, Round, SeatLog
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import Absence, Progress, Report, RoundSeats
@@ -81,8 +82,9 @@ def random_states(random):
 
 def labels_after(deliveries, states, known_at, log):
     """Reports arrive in this order. A gateway whose session is replaced says its last state again."""
-    rounds = OpenRounds()
-    table = rounds.add(Round(1, spec_of(fanout=FANOUT), Queued(b"", None, b""), b"", 0.0, 0, 0)).seats
+    rounds = OpenRounds(machine := Machine(), 0.0)
+    machine.open[1] = Round(1, spec_of(fanout=FANOUT), Queued(b"", None, b""), b"", 0.0, 0, 0)
+    table = rounds.add(machine.open[1], float("inf")).seats
     table.attempts.restore(log)
     sessions = Sessions(1, rounds, Surroundings(lambda name: False, nodes=3), False, 10.0)
     sessions.attach(states, 10.0)

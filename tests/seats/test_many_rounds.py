@@ -103,6 +103,7 @@ def test_jobs_take_turns_and_an_overdue_round_goes_first_in_its_job():
     turns, taken = Looks(), []
     turns.add(round_key(*each) for each in [(1, 3), (1, 2), (1, 1), (1, 4), (2, 7), (3, 1)])
     turns.discard(round_key(3, 1))
+    turns.hasten(round_key(1, 1))
     while turns:
-        taken.append(turns.take(lambda key: key == round_key(1, 1)))
+        taken.append(turns.take())
     assert taken == [round_key(*each) for each in [(1, 1), (2, 7), (1, 3), (1, 2), (1, 4)]]

@@ -1,4 +1,4 @@
-"""An answered round that waits for an earlier one gives up its input, and no other round does."""
+"""A job that is short of room moves its open rounds' inputs to history, and reads one back to deal a seat."""
 
 import pytest
 
@@ -10,7 +10,7 @@ from tests.seats.bench import FAIL, Bench
 TEXT = "x" * 5000
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def short_of_room(monkeypatch):
     monkeypatch.setattr(inputs, "SHELVE_SHARE", 0)
 
@@ -19,34 +19,47 @@ def shelved(bench):
     return [round_.number for round_ in bench.shards[1].machine.open.values() if round_.shelved_bytes]
 
 
-def test_an_input_moves_to_history_once_every_seat_has_answered():
+def test_a_job_with_room_shelves_nothing():
+    bench = Bench()
+    bench.hire("abc", slots=4)
+    bench.submit(2, input=TEXT)
+    bench.run(1)
+    assert not shelved(bench)
+
+
+def test_an_input_moves_to_history_once_its_round_has_run_for_a_while(short_of_room):
     bench = Bench()
     workers = bench.hire("abc", slots=4)
     bench.submit(2, input=TEXT)
-    for worker in workers:
-        assert not shelved(bench)
-        worker.answer(worker.tasks[1])
-        bench.run(0.2)
+    assert not shelved(bench)
+    bench.run(0.4)
     machine = bench.shards[1].machine
-    assert shelved(bench) == [2] and not machine.open[round_key(1, 2)].asked.input
-    assert [each.body for each in machine.records if records.is_input(each.key)] == [encode(TEXT)]
+    assert shelved(bench) == [1, 2] and not machine.open[round_key(1, 2)].asked.input
+    assert [each.body for each in machine.records if records.is_input(each.key)] == [encode(TEXT)] * 2
 
     held = machine.jobs.held.total
     bench.elect()
-    assert shelved(bench) == [2] and bench.shards[1].machine.jobs.held.total == held < 2 * len(TEXT)
+    assert shelved(bench) == [1, 2] and bench.shards[1].machine.jobs.held.total == held < len(TEXT)
     for worker in workers:
-        worker.answer(worker.tasks[0])
+        for task in worker.tasks:
+            worker.answer(task)
     bench.run(0.5)
     assert [seal.status for seal in bench.seals] == ["complete"] * 2
     assert bench.shards[1].machine.jobs.held.total == 0
 
 
-@pytest.mark.parametrize(("quorum", "rounds"), [(1.0, []), (0.6, [2])])
-def test_a_failed_seat_keeps_the_input_only_if_it_may_be_tried_again(quorum, rounds):
-    bench = Bench(quorum=quorum)
-    workers = bench.hire("ab", slots=4) + bench.hire("c", slots=4, value=FAIL)
-    bench.submit(2, input=TEXT)
+@pytest.mark.parametrize("panel", [None, {"t": 3}])
+def test_a_seat_is_dealt_again_only_with_its_input(short_of_room, panel):
+    bench = Bench(panel=panel)
+    workers = bench.hire("aa", tags=["t"]) + bench.hire("a", value=FAIL, tags=["t"])
+    bench.submit(input=TEXT)
+    bench.run(0.4)
+    [spare], leader = bench.hire("b", work_s=0, tags=["t"]), bench.shards[1].leader
     for worker in workers:
-        worker.answer(worker.tasks[1])
-    bench.run(0.2)
-    assert shelved(bench) == rounds
+        worker.answer()
+    for found in None, encode(TEXT):
+        bench.run(0.5)
+        assert not spare.tasks and not bench.seals and leader.rounds.shelf.wanted() == [round_key(1, 1)]
+        leader.give_inputs({round_key(1, 1): found})
+    bench.run(0.5)
+    assert spare.tasks[0].offer.input == encode(TEXT) and bench.seals[0].fresh == 3

@@ -5,7 +5,7 @@ import weakref
 from tallyhouse.consensus.disk import Load, Save
 from tallyhouse.consensus.messages import Position
 from tallyhouse.limits import MIB
-from tallyhouse.rounds.replicated import snapshot
+from tallyhouse.rounds.replicated import originals, snapshot
 from tallyhouse.rounds.replicated.sheets import Image
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.store import Store
@@ -23,7 +23,7 @@ def test_a_snapshot_is_freed_by_the_thread_that_stores_it_without_the_interprete
 
     bench, made = Bench(), []
     bench.submit()
-    monkeypatch.setattr(snapshot, "image_of", lambda sheet: Image({}, memoryview(os.urandom(9 * MIB))))
+    monkeypatch.setattr(originals, "image_of", lambda sheet: Image({}, memoryview(os.urandom(9 * MIB))))
     finish = snapshot.capture(bench.shard.machine)
     store = Store(DiskFolder(tmp_path), DiskFolder(tmp_path), "test", 1, "a")
     store.open()

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tallyhouse.rounds.replicated import entry, machine
+from tallyhouse.rounds.replicated import entry, settling
 from tests.upgrade import pin
 from tests.upgrade.pin import FORMATS
 
@@ -26,7 +26,7 @@ def add_a_field(monkeypatch):
 
 
 def retire_later(monkeypatch):
-    monkeypatch.setattr(machine.Machine, "_needed_until", lambda self, round_, seal: round_.expires + 1)
+    monkeypatch.setattr(settling.Settling, "_needed_until", lambda self, job, round_, *_: round_.expires + 1)
 
 
 @pytest.mark.parametrize("change", [add_a_field, retire_later])

@@ -11,6 +11,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable
 from dataclasses import dataclass, field
+from itertools import islice
 from time import monotonic
 from typing import Generic, NamedTuple, TypeVar
 
@@ -19,7 +20,8 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.text import counted
 from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit
 
-LINE_S = 1.0  # a line of a batch or more is full once its oldest submit has waited this long
+FLOOD_INPUTS = 256  # fewer are never a flood
+LINE_S = 1.0  # a line of so many is full once its oldest submit has waited this long
 JUDGED_S = 0.4  # of waiting, after which the pace of answers foretells a new submit's wait
 SMALL_SHARE = 0.5  # of the average line; a job with fewer submits is not refused for the others' flood
 
@@ -28,8 +30,9 @@ J = TypeVar("J", bound=Hashable)
 
 
 class _Waiting(NamedTuple):
-    call: Submit
-    outcome: asyncio.Future[Outcome]
+    calls: list[Submit]  # of one sender, which stay together
+    input_bytes: int
+    outcomes: asyncio.Future[list[Outcome]]
     since: float
     answered_before: int  # submits of any job
 
@@ -38,26 +41,30 @@ class _Waiting(NamedTuple):
 class _Line:
     serving: asyncio.Task[None]
     waiting: deque[_Waiting] = field(default_factory=deque)
+    count: int = 0  # of the submits in those
     input_bytes: int = 0
     unanswered: int = 0  # waiting, or in the batch that has left
 
     @property
     def is_full(self) -> bool:
-        """Less than a batch leaves all at once, so its long wait shows a stall and not a flood."""
-        fills_a_batch = len(self.waiting) >= BATCH_INPUTS or self.input_bytes >= BATCH_BYTES
+        """A few leave all at once, so their long wait shows a stall and not a flood."""
+        fills_a_batch = self.count >= FLOOD_INPUTS or self.input_bytes >= BATCH_BYTES
         is_slow = fills_a_batch and monotonic() - self.waiting[0].since >= LINE_S
         return is_slow or self.input_bytes >= limits.JOB_INPUT_BYTES
 
     def take_batch(self) -> list[_Waiting]:
         """Without the calls whose senders have given up."""
         batch: list[_Waiting] = []
-        size = 0
-        while self.waiting and len(batch) < BATCH_INPUTS and size < BATCH_BYTES:
+        count = size = 0
+        while self.waiting and count + len(self.waiting[0].calls) <= BATCH_INPUTS and size < BATCH_BYTES:
             waiting = self.waiting.popleft()
-            self.input_bytes -= len(waiting.call.input)
-            if not waiting.outcome.cancelled():
+            self.count, self.input_bytes = (
+                self.count - len(waiting.calls),
+                self.input_bytes - waiting.input_bytes,
+            )
+            if not waiting.outcomes.cancelled():
                 batch.append(waiting)
-                size += len(waiting.call.input)
+                count, size = count + len(waiting.calls), size + waiting.input_bytes
         return batch
 
 
@@ -75,39 +82,42 @@ class Lines(Generic[J]):
         if line is None:
             return ""
         if line.is_full:
-            return f"the job has {counted(len(line.waiting), 'submit')} waiting; send them more slowly"
+            return f"the job has {counted(line.count, 'submit')} waiting; send them more slowly"
         unanswered = self._joined - self._answered
         if line.unanswered >= SMALL_SHARE * unanswered / len(self._lines) and self._is_flooded(unanswered):
             return f"the job's shard has {unanswered:,} submits waiting; send them more slowly"
         return ""
 
-    def join(self, job: J, call: Submit) -> asyncio.Future[Outcome]:
+    def join(self, job: J, calls: list[Submit]) -> asyncio.Future[list[Outcome]]:
+        """No more than a batch."""
         if job not in self._lines:
             self._lines[job] = _Line(asyncio.create_task(self._serve(job)))
-        line = self._lines[job]
-        outcome: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        waiting = _Waiting(call, outcome, monotonic(), self._answered)
+        line, count = self._lines[job], len(calls)
+        outcomes: asyncio.Future[list[Outcome]] = asyncio.get_running_loop().create_future()
+        size = sum([len(call.input) for call in calls])
+        waiting = _Waiting(calls, size, outcomes, monotonic(), self._answered)
         line.waiting.append(waiting)
-        line.input_bytes += len(call.input)
-        line.unanswered += 1
-        self._joined += 1
+        line.count += count
+        line.input_bytes += size
+        line.unanswered += count
+        self._joined += count
         self._arrivals.append(waiting)
-        outcome.add_done_callback(lambda _: self._note_answer(line))
-        return outcome
+        outcomes.add_done_callback(lambda _: self._note_answers(line, count))
+        return outcomes
 
-    def outcomes(self, job_id: int) -> list[asyncio.Future[Outcome]]:
+    def outcomes(self, job_id: int) -> list[asyncio.Future[list[Outcome]]]:
         """Of a job's submits, with all that have yet to be answered."""
-        return [waiting.outcome for waiting in self._arrivals if waiting.call.job == job_id]
+        return [waiting.outcomes for waiting in self._arrivals if waiting.calls[0].job == job_id]
 
-    def _note_answer(self, line: _Line) -> None:
-        line.unanswered -= 1
-        self._answered += 1
-        while self._arrivals and self._arrivals[0].outcome.done():
+    def _note_answers(self, line: _Line, count: int) -> None:
+        line.unanswered -= count
+        self._answered += count
+        while self._arrivals and self._arrivals[0].outcomes.done():
             self._arrivals.popleft()
 
     def _is_flooded(self, unanswered: int) -> bool:
         """Whether they would take over LINE_S, at the pace of answers since the oldest of them came."""
-        if unanswered < BATCH_INPUTS or not self._arrivals:
+        if unanswered < FLOOD_INPUTS or not self._arrivals:
             return False
         oldest = self._arrivals[0]
         waited_s, answers = monotonic() - oldest.since, self._answered - oldest.answered_before
@@ -122,12 +132,13 @@ class Lines(Generic[J]):
 
     async def _answer_batch(self, job: J, batch: list[_Waiting]) -> None:
         try:
-            outcomes = await self._answer(job, [waiting.call for waiting in batch])
+            outcomes = iter(await self._answer(job, [call for waiting in batch for call in waiting.calls]))
         except Exception as error:
             for waiting in batch:
-                if not waiting.outcome.done():
-                    waiting.outcome.set_exception(error)
+                if not waiting.outcomes.done():
+                    waiting.outcomes.set_exception(error)
             return
-        for waiting, outcome in zip(batch, outcomes, strict=True):
-            if not waiting.outcome.done():
-                waiting.outcome.set_result(outcome)
+        for waiting in batch:
+            theirs = list(islice(outcomes, len(waiting.calls)))
+            if not waiting.outcomes.done():
+                waiting.outcomes.set_result(theirs)

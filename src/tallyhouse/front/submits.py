@@ -24,7 +24,7 @@ class Submits:
             lines = self._lines[shard] = Lines(partial(self._send, shard))
         if not resent and (refusal := lines.refusal((call.job, token))):
             raise (Overloaded if self._router.mesh.leader(shard) else Unavailable)(refusal)
-        outcome = await lines.join((call.job, token), call)
+        [outcome] = await lines.join((call.job, token), [call])
         if isinstance(outcome, TallyhouseError):
             raise outcome
         return outcome

@@ -36,7 +36,7 @@ class TagSeats(Struct, frozen=True, kw_only=True):
     interrupted: int = 0  # failed seats that used up their attempts partly on workers that were lost
 
 
-class SealRecord(Struct, frozen=True, kw_only=True, array_like=True):
+class SealRecord(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
     cluster: str  # the id of the cluster that sealed it, which a restored cluster does not share
     job: str
     job_id: int
@@ -171,6 +171,8 @@ class Detail(Struct, array_like=True):
     packed: bytes
     values: KeptValues | None = None
     names: dict[int, str] = {}  # filled in when read
+    # Of a round whose seats were all fresh: the refusal for any other result, and for how long.
+    refusal: tuple[int, float] | None = None
 
     def rows(self) -> NDArray[np.void]:
         return np.frombuffer(unpack(self.packed), CONTRIBUTOR)

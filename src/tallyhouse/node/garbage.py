@@ -2,6 +2,9 @@
 
 Python's own trigger is a burst of allocation, such as a new leader's, and it then walks everything made since
 the last one. That stalled a loop for up to 60 ms just when it was most needed.
+
+A search of the whole heap cannot be split, and with 25,000 rounds open it took over a second. So a large heap
+is searched only if it has stayed over the mark for so long that it may be a leak.
 """
 
 import asyncio
@@ -13,21 +16,40 @@ from time import monotonic
 
 YOUNG_S = 1.0
 GROWTH = 2  # of the heap, before all of it is searched; little here makes cycles that last
+SMALL_BLOCKS = 600_000  # a heap that takes about 40 ms to search
+LEAK_S = 3600.0
 BUSY_S = 0.005  # a loop that is this late with a timer has better things to do,
 MOST_PUT_OFF = 4  # but only so many times in a row
 TRIM_S = 60.0
 
 
-def collect_steadily(blocks: int = 0, due: float = math.inf, put_off: int = 0) -> None:
+def collect_steadily() -> None:
     """Takes over from the automatic collector, for as long as the running loop lasts."""
     gc.disable()
-    put_off = put_off + 1 if monotonic() > due + BUSY_S and put_off < MOST_PUT_OFF else 0
-    if not put_off and sys.getallocatedblocks() > GROWTH * blocks:
-        gc.collect()
+    _Collector().step(math.inf)
+
+
+class _Collector:
+    def __init__(self) -> None:
+        self._blocks = self._put_off = 0  # the first is as the last whole search left it
+        self._grown_since = math.inf
+
+    def step(self, due: float) -> None:
+        now = monotonic()
+        self._put_off = self._put_off + 1 if now > due + BUSY_S and self._put_off < MOST_PUT_OFF else 0
+        if not self._put_off:
+            self._collect(now)
+        asyncio.get_running_loop().call_later(YOUNG_S, self.step, monotonic() + YOUNG_S)
+
+    def _collect(self, now: float) -> None:
         blocks = sys.getallocatedblocks()
-    elif not put_off:
-        gc.collect(0)
-    asyncio.get_running_loop().call_later(YOUNG_S, collect_steadily, blocks, monotonic() + YOUNG_S, put_off)
+        has_grown = blocks > GROWTH * self._blocks
+        self._grown_since = min(self._grown_since, now) if has_grown else math.inf
+        if has_grown and (blocks < SMALL_BLOCKS or now > self._grown_since + LEAK_S or not self._blocks):
+            gc.collect()
+            self._blocks, self._grown_since = sys.getallocatedblocks(), math.inf
+        else:
+            gc.collect(0)
 
 
 def trim_steadily() -> None:

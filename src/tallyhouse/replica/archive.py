@@ -91,6 +91,10 @@ class Archive:
         return ""
 
     @property
+    def is_behind(self) -> bool:
+        return self._history.pending_bytes >= MAX_PENDING_BYTES / 4
+
+    @property
     def is_backed_up(self) -> bool:
         """Whether records wait for a stuck disk in such numbers that new ones may soon be shed."""
         return self._is_stuck and self._history.pending_bytes >= MAX_PENDING_BYTES / 2

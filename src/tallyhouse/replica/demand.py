@@ -15,7 +15,7 @@ from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
 from tallyhouse.rounds.leading.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.text import counted
 from tallyhouse.wire.calls import Waiting
 from tallyhouse.wire.mesh import job_of, round_key
@@ -60,7 +60,9 @@ class Demand:
     def __init__(self, leader: Leader, machine: Machine, surroundings: Surroundings, clock: float) -> None:
         self.leader = leader
         self._machine, self._began = machine, clock
-        self._offers = Offers(machine, leader.sessions, leader.fleet, surroundings, Random())  # for labels
+        self._offers = Offers(
+            machine, leader.sessions, leader.fleet, surroundings, leader.rounds.shelf, Random()
+        )
         self._arrivals: dict[int, Arrivals] = {}
         self._counted: tuple[float, list[Waiting]] = -math.inf, []
 
@@ -114,13 +116,26 @@ class Demand:
             if not job.ended:
                 for spec in job.spec.by_tag.values() or [job.spec]:
                     yield spec.need, *self._unopened_seats(job, spec, clock)
-        for key, open_round in self.leader.rounds.by_key.items():
+        rounds = self.leader.rounds
+        for quiet in map(rounds.quiet.__getitem__, rounds.quiet.blocked):
+            yield (
+                quiet.bundle.need,
+                (quiet.blocked & ~quiet.fresh).bit_count(),
+                self._waits_since(quiet.round),
+            )
+        for open_round in rounds.awake.values():
             if seats := _seats_without_workers(open_round):
-                job, round_ = self._machine.jobs[job_of(key)], open_round.round
-                since = self._came_at(job, round_.number) if job.spec.every is None else round_.started
                 parts: Sequence[Seating] = open_round.parts or [open_round]
                 for part in parts:
-                    yield part.need, (seats & part.seats.seats).bit_count(), since
+                    yield (
+                        part.need,
+                        (seats & part.seats.seats).bit_count(),
+                        self._waits_since(open_round.round),
+                    )
+
+    def _waits_since(self, round_: Round) -> float:
+        job = self._machine.jobs[job_of(round_.key)]
+        return self._came_at(job, round_.number) if job.spec.every is None else round_.started
 
     def _unopened_seats(self, job: Job, spec: JobSpec, clock: float) -> tuple[int, float]:
         """`spec` is the job's, or that of one of its panel's tags.
@@ -153,8 +168,7 @@ class Demand:
         return self._began if time is None else time
 
     def _progress(self, job: Job, number: int, clock: float) -> Progress:
-        open_round = self.leader.rounds.by_key.get(round_key(job.id, number))
-        if open_round is None:
+        if number > job.opened:
             place = number - job.opened - 1
             return Progress(
                 job=job.name,
@@ -167,6 +181,7 @@ class Demand:
                 ahead=place,
                 cause=self._why_queued(job),
             )
+        open_round = self.leader.rounds[round_key(job.id, number)]
         offers = PanelOffers(self._offers) if open_round.panel else self._offers
         round_, labels = open_round.round, offers.labels(open_round)
         return Progress(

@@ -67,11 +67,12 @@ class Exports:
         machine, inputs, size = self._shard.machine, {}, 0
         for job_id in sorted(job_id for job_id in machine.jobs if round_key(job_id + 1, 0) > call.after):
             job = machine.jobs[job_id]
-            queue, first = unsealed(machine, job), round_key(job_id, job.sealed + 1)
+            first = max(round_key(job_id, job.sealed), call.after) + 1
+            queue = unsealed(machine, job, first - round_key(job_id, 0), PAGE_INPUTS)
             is_resumed = round_key(job_id, 0) < call.until < round_key(job_id + 1, 0)
-            until = call.until if is_resumed else first + len(queue) - 1
+            until = call.until if is_resumed else round_key(job_id, job.opened + len(job.queue))
             for key, asked in enumerate(queue, first):
-                if call.after < key <= until:
+                if key <= until:
                     inputs[key] = asked.input
                     size += len(asked.input) + (machine.open[key].shelved_bytes if key in machine.open else 0)
                     if size > PAGE_BYTES or len(inputs) == PAGE_INPUTS:

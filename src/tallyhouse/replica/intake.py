@@ -8,7 +8,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
-from itertools import chain
+from itertools import chain, compress
 
 from msgspec.structs import replace
 
@@ -28,14 +28,9 @@ from tallyhouse.replica import keys, questions
 from tallyhouse.replica.archive import Archive
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.replicated.cancels import owners_with, shared_with
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Reuse
-from tallyhouse.rounds.replicated.jobs import (
-    another_input,
-    check_fresh,
-    input_hash_of,
-    owners_with,
-    shared_with,
-)
+from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, request_label
 from tallyhouse.rounds.replicated.state import Job
@@ -62,6 +57,21 @@ REGATHER_S = LONGEST_GRACE_S + 1  # for which a call waits here for workers, and
 Commit = Callable[[list[Command | None]], Awaitable[list[Answer | None]]]
 Step = CheckedSubmit | Reuse | Outcome  # the command that a submit needs, or its outcome if it needs none
 
+_REFUSALS = Conflict, Invalid, Overloaded, Stale, Unavailable
+
+
+class _Refusals:
+    """Why the shard can take no new round, which it is asked once for all the like submits of a batch."""
+
+    def __init__(self, ask: Callable[[Submit], str]) -> None:
+        self._ask = ask
+        self._known: dict[tuple[bool, str | None], str] = {}
+
+    def of(self, call: Submit) -> str:
+        if (kind := (call.needs_workers, call.version)) not in self._known:
+            self._known[kind] = self._ask(call)
+        return self._known[kind]
+
 
 class Intake:
     def __init__(
@@ -73,20 +83,23 @@ class Intake:
         self._waiting_since: dict[int, float] = {}  # by job, so that a batch's submits share one wait
 
     async def submit(self, call: Submit) -> int:
-        outcome = await self._join(await self.job(call.job), call)
+        [outcome] = await self._join(await self.job(call.job), [call])
         if isinstance(outcome, TallyhouseError):
             raise outcome
         return outcome
 
     async def submit_many(self, call: SubmitMany) -> Taken:
         job = await self.job(call.job)
-        outcomes = await asyncio.gather(*(self._join(job, submit) for submit in call.submits))
+        if not call.submits or call.submits[0].needs_workers:
+            await self._await_fleet(job, call)
+        outcomes = await self._join(job, call.submits)
         self._leader()  # a caller that met an election asks the next leader
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
         slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait
-        submitted, lack = job.opened + len(job.queue), self._lack_of_workers(job, call)
+        submitted = job.opened + len(job.queue)
+        lack = self._lack_of_workers(job, call) if self._leader().sessions.knows_fleet else ""
         return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown, job.settled)
 
     async def find(self, call: FindKey) -> int:
@@ -157,23 +170,22 @@ class Intake:
             await self._commit([None])
         return self._shard.machine.jobs.find(job_id)
 
-    def _join(self, job: Job, call: Submit) -> asyncio.Future[Outcome]:
+    async def _join(self, job: Job, calls: list[Submit]) -> list[Outcome]:
         """A repeat of a call that took effect is never told that nothing was changed."""
-        if not call.resent and (refusal := self._lines.refusal(job.id)) and label_of(call) not in job.labels:
-            refused: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-            refused.set_result(Overloaded(refusal))
-            return refused
-        return self._lines.join(job.id, call)
+        refusal = self._lines.refusal(job.id)
+        if not refusal:
+            return await self._lines.join(job.id, calls) if calls else []
+        are_let_in = [call.resent or label_of(call) in job.labels for call in calls]
+        let_in = list(compress(calls, are_let_in))
+        outcomes = iter(await self._lines.join(job.id, let_in) if let_in else ())
+        return [next(outcomes) if is_let_in else Overloaded(refusal) for is_let_in in are_let_in]
 
     async def _answer(self, job_id: int, calls: list[Submit]) -> list[Outcome]:
         outcomes: list[Outcome] = []
         stale: dict[bytes, Stale] = {}  # by the stem of a batch, whose later submits must not overtake
-        for part in _parts(calls):
-            firsts: dict[bytes, Submit] = {}
-            for call in part:
-                firsts.setdefault(label_of(call), call)
+        for labels, firsts in _parts(calls):
             found = dict(zip(firsts, await self._answer_part(job_id, [*firsts.values()], stale), strict=True))
-            outcomes += [found[label_of(call)] for call in part]
+            outcomes += map(found.__getitem__, labels)
         return outcomes
 
     async def _answer_part(
@@ -202,16 +214,21 @@ class Intake:
         job = machine.jobs.find(job_id)
         checked = job.settled
         requests = [request_label(call.request) for call in calls if call.resent and call.key is not None]
-        found = await keys.latest(machine, self._archive, job, [*map(label_of, calls), *requests])
+        labels = list(map(label_of, calls))
+        found = await keys.latest(machine, self._archive, job, [*labels, *requests])
         steps: list[Step] = []
-        stamping = []
-        for call in calls:
-            step = stale.get(stem_of(call.request)) or await self._step(job, call, found, checked)
+        stamping, refusals = [], _Refusals(partial(self._refusal, job))
+        for call, label in zip(calls, labels, strict=True):
+            step: Step | None = stale.get(stem_of(call.request)) if stale else None
+            if step is None and (call.resent or call.raw_hash or call.replace or label in found):
+                step = await self._step(job, call, found, checked, refusals)
+            elif step is None:
+                step = self._ask(job, CheckedSubmit(call, checked), refusals)
             steps.append(step)
             if isinstance(step, Stale):
                 stale[stem_of(call.request)] = step
             elif call.seen is not None and _must_stamp(call, step):
-                stamping.append((label_of(call), call.request, call.seen))
+                stamping.append((label, call.request, call.seen))
         if not stamping and all(isinstance(step, Overloaded | Stale) for step in steps):
             return [step for step in steps if isinstance(step, TallyhouseError)]
         if self._leader() is not leader:
@@ -223,7 +240,9 @@ class Intake:
             _outcome(next(answers)) if isinstance(step, CheckedSubmit | Reuse) else step for step in steps
         ]
 
-    async def _step(self, job: Job, call: Submit, found: dict[bytes, Asked], checked: int) -> Step:
+    async def _step(
+        self, job: Job, call: Submit, found: dict[bytes, Asked], checked: int, refusals: _Refusals
+    ) -> Step:
         """`found` has the latest rounds of its label and of its request."""
         last = found.get(label_of(call))
         call = _with_known_hash(call, last) if call.raw_hash else call
@@ -233,34 +252,42 @@ class Intake:
             return _repeated(call, own)
         if call.replace and self._turns.bars(call):
             return Stale("another call has a turn with the key")
+        if last is None or (key := call.key) is None:
+            return self._ask(job, command, refusals)
         try:
-            if last is None or call.key is None:
-                questions.check_judges(job, call)
-            else:
-                key = call.key
-                if job.stamps.is_passed(label_of(call), call.request):  # it must not undo that one
-                    call = replace(call, replace=False, retry=False, instead_of=0)
-                best, rounds = await self._round_for(job, call, key, last)
-                if best is not None and call.only_finds:
-                    return best.round
-                if best is not None:
-                    if best.status in ("complete", "partial"):
-                        self._leader().fleet.bad_inputs.note_graded(job.id)
-                    return self._reuse(job, call, best, rounds, last.round, checked)
-                if _was_short(call, rounds):
-                    self._leader().fleet.bad_inputs.note_asked_again(job.id, call.request)
-                command.replaces = last.round
-                command.earlier = questions.worth_remembering(rounds, job.spec.version or call.version)
-                command.outdone = last.request, last.input_hash
+            if job.stamps.is_passed(label_of(call), call.request):  # it must not undo that one
+                call = replace(call, replace=False, retry=False, instead_of=0)
+            best, rounds = await self._round_for(job, call, key, last)
+            if best is not None and call.only_finds:
+                return best.round
+            if best is not None:
+                if best.status in ("complete", "partial"):
+                    self._leader().fleet.bad_inputs.note_graded(job.id)
+                return self._reuse(job, call, best, rounds, last.round, checked)
+        except _REFUSALS as error:
+            return error
+        if _was_short(call, rounds):
+            self._leader().fleet.bad_inputs.note_asked_again(job.id, call.request)
+        command.replaces = last.round
+        command.earlier = questions.worth_remembering(rounds, job.spec.version or call.version)
+        command.outdone = last.request, last.input_hash
+        return self._ask(job, command, refusals)
+
+    def _ask(self, job: Job, command: CheckedSubmit, refusals: _Refusals) -> Step:
+        """For a submit that no round answers."""
+        call = command.call
+        try:
+            questions.check_judges(job, call)
             if call.only_finds:
                 return NotFound(f"key {call.key!r} has no round for this question")
             check_fresh(job, call)
             self._shard.machine.jobs.check_submit(job, call)
-        except (Conflict, Invalid, Overloaded, Stale, Unavailable) as error:
+        except _REFUSALS as error:
             return error
-        if reason := self._leader().refusal(job) or (call.needs_workers and self._lack_of_workers(job, call)):
-            return Overloaded(reason)
-        return command
+        return Overloaded(reason) if (reason := refusals.of(call)) else command
+
+    def _refusal(self, job: Job, call: Submit) -> str:
+        return self._leader().refusal(job) or (self._lack_of_workers(job, call) if call.needs_workers else "")
 
     async def _round_for(
         self, job: Job, call: Submit, key: str, last: Asked
@@ -336,6 +363,13 @@ class Intake:
             if not self._leader().fleet.is_regathering(job, graded):
                 self._waiting_since.pop(job.id, None)
 
+    async def _await_fleet(self, job: Job, call: Insisting) -> None:
+        """A leader that has yet to hear of all workers does not claim that they are too few."""
+        for _ in range(round(REGATHER_S / RECOUNT_S)):
+            if self._leader().sessions.knows_fleet or not self._lack_of_workers(job, call):
+                return
+            await asyncio.sleep(RECOUNT_S)
+
     def _lack_of_workers(self, job: Job, call: Insisting) -> str:
         spec, live = job.spec, self._leader().fleet.live_by_version(job.spec)
         is_bound = spec.version is None and call.version != UNDECIDED
@@ -383,15 +417,16 @@ def _was_short(call: Submit, rounds: list[Asked]) -> bool:
     )
 
 
-def _parts(calls: list[Submit]) -> Iterator[list[Submit]]:
-    """In order. Within each, the calls with one label are alike, so the first one's outcome is theirs."""
-    start, firsts = 0, dict[bytes, Submit]()
-    for at, call in enumerate(calls):
-        first = firsts.setdefault(label_of(call), call)
+def _parts(calls: list[Submit]) -> Iterator[tuple[list[bytes], dict[bytes, Submit]]]:
+    """In order: each call's label, and each label's first call. The others share its outcome."""
+    labels, firsts = list[bytes](), dict[bytes, Submit]()
+    for call in calls:
+        first = firsts.setdefault(label := label_of(call), call)
         if first is not call and not _are_alike(first, call):
-            yield calls[start:at]
-            start, firsts = at, {label_of(call): call}
-    yield calls[start:]
+            yield labels, firsts
+            labels, firsts = [], {label: call}
+        labels.append(label)
+    yield labels, firsts
 
 
 def _are_alike(first: Submit, call: Submit) -> bool:

@@ -46,6 +46,8 @@ async def all_rounds(
     """
     is_expired = last.expires <= archive.clock()
     is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
+    if is_described and not is_expired and not last.earlier:
+        return [last]
     if is_expired or is_described:
         rounds, listed = [replace(last, status="expired") if is_expired else last], last.earlier
     else:
@@ -54,9 +56,8 @@ async def all_rounds(
     rounds += filter(None, (_unsealed(machine, job, number) for number in unsealed))
     sealed = [(number, input_hash) for number, input_hash in listed if job.has_settled(number)]
     wanted = [records.seal_key(job.id, number) for number, _ in sealed]
-    bodies = await archive.get(
-        wanted + [records.order_key(job.id, records.key_label(key))] * bool(last.earlier)
-    )
+    wanted += [records.order_key(job.id, records.key_label(key))] if last.earlier else []
+    bodies = await archive.get(wanted)
     for (_, input_hash), body in zip(sealed, bodies, strict=False):
         if body is not None and not (seal := records.seal_decoder.decode(body)).cancelled:
             rounds += _sealed(job, seal, input_hash, call)

@@ -26,7 +26,7 @@ from tallyhouse.storage.history_file import PAGE_ROWS
 from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadPage, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT
 
-PAGE_SEALS = 1024
+PAGE_SEALS = 4096
 PAGE_BYTES = 2 * limits.MIB
 PAGE_NAMES = 20_000
 
@@ -40,7 +40,8 @@ class Reads:
 
     def sealed(self, seals: list[SealRecord]) -> None:
         for seal in seals:
-            self.wake(seal.job_id, [seal])
+            if seal.job_id in self._waiting:
+                self.wake(seal.job_id, [seal])
             if (
                 seal.status == "short"
                 and not seal.cancelled
@@ -164,7 +165,9 @@ class Reads:
                 [records.detail_key(job_id, number), records.ledger_key(job_id, number)]
             )
             picked = rows["key"] == key
-            outcomes[picked] = records.recall(number, stored[0], stored[1], rows[picked])
+            outcomes[picked] = records.recall(
+                number, stored[0], stored[1], rows[picked], self._archive.clock()
+            )
         return outcomes.tobytes()
 
     def _is_to_come(self, call: ReadSeals) -> bool:

@@ -7,7 +7,7 @@ from tallyhouse import limits
 from tallyhouse.rounds.replicated import records
 from tallyhouse.wire.history import Record
 
-MOST_SEALS = 4096
+MOST_SEALS = 16_384
 MOST_BYTES = 8 * limits.MIB
 
 
@@ -18,7 +18,7 @@ class RecentSeals:
 
     def add(self, new: list[Record]) -> None:
         for record in new:
-            if records.is_seal(record.key) and record.key not in self._seals:
+            if record.key[4:5] == b"s" and records.is_seal(record.key) and record.key not in self._seals:
                 self._seals[record.key] = record
                 self._bytes += len(record.body)
         while len(self._seals) > MOST_SEALS or self._bytes > MOST_BYTES:

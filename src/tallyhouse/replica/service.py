@@ -2,6 +2,7 @@
 
 import logging
 import math
+import time
 from collections.abc import Callable
 
 from msgspec.msgpack import encode
@@ -14,6 +15,8 @@ from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
+
+REST_S = 0.008  # after a piece that takes about 3 ms, so that a snapshot slows the loop by a quarter at most
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +47,9 @@ class StoredShard(Shard):
             return finish()
 
         return flushed
+
+    def rest(self) -> None:
+        time.sleep(REST_S)
 
     def restore(self, data: bytes, now: float) -> None:
         self.store()

@@ -36,6 +36,7 @@ from tallyhouse.replica.sounding import Sounding
 from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
 from tallyhouse.replica.turns import Turns
+from tallyhouse.replica.unshelving import Unshelver
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Answered, Command
@@ -130,8 +131,8 @@ class ShardApp(App):
         shard.anchor, shard.recent = self._anchor, RecentSeals()
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
-        self._turns = Turns()
         self._sounding = Sounding(replica)
+        self._turns, self._unshelver = Turns(), Unshelver(shard, self.archive)
         self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
@@ -154,6 +155,7 @@ class ShardApp(App):
             tasks.create_task(self.archive.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
+            tasks.create_task(self._unshelver.run())
             tasks.create_task(self._check_clock())
             while True:
                 await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
@@ -197,6 +199,7 @@ class ShardApp(App):
         shard.seals = []
         self._confirmer.flush()
         self._sounding.look(monotonic())
+        self._unshelver.flush()
 
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)
@@ -421,7 +424,7 @@ class ShardApp(App):
         self._surroundings.network_lag_s = self._crowding.lag_s(trips, monotonic())
         is_starved |= self._crowding.is_unfit(self._surroundings.network_lag_s, monotonic())
         self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
-        self._surroundings.blocked = blocked
+        self._surroundings.blocked, self._surroundings.is_disk_behind = blocked, self.archive.is_behind
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         view = self.replica.mesh.view
         self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())
@@ -455,7 +458,7 @@ class ShardApp(App):
             await next_beat(STRAIN_S)
             if self.service.leader and not self.replica.host.slack_s:
                 strain.measure()
-                seats = sum(round_.spec.fanout for round_ in self.service.machine.open.values())
+                seats = self.service.machine.open_specs.seats
                 self._surroundings.stretch = strain.stretch if seats < SMALL_SEATS else 1.0
 
     def _silent_s(self, node: str) -> float:

@@ -74,10 +74,14 @@ class Shard:
                     self.seal_totals[job.spec.team].add(seal)
 
     def snapshot(self) -> Callable[[], memoryview]:
-        return snapshot.capture(self.machine)
+        return snapshot.capture(self.machine, self.rest)
+
+    def rest(self) -> None:
+        """A snapshot's thread calls it between pieces."""
 
     def restore(self, data: bytes, now: float) -> None:
-        self.machine = snapshot.restore(data)
+        old, self.machine = self.machine, snapshot.restore(data)
+        old.close()
         self.clock.at_least(self.machine.clock, now)
 
     def disown(self, epoch: int, next_epoch: int) -> None:

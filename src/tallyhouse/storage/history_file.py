@@ -55,6 +55,7 @@ _SCHEMA = [
 _FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
                   (SELECT seq FROM records INDEXED BY by_key_again WHERE key = ?1)"""
 _AMONG = "SELECT key, seq FROM records {} WHERE key IN (%s) ORDER BY key"
+_SMALL = "SELECT seq, key, due, checked FROM records WHERE seq IN (%s) AND length(checked) < 4096"
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
 _BELOW = "SELECT seq FROM records {} WHERE seq > 0 AND seq < ? ORDER BY seq DESC LIMIT ?"
@@ -195,11 +196,12 @@ class HistoryFile:
         found = self._run("SELECT key, due, checked FROM records WHERE seq = ?", seq)
         if len(found) != 1:
             raise Damaged("an indexed row is missing")
-        key, due, checked = found[0]
-        row = _verified(checked, Row, seq)
-        if (row.seq, row.key, row.due) != (seq, key, due):
-            raise Damaged("a row is filed wrongly")
-        return row
+        return _row_of(seq, *found[0])
+
+    def load_small(self, seqs: list[int]) -> dict[int, Row]:
+        """Those of these rows that are small enough to be read together. The rest need `load`."""
+        found = self._run(_SMALL % ", ".join("?" * len(seqs)), *seqs) if len(seqs) > 1 else []
+        return {seq: _row_of(seq, *rest) for seq, *rest in found}
 
     def keys(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, int]]:
         """The first (key, seq) pairs in a range of keys."""
@@ -320,6 +322,13 @@ def _connect(path: Path) -> sqlite3.Connection:
 
 def _batches(items: Sequence[T]) -> list[Sequence[T]]:
     return [items[at : at + BATCH_ROWS] for at in range(0, len(items), BATCH_ROWS)]
+
+
+def _row_of(seq: int, key: object, due: object, checked: object) -> Row:
+    row = _verified(checked, Row, seq)
+    if (row.seq, row.key, row.due) != (seq, key, due):
+        raise Damaged("a row is filed wrongly")
+    return row
 
 
 def _checked(item: Row | State) -> bytes:

@@ -81,10 +81,12 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
     rows, keys = [], []
     room_bytes = min(call.max_bytes, MAX_REPLY_BYTES)
     found = file.find_all(call.keys[:PAGE_ROWS])
+    small = file.load_small(list(found.values()))
     for key in call.keys[:PAGE_ROWS]:
         keys.append(key)
         if key in found:
-            rows.append(file.load_for(key, found[key]))
+            row = small.get(found[key])
+            rows.append(row if row and row.key == key else file.load_for(key, found[key]))
             room_bytes -= len(rows[-1].body)
             if room_bytes < 0:
                 break

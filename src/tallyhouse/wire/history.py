@@ -11,7 +11,7 @@ Spans = tuple[tuple[int, int], ...]
 """A set of sequence numbers, as rising half-open ranges that do not touch."""
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True):
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the state machine emits. `seq` rises by 1 from 1, and a key's highest `seq` wins.
 
     `expires` is on the shard's clock. A key that starts with DROP is a drop order: once it expires,

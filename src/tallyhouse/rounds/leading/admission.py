@@ -27,7 +27,7 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -40,54 +40,35 @@ from tallyhouse.rounds.leading.arrears import Arrears
 from tallyhouse.rounds.leading.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.fleet import Fleet
 from tallyhouse.rounds.leading.overload import Overload
+from tallyhouse.rounds.leading.quiet_rounds import Demand
 from tallyhouse.rounds.leading.rivals import Announcer, Rival
 from tallyhouse.rounds.leading.schedule import may_start
+from tallyhouse.rounds.leading.slots import (
+    QUEUE_S,
+    Flow,
+    has_room,
+    has_slots_to_spare,
+    may_start_now,
+    seats_lacking,
+)
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.wire.mesh import HELD_S, ROOM_DEPTHS, Claim, Supply
+from tallyhouse.wire.mesh import Claim, Supply
 
 ENTRY_OPENS = 200  # rounds, or panels' tags
-QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
-SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
-TURNOVER_S = 0.25  # over which turnover is measured
+SMALL_SEATS = 16
+SMALL_OPENS = 2  # of so few seats, opened together, that count as one of those
+TURNS = 2  # at least, that each job in line has in one entry's openings
 SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
-HELD_NEWS_S = 0.2  # by which `Supply.held` may be behind
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
-
-
-@dataclass(slots=True)
-class Demand:
-    """This shard's seats that are waiting for workers of one need."""
-
-    rounds: int = 0  # with seats that gateways have yet to try
-    untried: int = 0
-    blocked: int = 0  # seats that no free worker can take
-
-
-@dataclass(slots=True)
-class _Flow:
-    """How the slots of one need are being taken."""
-
-    given: float = math.inf  # the last reading of Supply.given, which falls when workers leave
-    taken: float = 0.0  # the sum of its rises
-    turn_at: float = math.inf  # of `taken`, at which the head has waited its turn
-    head_since: float = math.inf  # when the head began to wait for these slots
-    sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
-    turnover: float = 0.0  # slots a second
-
-    def measure(self, supply: Supply, clock: float) -> None:
-        self.taken, self.given = self.taken + max(0.0, supply.given - self.given), supply.given
-        then, taken_then = self.sample
-        if clock - then >= TURNOVER_S:
-            self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
 
 
 @dataclass(slots=True)
 class _Line:
     jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
     shares: FairShares = field(default_factory=FairShares)
-    flows: dict[str, _Flow] = field(default_factory=lambda: defaultdict(_Flow))  # by the tags of `_parts`
+    flows: dict[str, Flow] = field(default_factory=lambda: defaultdict(Flow))  # by the tags of `_parts`
     clock_offsets: dict[int, float] = field(default_factory=dict)  # by priority, from a rank to a turn
     claims: list[Claim] = field(default_factory=list)  # of its head
     is_contested: bool = False  # it has rivals
@@ -142,7 +123,7 @@ class Admission:
         self._cancelled: set[int] = set()  # jobs whose next inputs were withdrawn
         self._demand: dict[Need, Demand] = {}
         self._started = 0.0  # the virtual time of the last round that any line started
-        self._opened = 0
+        self._opened = 0.0
         self._opened_by_job: Counter[int] = Counter()
         self._announcer = Announcer()
         self._rivals: dict[tuple[Need, Need], list[Rival]] = {}  # in this entry, by line and need
@@ -179,10 +160,7 @@ class Admission:
         self._demand, self._opened, self._opened_by_job = {}, 0, Counter()
         self._rivals = {}
         for need, part in demand.items():
-            whole = self._demand.setdefault(need.untimed, Demand())
-            whole.rounds += part.rounds
-            whole.untried += part.untried
-            whole.blocked += part.blocked
+            self._demand.setdefault(need.untimed, Demand()).add(part)
 
     def open_queued(self, clock: float) -> list[Open]:
         for job in [self._jobs[job_id] for job_id in self._aside]:
@@ -253,9 +231,10 @@ class Admission:
                 del self._places[job_id]
                 self._aside.add(job_id)
             elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
-                opens.append(opening)
+                count = 1 + (self._open_more(job, choices[0], line) if len(choices) == 1 else 0)
+                opens += [opening] * count
                 line.pop_head()
-                self._rejoin(line, job, rank)
+                self._rejoin(line, job, rank, count)
             else:
                 self._claim(line, job, choices[0], clock)
                 break
@@ -277,7 +256,7 @@ class Admission:
         line.claims = []
         for tag, part, supply in parts:
             demand = self._demand.get(part.untimed, Demand())
-            is_short = _lacking(specs[tag], supply, demand, supply.room) > 0
+            is_short = seats_lacking(specs[tag], supply, demand, supply.room) > 0
             enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
             slots = rivals.ALL_SLOTS if is_short else enough
             saves = slots if line.is_saving(clock) else 0
@@ -331,16 +310,16 @@ class Admission:
         line.jobs = sorted(still_waiting)
         return opens
 
-    def _rejoin(self, line: _Line, job: Job, rank: Rank) -> None:
-        """After it has opened a round, if it can open another."""
+    def _rejoin(self, line: _Line, job: Job, rank: Rank, count: int = 1) -> None:
+        """After it has opened so many rounds, if it can open another."""
         spec = job.spec
         line.shares.served(rank)
-        line.advance(rank, spec.fanout * line.stride)
-        line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout)
+        line.advance(rank, spec.fanout * count * line.stride)
+        line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout * count)
         self._started = max(self._started, line.started)
-        line.started = self._started + cost_of(spec) / spec.weight
+        line.started = self._started + count * cost_of(spec) / spec.weight
         del self._places[job.id]
-        self._opened_by_job[job.id] += 1
+        self._opened_by_job[job.id] += count
         if self._opened_by_job[job.id] < min(len(job.queue), job.may_open):
             self._join(line, job)
 
@@ -365,10 +344,10 @@ class Admission:
                 demand = self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
                 if supply.claims and (ahead := self._ahead_of(job, part, line)):
-                    may_open &= _has_slots_to_spare(specs[tag], supply, demand, ahead)
+                    may_open &= has_slots_to_spare(specs[tag], supply, demand, ahead)
                 elif not (line and self._takes_what_it_saved(job, part, demand, line, clock)):
                     flow = line.flows[tag] if line else None
-                    may_open &= _may_open(job, specs[tag], supply, demand, flow, clock)
+                    may_open &= may_start_now(job, specs[tag], supply, demand, flow, clock)
             if may_open:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
@@ -378,6 +357,32 @@ class Admission:
                 self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)
                 return Open(job.id, clock, live, need.version)
         return None
+
+    def _open_more(self, job: Job, need: Need, line: _Line) -> int:
+        """How many small rounds a head opens with the one that it just has: its part of those that fit."""
+        spec, opened = job.spec, self._opened_by_job[job.id] + 1
+        supply, demand = self._supply(job, spec, need), self._demand.get(need.untimed)
+        is_plain = spec.fanout <= SMALL_SEATS and not (
+            spec.panel or (supply.claims and self._rivals_of(job, need))
+        )
+        if demand is None or not is_plain or self._fleet.throttles.paces(job):
+            return 0
+        seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
+        most = int(min(len(job.queue) - opened, job.may_open - opened, room, self._overload.bulk_openings))
+
+        def is_too_many(count: int) -> bool:
+            before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)
+            fits = has_room(job, spec, supply, before, line.flows[""])
+            return not fits or bool(memory_refusal(self._jobs, job, opened + count))
+
+        count = bisect.bisect_left(range(most), True, key=is_too_many)
+        if len(line.jobs) > 1 or len(self._lines) > 1:
+            count //= TURNS * max(len(line.jobs), len(self._lines))
+        demand.add(Demand(count, count * seats))
+        self._opened += count / SMALL_OPENS
+        if count:
+            self._overload.started(spec, self._fleet.total(need).live, count)
+        return count
 
     def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:
         """Once a round has waited in vain for stalled workers, they count as overdue if its floor allows."""
@@ -411,73 +416,9 @@ def _lead(spec: JobSpec, line: _Line) -> float:
     return seats * line.stride if line.stride else seats / spec.weight
 
 
-def _needed(spec: JobSpec, supply: Supply) -> int:
-    seats = min(spec.fanout, supply.able)
-    return min(seats, spec.quorum_count(seats))
-
-
-def _lacking(spec: JobSpec, supply: Supply, demand: Demand, room: Sequence[int]) -> float:
-    """A stalled worker's slot is room for one round, and not for each of a backlog in turn.
-
-    But a round that cannot do without overdue workers would be waiting for them, and so has their slots.
-    """
-    needed = _needed(spec, supply)
-    indispensable = max(0, needed - (supply.able - supply.overdue))
-    spoken_for = min(demand.blocked, supply.stalled - indispensable)
-    return demand.untried + spoken_for + needed - _room_at(demand.rounds + 1, room)
-
-
-def _held(supply: Supply, seconds: float) -> int:
-    """The workers whose slots have all been held for so long, and some that have for half as long."""
-    place = math.floor(math.log2(seconds / HELD_S)) if seconds >= HELD_S else math.inf
-    return supply.held[int(place)] if place < len(supply.held) else 0
-
-
-def _room_at(depth: int, room: Sequence[int]) -> float:
-    """The seats that so many new rounds could have, on a straight line between two of ROOM_DEPTHS."""
-    at = bisect.bisect_right(ROOM_DEPTHS, depth) - 1
-    if at == len(ROOM_DEPTHS) - 1:
-        return room[at]
-    slope = (room[at + 1] - room[at]) / (ROOM_DEPTHS[at + 1] - ROOM_DEPTHS[at])
-    return room[at] + slope * (depth - ROOM_DEPTHS[at])
-
-
-def _has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: list[Rival]) -> bool:
-    """Whether it can start without taking a slot from the rivals that are ahead of it."""
-    needed = _needed(spec, supply)
-    left_free = supply.room[-1] - demand.untried - needed
-    leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
-    room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
-    return not needed or _lacking(spec, supply, demand, room) <= 0
-
-
-def _may_open(
-    job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: _Flow | None, clock: float
-) -> bool:
-    """`spec` is the job's, or that of one tag in its panel."""
-    seats, needed = min(spec.fanout, supply.able), _needed(spec, supply)
-    lacking = _lacking(spec, supply, demand, supply.room)
-    if lacking <= 0 or not seats:
-        return True
-    if flow is None:
-        return False
-    queue_limit = max(seats, min(supply.able, flow.turnover * QUEUE_S))
-    spare = supply.able - needed
-    may_queue = _has_spare_time(job) and demand.blocked + lacking <= queue_limit
-    if may_queue and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare:
-        return True
-    flow.turn_at = min(flow.turn_at, flow.taken + demand.blocked + demand.untried + needed)
-    flow.head_since = min(flow.head_since, clock)
-    return flow.taken >= flow.turn_at and _held(supply, clock - flow.head_since - HELD_NEWS_S) <= spare
-
-
 def _share_workers(need: Need, other: Need) -> bool:
     """For needs of one line, which have the same handler and tags."""
     return need.version == other.version or ANY_VERSION in (need.version, other.version)
-
-
-def _has_spare_time(job: Job) -> bool:
-    return bool(job.recent) and max(took for _, took in job.recent) <= SPARE_TIME_SHARE * job.spec.deadline
 
 
 def _ran_out_of_time(job: Job) -> bool:

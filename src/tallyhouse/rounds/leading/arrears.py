@@ -47,8 +47,8 @@ class Arrears:
         """One slow seal is no queue, until the job's next round could close too."""
         if self._rounds.looks.now - self._put_off_since.get(job.id, math.inf) <= BEHIND_S:
             return False
-        after = self._rounds.by_key.get(round_key(job.id, job.next_unsettled(job.sealed + 1)))
-        if after is None:
-            return False
+        key = round_key(job.id, job.next_unsettled(job.sealed + 1))
+        if (after := self._rounds.awake.get(key)) is None:
+            return key in self._rounds.quiet.full
         may_close_early = after.round.spec.close != "deadline"
         return after.round.due <= self._clock or (may_close_early and after.grace_ends <= self._clock)

@@ -38,10 +38,9 @@ class Bystanders:
             self._release(sessions, clock)
 
     def _release(self, sessions: Collection[Session], clock: float) -> None:
-        rounds = self._rounds.by_key.values()
-        if any(each.lacks for each in rounds):
+        if any(each.lacks for each in self._rounds.awake.values()):
             return
-        with_parts = {number for each in rounds for number in each.seats.shares}
+        with_parts = self._rounds.sessions_with_parts
         for session in sessions:
             has_stake = session.number in with_parts or clock < session.has_stake_until
             if session.has_told_all and not has_stake:

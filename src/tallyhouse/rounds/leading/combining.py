@@ -34,17 +34,26 @@ Errors = Generator[bytes, None, list[str]]  # see samples.py
 
 
 def combine(
-    draft: SealRecord, errors: Errors, machine: Machine, entry: Entry, begun: Begun | None, marks: NameMarks
+    draft: SealRecord,
+    errors: Errors,
+    machine: Machine,
+    entry: Entry,
+    new_runs: bytes,
+    begun: Begun | None,
+    marks: NameMarks,
 ) -> Generator[bytes, None, Combined]:
-    """The round as it will stand once this entry is applied. No work is done until a piece is taken."""
-    key = round_key(draft.job_id, draft.round)
-    return _combine(draft, errors, machine.sheets[key].accepted_runs, machine, entry, begun, marks)
+    """The round as it will stand once this entry is applied. No work is done until a piece is taken.
+
+    `new_runs` are the entry's, or a part of them that has all of this round's.
+    """
+    runs = machine.sheets[round_key(draft.job_id, draft.round)].accepted_runs, new_runs
+    return _combine(draft, errors, runs, machine, entry, begun, marks)
 
 
 def _combine(
     draft: SealRecord,
     errors: Errors,
-    recorded_runs: memoryview,
+    runs: tuple[memoryview, bytes],
     machine: Machine,
     entry: Entry,
     begun: Begun | None,
@@ -53,15 +62,21 @@ def _combine(
     key = round_key(draft.job_id, draft.round)
     spec = machine.open[key].spec
     aggregate = spec.aggregate
-    people, values, arrivals = yield from gathering(key, recorded_runs, entry.runs)
+    people, values, arrivals = yield from gathering(key, *runs)
     assert draft.fresh == sum(arrivals)
     late, contributors = len(values.kind) - draft.fresh, hashlib.sha256(people).digest()
-    seal = replace(draft, late=late, arrivals=arrivals, contributors=contributors)
-    seal = replace(seal, errors=(yield from errors), aggregate_hash=aggregate.digest)
+    seal = replace(
+        draft,
+        late=late,
+        arrivals=arrivals,
+        contributors=contributors,
+        errors=(yield from errors),
+        aggregate_hash=aggregate.digest,
+    )
     if spec.keep_values:
         seal = replace(seal, values_hash=(yield from values.hashing()))
     if people:
-        combiner = (yield from begun.finish(recorded_runs, entry.runs)) if begun else aggregate
+        combiner = (yield from begun.finish(*runs)) if begun else aggregate
         result = yield from _stored_form(combiner.pieces(values, draft.fanout - draft.fresh))
         names_hash = yield from marks.hashing(values.worker, entry.names, machine.names)
         seal = replace(seal, result=result, names={}, names_hash=names_hash)

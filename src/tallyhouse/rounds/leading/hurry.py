@@ -5,12 +5,13 @@ A round that is still open by then hurries them.
 
 import math
 import statistics
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
-from tallyhouse.rounds.leading.open_rounds import OpenRound
-from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import HURRY_S
 
 TRANSIT_S = 0.03  # of a result, from its worker to the log
@@ -27,18 +28,15 @@ def slow_at(job: Job, round_: Round) -> float:
     return at if at + HURRY_S < round_.due else math.inf
 
 
-def lull_at(open_round: OpenRound) -> float:
+def lull_at(slow_at: float, due: float) -> float:
     """From when a round's results may wait for their workers' next frames."""
-    return min(open_round.slow_at + HURRY_S, open_round.round.due)
+    return min(slow_at + HURRY_S, due)
 
 
-def hurry(open_round: OpenRound, sessions: Sessions) -> None:
-    """Hurry the workers of a slow round's unanswered seats, once."""
-    round_, seats = open_round.round, open_round.seats
-    open_round.slow_at = math.inf
+def hurry(round_: Round, held: Mapping[int, Bitmap], fresh: Bitmap, sessions: Iterable[Session]) -> None:
+    """Hurry the workers of a slow round's unanswered seats. `held` has each session's."""
     for session in sessions:
-        share = seats.shares.get(session.number)
-        if share and (theirs := (share.offered | share.queued) & ~seats.fresh):
+        if theirs := held.get(session.number, 0) & ~fresh:
             session.next_update.hurry.append((round_.key, bitmaps.pack(theirs), round_.started))
 
 

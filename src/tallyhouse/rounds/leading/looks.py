@@ -5,7 +5,8 @@ that a job with one such round does not wait for all of them.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections import OrderedDict
+from collections.abc import Iterable
 
 from tallyhouse.wire.mesh import job_of
 
@@ -17,9 +18,9 @@ class Looks:
         self.now = 0.0  # the clock by which waits are timed
         self._followed = -math.inf
         # By job, each with when it came. Jobs and their rounds are in order of turn.
-        self._keys: dict[int, dict[int, float]] = {}
+        self._keys: OrderedDict[int, OrderedDict[int, float]] = OrderedDict()
         self._turn_at: dict[int, float] = {}  # by job: when it last had one
-        self._earliest: dict[int, int] = {}  # by job: none of its keys is lower
+        self._urgent: dict[int, OrderedDict[int, None]] = {}  # by job: those of its keys that go first
 
     def __bool__(self) -> bool:
         return bool(self._keys)
@@ -41,30 +42,27 @@ class Looks:
         """A round that is here already keeps its place."""
         for key in keys:
             job = job_of(key)
-            self._keys.setdefault(job, {}).setdefault(key, self.now)
-            if key < self._earliest.get(job, 0):
-                self._earliest[job] = key
+            (self._keys.get(job) or self._keys.setdefault(job, OrderedDict())).setdefault(key, self.now)
+
+    def hasten(self, key: int) -> None:
+        """It goes ahead of its job's other rounds, since it is overdue or later ones wait for it."""
+        self.add([key])
+        self._urgent.setdefault(job_of(key), OrderedDict())[key] = None
 
     def discard(self, key: int) -> None:
-        if keys := self._keys.get(job_of(key)):
-            keys.pop(key, None)
+        job = job_of(key)
+        if (keys := self._keys.get(job)) and keys.pop(key, None) is not None:
+            if job in self._urgent:
+                self._urgent[job].pop(key, None)
             if not keys:
-                del self._keys[job_of(key)]
-                self._earliest.pop(job_of(key), None)
-                self._turn_at.pop(job_of(key), None)
+                del self._keys[job]
+                self._urgent.pop(job, None)
+                self._turn_at.pop(job, None)
 
-    def take(self, is_overdue: Callable[[int], bool]) -> int:
-        """A job's earliest round goes ahead of its others once it is overdue, as others may wait for it."""
+    def take(self) -> int:
         job = next(iter(self._keys))
-        keys = self._keys.pop(job)
-        earliest = self._earliest.get(job, 0)
-        if earliest not in keys:  # it is usually the next
-            earliest = self._earliest[job] = earliest + 1 if earliest and earliest + 1 in keys else min(keys)
-        key = earliest if is_overdue(earliest) else next(iter(keys))
-        del keys[key]
-        if keys:
-            self._keys[job], self._turn_at[job] = keys, self.now
-        else:
-            del self._earliest[job]
-            self._turn_at.pop(job, None)
+        self._keys.move_to_end(job)
+        self._turn_at[job] = self.now
+        key = next(iter(self._urgent.get(job) or self._keys[job]))
+        self.discard(key)
         return key

@@ -114,12 +114,12 @@ class Overload:
                 self._loads[spec.priority][load] += 1
                 self._periodic[spec.priority] += load
 
-    def started(self, spec: JobSpec, live: int) -> None:
-        """A round is starting, with so many live workers. A new leader may not have heard of any yet."""
-        seats = cost_of(spec)
-        self._throughput.expect(seats, min(spec.fanout, live) or spec.fanout)
+    def started(self, spec: JobSpec, live: int, rounds: int = 1) -> None:
+        """Rounds are starting, with so many live workers. A new leader may not have heard of any yet."""
+        seats = cost_of(spec) * rounds
+        self._throughput.expect(cost_of(spec), min(spec.fanout, live) or spec.fanout, rounds)
         if spec.every is None:
-            self._openings -= 1
+            self._openings -= rounds
             self._submitted[spec.priority] += seats / RATE_S
             if self.is_on:
                 self._savings[spec.priority] -= seats
@@ -176,6 +176,11 @@ class Overload:
             return False
         turns, share = self._turns[spec.priority], self._periodic_share(spec)
         return not turns.take(job_id, cost_of(spec), share)
+
+    @property
+    def bulk_openings(self) -> float:
+        """How many inputs may start without `holds_back` being asked for each."""
+        return 0 if self.is_on else self._openings
 
     def holds_back(self, spec: JobSpec) -> bool:
         """Whether a submitted input should stay queued."""
@@ -293,10 +298,11 @@ class _Throughput:
         self._uncounted = 0.0  # seats
         self._seats = self._expected = 1.0  # of recent rounds; only their ratio matters
 
-    def expect(self, seats: int, results: int) -> None:
-        self.round_seats = seats
-        self._seats = self._seats * 0.99 + seats
-        self._expected = self._expected * 0.99 + results
+    def expect(self, seats: int, results: int, rounds: int = 1) -> None:
+        """Of each of so many rounds."""
+        self.round_seats, kept = seats, 0.99**rounds
+        self._seats = self._seats * kept + seats * (1 - kept) * 100
+        self._expected = self._expected * kept + results * (1 - kept) * 100
 
     def count(self, results: int) -> None:
         self._uncounted += results * self._seats / self._expected

@@ -76,7 +76,7 @@ class PanelOffers:
             if share and share.seated and not (share.has_terms or session.number in open_round.panel.seated):
                 share.has_terms = was_asked = True
                 table.introduce(session.number, share.seated)
-                session.count_input(len(open_round.round.asked.input))
+                session.count_input(open_round.round.input_bytes)
                 order = FillSeats(open_round.round.key, terms=self._terms(open_round))
                 session.next_update.fills.append(order)
         return was_asked
@@ -84,7 +84,7 @@ class PanelOffers:
     def _match(self, open_round: OpenRound, seats: Bitmap) -> dict[str, Counter[Session]]:
         """Gateways' shares in a round's first deal, by tag, if some tag's workers could be used up."""
         assert open_round.panel
-        need, size = open_round.need, len(open_round.round.asked.input)
+        need, size = open_round.need, open_round.round.input_bytes
         sessions = [each for each in self._offers.sessions if each.is_prompt and each.can_take_input(size)]
         if not any(session.offers(need).pools for session in sessions):
             return {}

@@ -15,6 +15,7 @@ from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import Sealed, job_of
 
 
@@ -35,7 +36,7 @@ def note_quorum(open_round: OpenRound, labels: Labels, clock: float) -> None:
 
 
 def why_close(
-    open_round: OpenRound, labels: Labels, forfeited: bitmaps.Bitmap, clock: float, is_decided: bool
+    open_round: OpenRound, labels: Labels, forfeited: Bitmap, clock: float, is_decided: bool
 ) -> ClosedBy | None:
     """`is_decided` says that `seats_that_may_vote` could change no winner.
 
@@ -126,7 +127,7 @@ def draft_seal(
         skipped=round_.skipped,
         eligible=round_.eligible,
         arrivals=[],
-        zones=_count_by_zone(open_round, labels),
+        zones=count_by_zone(seats.zones(), seats.seats, labels),
         failures={Code(code).reason: failed.bit_count() for code, failed in failures if failed},
         errors=[],
         result=None,
@@ -199,11 +200,11 @@ def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_e
     return sealed
 
 
-def _count_by_zone(open_round: OpenRound, labels: Labels) -> dict[str, list[int]]:
+def count_by_zone(offered: dict[str, Bitmap], every_seat: Bitmap, labels: Labels) -> dict[str, list[int]]:
     """In the order of model.seal.SEAT_STATES. A seat with no worker is in no zone."""
     with_worker = ~(labels.waiting | labels.unoffered)
-    zones = {zone: seats & with_worker for zone, seats in open_round.seats.zones().items() if zone}
-    zones[""] = open_round.seats.seats - sum(zones.values())  # no seat is in two
+    zones = {zone: seats & with_worker for zone, seats in offered.items() if zone}
+    zones[""] = every_seat - sum(zones.values())  # no seat is in two
     states = labels.fresh, labels.owed, labels.silent, labels.failed, labels.unoffered
     return {
         zone: [(seats & state).bit_count() for state in states]

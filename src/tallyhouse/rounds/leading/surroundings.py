@@ -26,3 +26,4 @@ class Surroundings:
     # Overload control keeps these here, and followers copy their leader's, so they outlast an election.
     start_rate: float = math.inf
     pressure: float = 0.0
+    is_disk_behind: bool = False  # with its history, which is then given nothing that can wait

@@ -10,6 +10,7 @@ from functools import partial
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.quiet import QuietRound
 from tallyhouse.rounds.leading.samples import end_of_error
 from tallyhouse.rounds.leading.throttle import Pace, Throttle, is_most
 from tallyhouse.rounds.replicated.machine import Machine
@@ -39,6 +40,10 @@ class Throttles:
     def slowed_jobs(self) -> int:
         jobs = self._machine.jobs
         return sum(bool(self.slowdown(jobs[job_id])) for job_id in self._by_job if job_id in jobs)
+
+    def paces(self, job: Job) -> bool:
+        """Whether each of its inputs may have to wait for the last."""
+        return bool(job.spec.rate) or job.id in self._by_job
 
     def holds(self, job: Job, clock: float) -> bool:
         """Whether the job's next input must wait."""
@@ -76,6 +81,15 @@ class Throttles:
 
     def reset(self, job_id: int) -> None:
         del self._by_job[job_id]
+
+    def note_quiet(self, rounds: list[QuietRound], clock: float) -> None:
+        """They have new results, and no failure."""
+        for quiet in rounds if self._by_job else ():
+            if throttle := self._by_job.get(job_of(quiet.round.key)):
+                throttle.note_answers(quiet.round.number, [quiet.bundle.seats], quiet.fresh, clock)
+        by_key = {quiet.round.key: quiet.round for quiet in rounds}
+        for key in {job_of(key): key for key in sorted(by_key)}.values():
+            self._bad_inputs.note_answered(by_key[key])
 
     def slowdown(self, job: Job) -> str:
         """How its tasks' trouble holds the job back, or ""."""

@@ -339,7 +339,41 @@ static PyObject *rounds_given_blobs(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(keys);
 }
 
+static PyObject *spans_by_target(PyObject *module, PyObject *args) {
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "y*", &runs))
+        return NULL;
+    OWNED found = PyDict_New();
+    for (const Run *run = NULL; found && (run = next_run(&runs, run));) {
+        if (!is_receipt(run->outcome))
+            continue;
+        OWNED key = PyLong_FromUnsignedLongLong(target_of(run->origin, run->outcome));
+        PyObject *theirs = key ? PyDict_GetItemWithError(found, key) : NULL;
+        if (PyErr_Occurred())
+            return NULL;
+        Py_ssize_t start = (const char *)run - (const char *)runs.buf;
+        OWNED span = Py_BuildValue("(nn)", theirs ? PyLong_AsSsize_t(PyTuple_GET_ITEM(theirs, 0)) : start,
+                                   start + (Py_ssize_t)run_bytes(run));
+        if (!span || PyDict_SetItem(found, key, span) < 0)
+            return NULL;
+    }
+    return PyErr_Occurred() ? NULL : Py_NewRef(found);
+}
+
+static PyObject *origins(PyObject *module, PyObject *args) {
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "y*", &runs))
+        return NULL;
+    OWNED keys = PyList_New(0);
+    for (const Run *run = NULL; keys && (run = next_run(&runs, run));)
+        if (append_new(keys, PyLong_FromUnsignedLongLong(run->origin)) < 0)
+            return NULL;
+    return PyErr_Occurred() ? NULL : Py_NewRef(keys);
+}
+
 static PyMethodDef functions[] = {
+    {"spans_by_target", spans_by_target, METH_VARARGS},
+    {"origins", origins, METH_VARARGS},
     {"rounds_given_blobs", rounds_given_blobs, METH_VARARGS},
     {"record", record, METH_VARARGS},
     {"gather", gather, METH_VARARGS},

@@ -47,3 +47,9 @@ def seats_by_outcome(runs: bytes, wanted: dict[int, Any], /) -> list[tuple[int, 
 
 def rounds_given_blobs(runs: bytes, /) -> list[int]:
     """For each run that holds blobs, the key of the round that counts it."""
+
+def spans_by_target(runs: bytes, /) -> dict[int, tuple[int, int]]:
+    """For each round that counts any of the runs: where the first of those starts and the last ends."""
+
+def origins(runs: bytes, /) -> list[int]:
+    """Each run's."""

@@ -6,60 +6,59 @@ there is a bound for each job, which fits in one page of a backup, and one for t
 Jobs with backlogs share the first half of the shard's bound. Past that, a job may hold only a small part of
 what is still free. So backlogs are refused while there is still room for a job that holds little.
 
-Rounds seal in order, so answered rounds can pile up behind a slow one. Only a backup still needs their
-inputs. A job that is short of room **shelves** those: they move to history, and no longer count.
+A job that is short of room **shelves** its open rounds' inputs: they move to history, and no longer count.
 A restore brings them back to the queue, so it **excuses** whatever it finds past the bounds.
 """
 
-from collections import Counter
 from collections.abc import Iterable
 
 from tallyhouse import limits
 from tallyhouse.rounds.replicated.state import Job, Queued
 
-RECORD_BYTES = 512  # besides the input and its label, of what is kept for each
+RECORD_BYTES = 128  # besides the input and its label, of what a backup holds for each
+FORMAT_4_RECORD_BYTES = 512
 LABEL_COPIES = 3
 SMALL_SHARE = 64  # the part of the free bytes that one job may hold on a crowded shard
-SHELVE_BYTES = 2048  # smaller inputs stay, since a job's open rounds run out before its room does
+SHELVE_BYTES = 256  # a smaller input takes about as much room as the record of it
 SHELVE_SHARE = 0.25  # of its room, past which a job shelves
 SHELF_S = 60.0  # for which history keeps an input, past the time by which its round should have sealed
-
-
-def cost_of(data: bytes | None, label: bytes = b"") -> int:
-    return 0 if data is None else len(data) + LABEL_COPIES * len(label) + RECORD_BYTES
-
-
-def cost_of_asked(asked: Queued) -> int:
-    return cost_of(b"" if asked.is_excused else asked.input, asked.label)
 
 
 def excuse_excess(jobs: Iterable[Job]) -> None:
     """Leaves a shard no fuller than submits could have made it. A job's oldest inputs go first."""
     held = HeldInputs()
     for job in jobs:
-        held.add(job.id, cost_of(job.input))
+        held.add(job.id, held.cost_of(job.input))
         for asked in reversed(job.queue):
-            asked.is_excused = bool(held.refusal(job, cost_of(asked.input, asked.label)))
-            held.add(job.id, cost_of_asked(asked))
+            asked.is_excused = bool(held.refusal(job, held.cost_of(asked.input, asked.label)))
+            held.add(job.id, held.cost_of_asked(asked))
 
 
 class HeldInputs:
     """Standing inputs, queued ones and those of open rounds, as `cost_of` counts them."""
 
-    def __init__(self) -> None:
-        self.total = 0
-        self._by_job: Counter[int] = Counter()
+    def __init__(self, record_bytes: int = RECORD_BYTES) -> None:
+        self.total, self.record_bytes = 0, record_bytes
+        self._by_job: dict[int, int] = {}
+
+    def cost_of(self, data: bytes | None, label: bytes = b"") -> int:
+        return 0 if data is None else len(data) + LABEL_COPIES * len(label) + self.record_bytes
+
+    def cost_of_asked(self, asked: Queued) -> int:
+        size = 0 if asked.is_excused else len(asked.input)
+        return size + LABEL_COPIES * len(asked.label) + self.record_bytes
 
     def add(self, job_id: int, cost: int) -> None:
         """A negative cost lets go."""
         self.total += cost
-        self._by_job[job_id] += cost
-        if not self._by_job[job_id]:
-            del self._by_job[job_id]
+        if held := self._by_job.get(job_id, 0) + cost:
+            self._by_job[job_id] = held
+        else:
+            self._by_job.pop(job_id, None)
 
     def refusal(self, job: Job, cost: int) -> str:
         """Why the job may not hold this much more, or an empty string."""
-        held, limit = self._by_job[job.id], self._limit(self.total + cost)
+        held, limit = self._by_job.get(job.id, 0), self._limit(self.total + cost)
         if cost <= 0 or held + cost <= limit:
             return ""
         crowded = "" if limit == limits.JOB_INPUT_BYTES else f" while its shard holds {self.total:,}"
@@ -68,8 +67,8 @@ class HeldInputs:
             "wait for some of its rounds to seal"
         )
 
-    def is_worth_shelving(self, job_id: int, data: bytes) -> bool:
-        return len(data) >= SHELVE_BYTES and self._by_job[job_id] > SHELVE_SHARE * self._limit(self.total)
+    def is_short(self, job_id: int) -> bool:
+        return self._by_job.get(job_id, 0) > SHELVE_SHARE * self._limit(self.total)
 
     @staticmethod
     def _limit(total: int) -> int:

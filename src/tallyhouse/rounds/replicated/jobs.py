@@ -1,11 +1,11 @@
 """Applies clients' commands to a shard's jobs. A command that raises has changed nothing.
 
-An entry of format 1 is applied under the limits of its time, so that its replay refuses the same commands.
+An older format's entry is applied under the limits of its time, so that its replay refuses the same commands.
 """
 
 import math
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterator, Mapping
 from itertools import chain
 
 import msgspec
@@ -20,27 +20,31 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.model.teams import listed_name
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.cancels import disowned, owners_with, shared_with, stop, stop_chosen
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
-from tallyhouse.rounds.replicated.inputs import HeldInputs, cost_of, cost_of_asked
+from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
+from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
-from tallyhouse.wire.calls import BATCH_INPUTS, ChangeJob, CreateJob, Submit
+from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
 
 NO_SUCH_JOB = "the job does not exist; it may have been deleted"
 CLIENTS_REMEMBERED, FORMAT_3_CLIENTS = 1024, 32
-MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
+STAMPED_KEYS = 256  # a cancel of more stamps every input
 OPENS_EARLY_S = 0.5  # more than a periodic round ever opens before its start
 FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
+FORMAT_4_SEALED_ROUNDS, FORMAT_4_QUEUED_INPUTS = 50_000, 10_000
 
 
 class Jobs(dict[int, Job]):
     def __init__(self, store: Callable[[bytes, bytes, float], None]) -> None:
         """`store` takes a record for history: its key, its body and its expiry."""
-        self._store = store
+        self.store = store
         self.format = FORMAT  # of the entry that is being applied
-        self.open: dict[int, Round] = {}  # their rounds, in the order of opening
+        self.open: OrderedDict[int, Round] = OrderedDict()  # their rounds, in the order of opening
+        self.originals = Originals()
         self.held = HeldInputs()
         self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
         self.seats_held = 0  # by the rounds in memory
@@ -57,10 +61,10 @@ class Jobs(dict[int, Job]):
         return job
 
     def open_rounds(self, job: Job, until: int | None = None) -> Iterator[Round]:
-        number, last = job.sealed + 1, job.opened if until is None else min(until, job.opened)
-        while number <= last:
+        """Those that settle before they are reached are left out."""
+        number, last = 0, job.opened if until is None else min(until, job.opened)
+        while (number := job.next_unsettled(max(number, job.sealed))) <= last:
             yield self.open[round_key(job.id, number)]
-            number = job.next_unsettled(number)
 
     def create(self, call: CreateJob, clock: float) -> Job:
         if call.job in self or call.job in self.still_listed:
@@ -112,7 +116,7 @@ class Jobs(dict[int, Job]):
         if call.after not in (None, last) and not command.replaces:
             raise Conflict(f"job {job.name!r} is at round {last}, not {call.after}: another driver went on")
         self._check_queue(job)
-        self._hold(job, len(call.input), cost_of(call.input, label))
+        self._hold(job, len(call.input), self.held.cost_of(call.input, label))
         _wake(job, clock, job.has_input)
         queued = Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
         queued.owners = (call.owner,) if call.owner else ()
@@ -138,13 +142,14 @@ class Jobs(dict[int, Job]):
             self._share_open(job, command.round, call)
         if command.order:
             until = job.kept_until if all(map(job.has_settled, command.order)) else math.inf
-            self._store(records.order_key(job.id, label), encode(command.order), until)
+            self.store(records.order_key(job.id, label), encode(command.order), until)
             job.stamps.stamp(label, call.request)
             self._remember(job, call.request, call.input_hash, command.round, clock)
         return command.round
 
     def _share_open(self, job: Job, number: int, call: Submit) -> None:
         if self.format > 4 and (round_ := self.open.get(round_key(job.id, number))):
+            self.originals.keep([round_.key])
             round_.asked = replace(round_.asked, owners=owners_with(round_.asked, call))
 
     def answered(self, command: Answered) -> int:
@@ -157,7 +162,7 @@ class Jobs(dict[int, Job]):
         """Raise what a submit that needs a new round would raise now, so that it need not be logged."""
         self._check_call(job, call)
         self._check_queue(job)
-        if refusal := self.held.refusal(job, cost_of(call.input, label_of(call))):
+        if refusal := self.held.refusal(job, self.held.cost_of(call.input, label_of(call))):
             raise Overloaded(refusal)
 
     def standing_refusal(self, job: Job, rounds: int = 1) -> str:
@@ -169,31 +174,43 @@ class Jobs(dict[int, Job]):
             return f"job {job.name!r} has {count:,} sealed rounds open to late work; shorten late_window"
         if job.queue or job.input is None or job.open_count + rounds <= 1:
             return ""
-        return self.held.refusal(job, rounds * cost_of(job.input))
+        return self.held.refusal(job, rounds * self.held.cost_of(job.input))
 
-    def next_input(self, job: Job) -> Queued:
-        """The input of a round that is opening. It is held until `release`."""
-        if job.queue:
-            asked = job.queue.pop(0)
-            self.unopened_bytes -= len(asked.input)
-            if job.closing and not job.queue:
-                job.state = "closed"
-            return with_hash(asked)
-        standing = job.input or b""
-        job.input_hash = job.input_hash or hash_of_input(standing)
-        self.held.add(job.id, cost_of(standing))
-        return Queued(standing, None, b"", input_hash=job.input_hash)
+    def next_inputs(self, job: Job, count: int) -> list[Queued]:
+        """The inputs of rounds that are opening. Each is held until `release`."""
+        taken = job.queue[:count]
+        del job.queue[:count]
+        self.unopened_bytes -= sum([len(with_hash(asked).input) for asked in taken])
+        if taken and job.closing and not job.queue:
+            job.state = "closed"
+        for _ in range(count - len(taken)):
+            standing = job.input or b""
+            job.input_hash = job.input_hash or hash_of_input(standing)
+            self.held.add(job.id, self.held.cost_of(standing))
+            taken.append(Queued(standing, None, b"", input_hash=job.input_hash))
+        return taken
 
     def release(self, job_id: int, asked: Queued) -> None:
-        self.held.add(job_id, -cost_of_asked(asked))
+        self.held.add(job_id, -self.held.cost_of_asked(asked))
 
-    def recount(self, open_rounds: Iterable[Round]) -> None:
-        """Count the inputs of jobs that were read from a snapshot."""
+    def follow_format(self, version: int) -> None:
+        self.format = version
+        if self.held.record_bytes != self._record_bytes:
+            self.recount()
+
+    def recount(self) -> None:
+        """Count the inputs afresh, as for jobs that were read from a snapshot."""
+        held = self.held = HeldInputs(self._record_bytes)
+        self.unopened_bytes = 0
         for job in self.values():
             self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
-            self.held.add(job.id, cost_of(job.input) + sum(map(cost_of_asked, job.queue)))
-        for round_ in open_rounds:
-            self.held.add(job_of(round_.key), cost_of_asked(round_.asked))
+            held.add(job.id, held.cost_of(job.input) + sum(map(held.cost_of_asked, job.queue)))
+        for round_ in self.open.values():
+            held.add(job_of(round_.key), held.cost_of_asked(round_.asked))
+
+    @property
+    def _record_bytes(self) -> int:
+        return RECORD_BYTES if self.format > 4 else FORMAT_4_RECORD_BYTES
 
     def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
         """`rounds` are those in memory."""
@@ -230,9 +247,9 @@ class Jobs(dict[int, Job]):
         if call.cancel:
             self._withdraw(job, call, clock, rounds)
         if call.cancel and call.running:
-            self._stop_chosen(job, call)
+            stop_chosen(self, job, call)
         if call.state == "deleted" and self.format > 4:
-            self._stop(self.open_rounds(job), Code.JOB_CLOSED)
+            stop(self, list(self.open_rounds(job)), Code.JOB_CLOSED)
         if call.state == "closed" and job.state == "paused" and job.to_reopen:
             self._drop_inputs(job, rounds, job.to_reopen)
             job.state = "running"
@@ -268,10 +285,10 @@ class Jobs(dict[int, Job]):
             if place < spared or queued.is_withdrawn or (keys is not None and queued.key not in keys):
                 continue
             if call.owner and queued.owners != (call.owner,):
-                job.queue[place] = _disowned(queued, call.owner)
+                job.queue[place] = disowned(queued, call.owner)
                 continue
             label = queued.label if queued.key is None else b""
-            cost = cost_of(b"", label) - cost_of_asked(queued)
+            cost = self.held.cost_of(b"", label) - self.held.cost_of_asked(queued)
             self._hold(job, -len(queued.input), cost)
             job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
             if not label:
@@ -279,22 +296,6 @@ class Jobs(dict[int, Job]):
                 if self.format > 3:
                     self._remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
         self._relabel(job, freed, rounds)
-
-    def _stop_chosen(self, job: Job, call: ChangeJob) -> None:
-        keys = None if isinstance(call.cancel, bool) else set(call.cancel)
-        for round_ in self.open_rounds(job, call.until):
-            if keys is not None and round_.asked.key not in keys:
-                continue
-            if call.owner and round_.asked.owners != (call.owner,):
-                round_.asked = _disowned(round_.asked, call.owner)
-            else:
-                self._stop([round_], Code.LATE_REFUSED)
-
-    def _stop(self, rounds: Iterable[Round], refusal: Code) -> None:
-        """The leader then seals each with what it holds."""
-        for round_ in rounds:
-            round_.stopped_with = refusal.value
-            self.stopped.append(round_.key)
 
     def _check_lookup(self, job: Job, call: Submit, latest: int, checked: int) -> None:
         """That what the leader found of the call's label still holds."""
@@ -321,7 +322,7 @@ class Jobs(dict[int, Job]):
         """For a repeat of a submit that its key does not lead back to."""
         if request:
             label, until = records.request_label(request), clock + records.REQUEST_MEMORY_S
-            self._store(records.label_key(job.id, label), encode((number, input_hash)), until)
+            self.store(records.label_key(job.id, label), encode((number, input_hash)), until)
             job.note_stored(label)
 
     def _awaits_chosen_start(self, job: Job, clock: float) -> bool:
@@ -340,13 +341,17 @@ class Jobs(dict[int, Job]):
         job.queue, dropped = job.queue[:spared], job.queue[spared:]
         job.had_opened = min(job.had_opened, job.opened + spared)
         for queued in dropped:
-            self._hold(job, -len(queued.input), -cost_of_asked(queued))
+            self._hold(job, -len(queued.input), -self.held.cost_of_asked(queued))
             job.labels.pop(queued.label, None)  # a restored standing input has none
         if self.format > 3:
             self._relabel(job, {queued.label for queued in dropped}, rounds)
 
     def _set_standing(self, job: Job, data: bytes | None) -> None:
-        self._hold(job, len(data or b"") - len(job.input or b""), cost_of(data) - cost_of(job.input))
+        self._hold(
+            job,
+            len(data or b"") - len(job.input or b""),
+            self.held.cost_of(data) - self.held.cost_of(job.input),
+        )
         if data != job.input:
             job.input, job.input_hash = data, b""
 
@@ -373,12 +378,13 @@ class Jobs(dict[int, Job]):
 
     def _check_queue(self, job: Job) -> None:
         unretired = self.unretired[job.id]
-        if self.format > 1 and unretired >= limits.SEALED_ROUNDS and job.spec.every is None:
+        most_sealed = limits.SEALED_ROUNDS if self.format > 4 else FORMAT_4_SEALED_ROUNDS
+        if self.format > 1 and unretired >= most_sealed and job.spec.every is None:
             raise Overloaded(
                 f"job {job.name!r} has {unretired:,} sealed rounds that wait for late work; "
                 "give its inputs keys, or shorten its deadline or late_window"
             )
-        if len(job.queue) >= limits.QUEUED_INPUTS:
+        if len(job.queue) >= (limits.QUEUED_INPUTS if self.format > 4 else FORMAT_4_QUEUED_INPUTS):
             raise Overloaded(f"job {job.name!r} has {len(job.queue):,} inputs queued; wait for some rounds")
 
     @staticmethod
@@ -427,7 +433,7 @@ def _stamp_change(job: Job, call: ChangeJob, spec: JobSpec) -> None:
     labels = labels_of(call)
     has_new_judges = (spec.version, spec.needs) != (job.spec.version, job.spec.needs)
     keys = None if call.cancel is True else call.cancel or []
-    if has_new_judges or keys is None or len(keys) > BATCH_INPUTS:
+    if has_new_judges or keys is None or len(keys) > STAMPED_KEYS:
         labels.append(EVERY_INPUT)
     else:
         labels += map(key_label, keys)
@@ -439,27 +445,8 @@ def check_fresh(job: Job, call: Submit) -> None:
     job.stamps.check(call.seen, (label_of(call), EVERY_INPUT), call.request)
 
 
-def _disowned(asked: Queued, owner: bytes) -> Queued:
-    return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
-
-
 def _look_again() -> Unavailable:
     return Unavailable("the key must be looked up again")
-
-
-def owners_with(asked: Queued, call: Submit) -> tuple[bytes, ...]:
-    """Once this submit has been given its round too."""
-    owners = asked.owners
-    if owners and call.owner not in owners:
-        return (*owners, call.owner) if call.owner and len(owners) < MOST_OWNERS else ()
-    return owners
-
-
-def shared_with(job: Job, queued: Queued, call: Submit) -> Queued:
-    """A queued input, likewise."""
-    owners = owners_with(queued, call)
-    binds = job.spec.version is None and queued.bound_version == UNDECIDED and call.version != UNDECIDED
-    return replace(queued, owners=owners, version=call.version if binds else queued.version)
 
 
 def input_hash_of(call: Submit) -> bytes:
@@ -484,8 +471,9 @@ def _wake(job: Job, clock: float, had_input: bool) -> None:
 
 
 def _check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
-    limits.check_size(what, len(data), limits.INPUT_BYTES)
-    limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
+    if len(data) > limits.INPUT_BYTES or len(data) * spec.fanout > limits.FANNED_INPUT_BYTES:
+        limits.check_size(what, len(data), limits.INPUT_BYTES)
+        limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
 
 
 def _delay(start_in: float) -> float:

@@ -16,37 +16,38 @@ import heapq
 import math
 import zlib
 from collections import Counter
+from itertools import groupby
 
-from msgspec.msgpack import encode
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
-from tallyhouse.model.seal import VALUES_APART, Detail, SealRecord
 from tallyhouse.rounds.replicated import _sheet, pages, records
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Entry, Open, Reuse, Skip
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs, fitted
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, contributions, is_filled, new_sheet
+from tallyhouse.rounds.replicated.settling import Settling
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, is_filled, new_sheet, rules_of
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
-from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, UNDECIDED, Job, Queued, Round, SeatLog
+from tallyhouse.rounds.replicated.state import UNDECIDED, Job, OpenSpecs, Round, SeatLog
 from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record
-from tallyhouse.wire.mesh import RETELL_S, Survivors, job_of, round_key
+from tallyhouse.wire.mesh import Survivors, job_of, round_key
 
-RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
-MANY_ROUNDS = 4000  # sealed and in memory: more than any period gives with the default late_window
-REVIEW_S = 30.0  # after the seal of a round of such a job, by when its stragglers have answered
+FORMAT_4_ROUNDS, FORMAT_4_SEATS = 16_384, 1 << 20  # that a job could have open
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
 KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
 
 Answer = int | Job | TallyhouseError
+
+_NO_RUNS = memoryview(b"")
 
 
 class Machine:
@@ -56,6 +57,8 @@ class Machine:
         self.jobs = Jobs(self._store)
         self.rounds: dict[int, Round] = {}
         self.open = self.jobs.open
+        self.open_specs = OpenSpecs()
+        self.just_opened: list[Round] = []  # by the last entry
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
@@ -67,6 +70,7 @@ class Machine:
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
         self._has_whole_labels = self._has_new_defaults = False
         self._unkeyed: Counter[tuple[int, bytes]] = Counter()  # rounds in memory, by job and input's hash
+        self._settling = Settling(self, self._store, self._store_names)
 
     @property
     def epoch(self) -> int:
@@ -95,8 +99,9 @@ class Machine:
         if entry.clock // SWEEP_S != self.clock // SWEEP_S:
             for job in self.jobs.values():
                 job.stamps.sweep()
-        self.clock, self.jobs.format = entry.clock, entry.format
-        self.settled, self.jobs.stopped = self.seq, []
+        self.clock = entry.clock
+        self.jobs.follow_format(entry.format)
+        self.settled, self.jobs.stopped, self.just_opened = self.seq, [], []
         if entry.numbering:
             self.is_astray = entry.numbering != self.numbering
         if entry.term:
@@ -109,23 +114,25 @@ class Machine:
             self.jobs.renew_defaults()
             self._has_new_defaults = True
         self._store_names(self.names.tell(entry.names, self.clock))
+        if self.jobs.originals:
+            sealing = [round_key(seal.job_id, seal.round) for seal in entry.seals]
+            given = [*_sheet.origins(entry.runs), *_sheet.spans_by_target(entry.runs)]
+            self.jobs.originals.keep([*given, *entry.errors, *entry.seats, *sealing])
         _sheet.record(self.sheets, entry.runs)
-        has_pages = entry.format > 1
-        for key in _sheet.rounds_given_blobs(entry.runs) if has_pages else ():
-            for page in pages.take_filled(self.open[key], self.sheets[key]):
-                self._store(*page)
+        for key in _sheet.rounds_given_blobs(entry.runs) if entry.format > 1 else ():
+            if self.sheets[key].blob_bytes > pages.MANY_BYTES:
+                for page in pages.take_filled(self.open[key], self.sheets[key]):
+                    self._store(*page)
         for key, errors in entry.errors.items():
             self.open[key].errors = self.open[key].errors_with(errors)
         for key, seats in entry.seats.items():
             self._log_seats(self.open[key], seats)
-        if entry.format > 3:
-            self._keep_names([self.open[round_key(seal.job_id, seal.round)] for seal in entry.seals])
-        for seal, contributors in zip(entry.seals, entry.contributors, strict=True):
-            self._seal(seal, contributors, has_pages, entry.reviews)
+        if entry.seals:
+            self._settling.record(entry)
         for skip in entry.skips:
             self._skip(skip)
-        for opening in entry.opens:
-            self._open(opening)
+        for opening, alike in groupby(entry.opens):
+            self._open(opening, len(list(alike)))
         answers = [self._command(command) for command in entry.commands]
         if entry.outage:
             self._pass_outage(entry.outage)
@@ -136,18 +143,31 @@ class Machine:
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         return answers
 
+    def close(self) -> None:
+        """Once another state has replaced it. A large heap is seldom searched, so it must be in no cycle."""
+        del self._settling, self.jobs.store
+
     def admit(self, round_: Round, image: Image, cells: bytes) -> None:
-        self.sheets[round_.key] = new_sheet(round_, image, cells)
-        self.jobs.seats_held += round_.spec.fanout
-        self.jobs.seats[job_of(round_.key)] += round_.spec.fanout
-        self.rounds[round_.key] = round_
+        """A round from a snapshot."""
         round_.version = round_.spec.version or round_.version  # which a round of format 1 lacks
+        self._add(round_, new_sheet(round_, image, cells))
+        self._count(job_of(round_.key), round_.spec, 1, round_.sealed)
+
+    def _add(self, round_: Round, sheet: _sheet.RoundResults) -> None:
+        key = round_.key
+        self.rounds[key], self.sheets[key] = round_, sheet
         if round_.asked.key is None:
-            self._unkeyed[job_of(round_.key), round_.asked.input_hash] += 1
-        if round_.sealed:
-            self.jobs.unretired[job_of(round_.key)] += 1
+            self._unkeyed[job_of(key), round_.asked.input_hash] += 1
+        if not round_.sealed:
+            self.open[key] = round_
+
+    def _count(self, job_id: int, spec: JobSpec, rounds: int, are_sealed: bool) -> None:
+        self.jobs.seats_held += spec.fanout * rounds
+        self.jobs.seats[job_id] += spec.fanout * rounds
+        if are_sealed:
+            self.jobs.unretired[job_id] += rounds
         else:
-            self.open[round_.key] = round_
+            self.open_specs.add(spec, rounds)
 
     def is_orphan(self, record: Record) -> bool:
         """Whether its job has been deleted and forgotten. A record newer than this state proves nothing.
@@ -164,119 +184,25 @@ class Machine:
             job.labels = job.labels_for([*opened, *enumerate(job.queue, job.opened + 1)]) | job.labels
         self._has_whole_labels = True
 
-    def _keep_names(self, sealing: list[Round]) -> None:
-        """For as long as these rounds' contributor lists, whose time counts from the seal, however late."""
-        for round_ in sealing:
-            spec = round_.spec
-            for_outcomes = spec.late_window + records.OUTCOME_MEMORY_S
-            keep = max(spec.deadline, round_.held_s) + max(
-                for_outcomes, min(spec.contributors_kept_s, spec.keep or math.inf)
-            )
-            if (early_s := self._sealed_by(round_) - self.clock) > 0:
-                keep += 2 ** math.ceil(math.log2(early_s))  # so that it seldom has to rise again
-            self._store_names(self.names.keep_for(keep, self.clock))
-        if any(round_.due + RETELL_S < self.clock for round_ in sealing):
-            self._store_names(self.names.retell(self.clock))
-
-    def _sealed_by(self, round_: Round) -> float:
-        """For one that settles now. Its records are kept from then, so a reader in order finds them."""
-        job = self.jobs[job_of(round_.key)]
-        return max(self.clock, job.latest_due) if round_.number > job.sealed + 1 else self.clock
-
     def _log_seats(self, round_: Round, seats: SeatLog | bytes) -> None:
         round_.seats = seats
         if round_.version == UNDECIDED and isinstance(seats, SeatLog):
             round_.version = seats.version
             round_.question = question_of(round_.asked.input_hash, round_.asked.key, seats.version)
 
-    def _seal(self, seal: SealRecord, contributors: bytes, has_pages: bool, reviews: bool) -> None:
-        round_ = self.open.pop(round_key(seal.job_id, seal.round))
-        job, spec, sheet = self.jobs[seal.job_id], round_.spec, self.sheets[round_.key]
-        sealed_by, kept = self._sealed_by(round_), None
-        kept_apart = has_pages and pages.keeps_values_apart(round_, sheet)
-        if kept_apart:
-            kept = VALUES_APART
-        elif spec.keep_values:
-            kept = contributions(round_.key, sheet.accepted_runs).kept_values()
-        for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, sealed_by):
-            self._store(*page)
-        if self.jobs.format > 3 and kept_apart and not seal.is_stored_apart and spec.aggregate.grows:
-            self._store(*pages.drop_order(round_, sealed_by + spec.contributors_kept_s))
-        retire_at = max(self.clock, self._needed_until(round_, seal))
-        job.retire_at = max(job.retire_at, retire_at)
-        if self.jobs.format < 4:  # rounds retired in order
-            retire_at = job.retire_at
-        job.late_until = max(job.late_until, round_.expires)
-        has_many = bool(spec.every) and self.jobs.unretired[job.id] >= MANY_ROUNDS
-        round_.is_reviewed = reviews and has_many and retire_at > self.clock + REVIEW_S
-        heapq.heappush(
-            self.retiring, (self.clock + REVIEW_S if round_.is_reviewed else retire_at, round_.key)
-        )
-        self.jobs.unretired[job.id] += 1
-        expires = sealed_by + (spec.keep or math.inf)
-        job.kept_until = max(job.kept_until, expires)
-        remembered = max(retire_at, round_.expires) + records.OUTCOME_MEMORY_S
-        self._store(records.seal_key(job.id, seal.round), encode(seal), expires)
-        self._store(
-            records.detail_key(job.id, seal.round),
-            encode(Detail(contributors, kept)),
-            max(remembered, min(expires, sealed_by + spec.contributors_kept_s)),
-        )
-        label = round_.asked.label
-        if label and self._leads_its_key(job, round_):
-            until = sealed_by + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
-            if self.jobs.format > 3 and round_.asked.earlier:  # whose seals may be kept for longer
-                until = max(until, job.kept_until)
-            body = self._label_record(job, round_, seal, expires)
-            self._store(records.label_key(job.id, label), body, until)
-            job.note_stored(label)
-        self.jobs.release(job.id, round_.asked)
-        round_.sealed = True
-        sheet.seal()
-        round_.errors.clear()
-        round_.asked, round_.seats = Queued(b"", seal.key, label, input_hash=round_.asked.input_hash), b""
-        self._settle(job, seal)
-        round_.place = job.settled * (self.jobs.format > 4)
-        if seal.cancelled:
-            job.withdrawn += self.jobs.format > 3
-            return
-        job.short += seal.status == "short"
-        if self.jobs.format > 2 and seal.status != "short":
-            job.last_version = seal.version
-        job.partial += seal.status == "partial"
-        job.recent = [*job.recent[1 - RECENT_ROUNDS :], (seal.status, seal.elapsed)]
-        if self.jobs.format > 3:
-            job.recent_deadlines = [*job.recent_deadlines[1 - RECENT_ROUNDS :], seal.deadline]
-
-    def _leads_its_key(self, job: Job, round_: Round) -> bool:
-        """History describes a key's latest settled round, not one that settles after a later one."""
-        label, earlier = round_.asked.label, round_.asked.earlier
-        if job.early_labels.get(label, 0) > round_.number:
-            return False
-        if label in job.early_labels or not all(job.has_settled(number) for number, _ in earlier):
-            job.early_labels[label] = round_.number
-        return True
-
-    def _settle(self, job: Job, seal: SealRecord) -> None:
-        job.settle(seal.round)
-        if job.sealed < seal.round:
-            return
-        if job.sealed > seal.round and job.early_labels:
-            job.early_labels = {label: n for label, n in job.early_labels.items() if n > job.sealed}
-        following = self.open.get(round_key(job.id, job.sealed + 1))
-        if following and (self.jobs.format == 4 or (self.jobs.format > 4 and not following.may_settle)):
-            following.held_s = following.held_by(seal, self.clock)
-
     def _shelve(self, keys: list[int]) -> None:
         """A round seals by the latest deadline of its job's open rounds."""
-        dues = dict.fromkeys(map(job_of, keys), self.clock)
-        for key, round_ in self.open.items():
+        self.jobs.originals.keep(keys)
+        dues = {job: max(self.clock, self.jobs[job].latest_due) for job in map(job_of, keys)}
+        for key, round_ in self.open.items() if self.jobs.format < 5 else ():
             if job_of(key) in dues:
                 dues[job_of(key)] = max(dues[job_of(key)], round_.due)
         for key in keys:
             round_, job_id = self.open[key], job_of(key)
             data = round_.asked.input
-            self._store(records.input_key(job_id, round_.number), data, dues[job_id] + SHELF_S)
+            self._store(
+                records.input_key(job_id, round_.number), data, max(dues[job_id], round_.due) + SHELF_S
+            )
             self.jobs.held.add(job_id, 0 if round_.asked.is_excused else -len(data))
             round_.asked, round_.shelved_bytes = replace(round_.asked, input=b""), len(data)
 
@@ -287,29 +213,6 @@ class Machine:
             if job.spec.every:
                 job.next_start -= seconds
 
-    def _needed_until(self, round_: Round, seal: SealRecord) -> float:
-        """A job can seal thousands of rounds a second, so those that can have no late work leave early."""
-        if self.jobs.format > 3 and (seal.cancelled or self.jobs[seal.job_id].state == "deleted"):
-            return self.clock
-        is_spent = not round_.carries or seal.fresh == seal.fanout
-        has_many = self.jobs.format > 3 and self.jobs.unretired[seal.job_id] >= MANY_ROUNDS
-        if self.jobs.format > 1 and is_spent and (round_.spec.every is None or has_many):
-            return min(round_.expires, self.clock + RESEND_S)
-        return round_.expires
-
-    def _label_record(self, job: Job, round_: Round, seal: SealRecord, expires: float) -> bytes:
-        """A `records.Asked`. By now `job.labels` may name the key's next round instead."""
-        asked = round_.asked
-        if self.jobs.format == 1:
-            return encode(job.labels[asked.label])
-        if seal.key is None:
-            return encode((seal.round, asked.input_hash))
-        if self.jobs.format == 2:
-            return encode((seal.round, asked.input_hash, asked.request, round_.spec.version, seal.status))
-        record = records.asked_by(seal, asked.input_hash, round_.spec)
-        record.request, record.earlier, record.expires = asked.request, asked.earlier, expires
-        return encode(astuple(record)[:-1] if self.jobs.format == 3 else record)
-
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]
         job.next_start += skip.starts * (job.spec.every or 0.0)
@@ -317,39 +220,55 @@ class Machine:
         job.skipped += skip.starts
         job.unreported_skips += skip.starts
 
-    def _open(self, opening: Open) -> None:
-        job = self.jobs[opening.job]
-        asked = self.jobs.next_input(job)
-        job.opened += 1
-        job.next_start, job.has_chosen_start = opening.started + (job.spec.every or 0.0), False
-        if job.has_settled(job.opened):  # before the backup that the job was restored from
-            self.jobs.release(job.id, asked)
-            job.settle(job.opened)
-            return
-        bound = asked.bound_version if self.jobs.format > 3 else asked.version
-        version = job.spec.version or (opening.version if bound == UNDECIDED else bound)
-        if self.jobs.format == 1:
-            question = question_in_format_1(asked.input, asked.key, job.spec.version)
-        else:
-            question = question_of(asked.input_hash, asked.key, version)
-        key, skipped = round_key(job.id, job.opened), job.unreported_skips
-        spec = fitted(job.spec, asked.input) if self.jobs.format > 3 else job.spec
-        round_ = Round(key, spec, asked, question, opening.started, opening.eligible, skipped)
-        round_.version, round_.stood_still = version, self.stood_still
-        if self.jobs.format > 4:
-            round_.has_twin = (job.id, asked.input_hash) in self._unkeyed
-            job.latest_due = max(job.latest_due, round_.due)
-        job.awaits_workers &= self.jobs.format > 3 and asked.is_withdrawn  # which needs no workers
-        self.admit(round_, Image(), bytes(spec.fanout * SEAT_OUTCOME.itemsize))
-        job.unreported_skips = 0
+    def _open(self, opening: Open, count: int = 1) -> None:
+        """The job's next rounds."""
+        job, version = self.jobs[opening.job], self.jobs.format
+        spec, rules, started = job.spec, rules_of(job.spec), opening.started
+        times = started, spec.deadline, started + spec.deadline + spec.late_window
+        job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
+        cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
+        for asked in self.jobs.next_inputs(job, count):
+            job.opened += 1
+            if job.early and job.has_settled(job.opened):  # before the backup that the job was restored from
+                self.jobs.release(job.id, asked)
+                job.settle(job.opened)
+                continue
+            bound = asked.bound_version if version > 3 else asked.version
+            judges = spec.version or (opening.version if bound == UNDECIDED else bound)
+            if version == 1:
+                question = question_in_format_1(asked.input, asked.key, spec.version)
+            else:
+                question = question_of(asked.input_hash, asked.key, judges)
+            own, key = fitted(spec, asked.input) if version > 3 else spec, round_key(job.id, job.opened)
+            round_ = Round(key, own, asked, question, started, opening.eligible, job.unreported_skips)
+            round_.version, round_.stood_still, job.unreported_skips = judges, self.stood_still, 0
+            if version > 4:
+                round_.has_twin = asked.key is None and (job.id, asked.input_hash) in self._unkeyed
+            job.awaits_workers &= version > 3 and asked.is_withdrawn  # which needs no workers
+            self.just_opened.append(round_)
+            if own is spec:
+                self._add(round_, _sheet.RoundResults((cells, {}, _NO_RUNS), False, times, rules))
+                alike += 1
+            else:
+                self.admit(round_, Image(), bytes(own.fanout * SEAT_OUTCOME.itemsize))
+        self._count(job.id, spec, alike, are_sealed=False)
+        if version > 4:
+            job.latest_due = max(job.latest_due, started + spec.deadline)
 
     def _submit(self, command: CheckedSubmit) -> int:
         number = self.jobs.submit(command, self.clock)
-        job = self.jobs[command.call.job]
-        has_room = job.opened - job.sealed <= limits.OPEN_ROUNDS if self.jobs.format == 1 else job.room > 0
-        if command.opening and number == job.opened + 1 and has_room:
-            self._open(command.opening)
+        if command.opening:
+            job = self.jobs[command.call.job]
+            if number == job.opened + 1 and self._has_room(job):
+                self._open(command.opening)
         return number
+
+    def _has_room(self, job: Job) -> bool:
+        if self.jobs.format > 4:
+            return job.room > 0
+        may_have_many = self.jobs.format > 1 and job.spec.every is None
+        many = min(FORMAT_4_ROUNDS, FORMAT_4_SEATS // job.spec.fanout) if may_have_many else 0
+        return job.open_count < max(limits.OPEN_ROUNDS + 1, many)
 
     def _command(self, command: Command) -> Answer:
         try:
@@ -400,20 +319,23 @@ class Machine:
         refusal = round_.late_refusal if self.clock < round_.expires else Code.TOO_OLD
         if refusal == Code.SEAT_TAKEN and self.jobs.format > 3 and job.state == "deleted":
             refusal = Code.JOB_CLOSED
-        ledger = records.ledger_of(round_.number, self.sheets.pop(key), refusal)
-        expires = max(self.clock, round_.expires) + records.OUTCOME_MEMORY_S
-        self._store(records.ledger_key(job.id, round_.number), ledger, expires)
+        sheet, number = self.sheets.pop(key), round_.number
+        if not round_.is_whole or sheet.others or refusal != round_.late_refusal:
+            expires = max(self.clock, round_.expires) + records.OUTCOME_MEMORY_S
+            self._store(
+                records.ledger_key(job.id, number), records.ledger_of(number, sheet, refusal), expires
+            )
         self.jobs.seats_held -= round_.spec.fanout
         self.jobs.seats[job.id] -= round_.spec.fanout
         self.jobs.unretired[job.id] -= 1
         latest, _ = job.labels.get(round_.asked.label, (0, b""))
-        if latest == round_.number:
+        if latest == number:
             del job.labels[round_.asked.label]
         if round_.asked.key is None:
             self._unkeyed[job.id, round_.asked.input_hash] -= 1
             if not self._unkeyed[job.id, round_.asked.input_hash]:
                 del self._unkeyed[job.id, round_.asked.input_hash]
-        job.retired, job.retired_place = max(job.retired, round_.number), max(job.retired_place, round_.place)
+        job.retired, job.retired_place = max(job.retired, number), max(job.retired_place, round_.place)
 
     def _forget(self, job: Job) -> None:
         """A deleted job stays a while, so that a delayed create cannot bring it back."""

@@ -165,11 +165,19 @@ def ledger_of(number: int, sheet: RoundResults, refusal: Code) -> bytes:
     return pack(b"".join([sheet.ledger(number), *others]))
 
 
-def recall(number: int, detail: bytes | None, ledger: bytes | None, rows: NDArray[np.void]) -> list[int]:
-    """Outcomes for results of one retired round. One that it never heard of can no longer be counted."""
-    if detail is None or ledger is None:
+def recall(
+    number: int, detail: bytes | None, ledger: bytes | None, rows: NDArray[np.void], clock: float
+) -> list[int]:
+    """Outcomes for results of one retired round. One that it never heard of can no longer be counted.
+
+    A round has no ledger if that would say no more than its detail.
+    """
+    found = detail_decoder.decode(detail) if detail else None
+    if found and found.refusal and ledger is None and clock < found.refusal[1]:
+        ledger = pack(_LEDGER_ROW.pack(found.refusal[0], *_ANYONE_ELSE))
+    if found is None or ledger is None:
         return [Code.UNKNOWN] * len(rows)
-    people = detail_decoder.decode(detail).rows()
+    people = found.rows()
     people = people[(people["origin"] == number) & np.isin(people["seat"], rows["seat"])]
     known = {(seat, worker): origin for origin, seat, worker in people.tolist()}
     known |= {(seat, worker): outcome for outcome, seat, worker in _LEDGER_ROW.iter_unpack(unpack(ledger))}

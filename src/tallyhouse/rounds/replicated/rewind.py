@@ -18,20 +18,25 @@ from tallyhouse.wire.mesh import round_key
 _SETTLED = Queued(b"", None, b"", is_withdrawn=True)
 
 
-def unsealed(machine: Machine, job: Job) -> list[Queued]:
-    """What each round after its last seal asks, in order."""
+def unsealed(machine: Machine, job: Job, first: int = 0, count: int = 1 << 32) -> list[Queued]:
+    """What each round after its last seal asks, in order, or so many from that round."""
     if job.state == "deleted":
         return []
-    opened = (machine.open.get(round_key(job.id, n)) for n in range(job.sealed + 1, job.opened + 1))
-    return [round_.asked if round_ else _SETTLED for round_ in opened] + job.queue
+    first = max(first, job.sealed + 1)
+    keys = range(round_key(job.id, first), round_key(job.id, job.opened + 1))[:count]
+    opened = [round_.asked if round_ else _SETTLED for round_ in map(machine.open.get, keys)]
+    place = max(0, first - job.opened - 1)
+    return opened + job.queue[place : place + count - len(opened)]
 
 
 def rewound(machine: Machine, job: Job) -> Job:
     """Its open rounds go back to the head of its queue, so that each key keeps its round's number."""
     had_opened = max(job.had_opened, job.opened)
-    queue = [replace(asked, input=b"", owners=()) for asked in unsealed(machine, job)]
+    queue = [
+        each if each is _SETTLED else replace(each, input=b"", owners=()) for each in unsealed(machine, job)
+    ]
     job = replace(job, queue=queue, serials={}, stamps=Stamps(), opened=job.sealed, retired=job.sealed)
-    job.labels, job.had_opened = job.labels_for(enumerate(queue, job.sealed + 1)), had_opened
+    job.labels, job.had_opened = {}, had_opened  # `put_back` makes the labels
     job.early_count = job.retired_place = 0
     return replace(job, state="running", closing=True) if job.ended and queue else job
 

@@ -180,3 +180,18 @@ def seats_by_outcome(runs: bytes, wanted: Container[int]) -> list[tuple[int, int
 def rounds_given_blobs(runs: bytes) -> list[int]:
     """For each run that holds blobs, the key of the round that counts it."""
     return [run.target for run in unpack_runs(runs) if run.target and any(row.blob for row in run.rows)]
+
+
+def spans_by_target(runs: bytes) -> dict[int, tuple[int, int]]:
+    """For each round that counts any of the runs: where the first of those starts and the last ends."""
+    spans: dict[int, tuple[int, int]] = {}
+    end = 0
+    for run in unpack_runs(runs):
+        start, end = end, end + len(pack_run(run))
+        if run.target is not None:
+            spans[run.target] = spans.get(run.target, (start, end))[0], end
+    return spans
+
+
+def origins(runs: bytes) -> list[int]:
+    return [run.origin for run in unpack_runs(runs)]

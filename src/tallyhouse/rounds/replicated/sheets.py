@@ -2,19 +2,22 @@
 
 import math
 from collections.abc import Generator
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
 from tallyhouse import limits
 from tallyhouse.aggregates import Values
-from tallyhouse.model.job import share_of
+from tallyhouse.model.job import JobSpec, share_of
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.model.seal import CONTRIBUTOR, KeptValues
 from tallyhouse.rounds.replicated._sheet import RoundResults, gather
 from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.values import BLOB
+
+if TYPE_CHECKING:
+    from tallyhouse.rounds.replicated._sheet import Rules
 
 SEAT_OUTCOME = np.dtype([("worker", "<u8"), ("outcome", "<u4")])  # outcome 0 is none
 GATHER_BYTES = 2 * limits.MIB  # of values, in one piece
@@ -40,13 +43,17 @@ class Contributions(NamedTuple):
 
 
 def new_sheet(round_: Round, image: Image, cells: bytes) -> RoundResults:
-    spec, aggregate = round_.spec, round_.spec.aggregate
+    times = round_.started, round_.spec.deadline, round_.expires
+    return RoundResults(
+        (cells, image.others, image.accepted_runs), round_.sealed, times, rules_of(round_.spec)
+    )
 
+
+def rules_of(spec: JobSpec) -> "Rules":
+    aggregate = spec.aggregate
     low, high = aggregate.bounds or (math.nan, math.nan)
     room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
-    rules = low, high, *room, aggregate.growth(0), aggregate.passed
-    contents = cells, image.others, image.accepted_runs
-    return RoundResults(contents, round_.sealed, (round_.started, spec.deadline, round_.expires), rules)
+    return low, high, *room, aggregate.growth(0), aggregate.passed
 
 
 def image_of(sheet: RoundResults) -> Image:
@@ -67,7 +74,8 @@ def contributions(key: int, runs: bytes | memoryview, more_runs: bytes = b"") ->
 def gathering(key: int, runs: memoryview, more_runs: bytes) -> Generator[bytes, None, Contributions]:
     """The same in pieces, as an aggregate's `pieces` are, since copying a full round's values takes long."""
     found = _read(key, runs, more_runs, GATHER_BYTES)
-    blobs, count = found.values.blobs, found.values.kind.tobytes().count(BLOB)
+    blobs = found.values.blobs
+    count = found.values.kind.tobytes().count(BLOB) if blobs else 0
     while len(blobs) < count:
         yield b""
         blobs += gather(key, runs, more_runs, len(blobs), GATHER_BYTES)[3]

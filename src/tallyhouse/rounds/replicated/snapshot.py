@@ -1,8 +1,9 @@
 """A shard's state as bytes.
 
-Inputs and the values of open rounds can take hundreds of megabytes, and copying those in one go would hold
-the interpreter for long enough to lose an election. They never change, so `capture` only keeps references to
-them, and the snapshot's thread compresses them a few megabytes at a time, letting the loop run meanwhile.
+Rounds can number hundreds of thousands, and their inputs and values can take hundreds of megabytes. Copying
+those in one go would hold the interpreter for long enough to lose an election. So `capture` only keeps
+references to them (see originals.py), and the snapshot's thread encodes them a piece at a time,
+letting the loop run meanwhile.
 
 Definitions never change either, and thousands of rounds can share a large one. Each is stored and read once.
 """
@@ -11,12 +12,12 @@ import io
 import mmap
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, TypeVar
 
 import zstandard
 from msgspec import Raw, Struct
-from msgspec.msgpack import decode, encode
+from msgspec.msgpack import Decoder, decode, encode
 from msgspec.structs import astuple, replace
 
 from tallyhouse import limits
@@ -28,17 +29,15 @@ from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.jobs import with_hash
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of
+from tallyhouse.rounds.replicated.originals import Frozen
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
 
-PIECE_ROUNDS = 32  # whose cells are compressed together; part of the stored format
+PIECE_ROUNDS = 32  # whose cells were compressed together, before format 5
 PIECE_BYTES = 2 * limits.MIB
-PIECE_INPUTS = 4096
+PIECE_ITEMS = 512
 _ARRAY = b"\xdd"  # in MessagePack, before a length of four bytes
-_NO_INPUT = Queued(b"", None, b"")
-
-
 _APART: Any = None  # in place of a definition
 
 T = TypeVar("T")
@@ -53,6 +52,15 @@ class _StoredJob(Job):
 
 class _StoredRound(Round):
     spec: Raw  # type: ignore[assignment]
+
+
+class _Part(Struct, array_like=True):
+    """A round and its sheet, or more of the last one's accepted runs. Its `spec` is a place."""
+
+    runs: bytes
+    round: _StoredRound | None = None
+    others: dict[tuple[int, int], int] = {}
+    cells: bytes = b""
 
 
 class _Definitions(Struct, array_like=True):
@@ -77,7 +85,10 @@ class _Live(Struct, array_like=True):
 
 
 class _Body(Struct, array_like=True):
-    """Each `bytes` is compressed. Format 1 ends at `cells`, and has the rest inside `live` and `images`."""
+    """Each `bytes` is compressed. Format 1 ends at `cells`, and has the rest inside `live` and `images`.
+
+    From format 5, `rounds` replaces those in `live`, and all else that is by round.
+    """
 
     live: bytes
     images: list[Image]  # by round
@@ -86,53 +97,90 @@ class _Body(Struct, array_like=True):
     queue_lengths: list[int] = []  # by job
     inputs: list[bytes] = []  # lists of Queued: each job's standing input and queue, then each open round's
     definitions: _Definitions | None = None
+    rounds: list[bytes] = []  # lists of _Part
+    labels: list[bytes] = []  # lists of a job's place, with an item of its `labels`
 
 
-def capture(machine: Machine) -> Callable[[], memoryview]:
-    """Copies the state now. The slow part is in the function returned, which any thread may call."""
-    inputs: list[Queued] = []
-    for job in machine.jobs.values():
-        inputs += Queued(job.input or b"", None, b""), *job.queue
-    inputs += [round_.asked for round_ in machine.rounds.values() if not round_.sealed]
-    queue_lengths = [len(job.queue) for job in machine.jobs.values()]
-    live = encode(_without_inputs(machine))
-    specs = _specs_of(machine.jobs.values(), machine.rounds.values())
-    sheets = [machine.sheets[key] for key in machine.rounds]
-    images, cells = list(map(image_of, sheets)), [sheet.cells for sheet in sheets]
+def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callable[[], memoryview]:
+    """Fixes the state now. The slow part is in the function returned, which one thread may call, once.
+
+    That calls `rest` after each piece of many small items, which keeps the interpreter from the loop.
+    """
+    jobs = list(machine.jobs.values())
+    live, specs = encode(_without_parts(machine)), _specs_of(jobs, [])
+    queues = [[Queued(job.input or b"", None, b""), *job.queue] for job in jobs]
+    labels = [job.labels.copy() for job in jobs]
+    frozen = machine.jobs.originals.freeze(machine.rounds, machine.sheets)
 
     def finish() -> memoryview:
-        body = (
+        used = {id(round_.spec): round_.spec for round_ in frozen.rounds}
+        definitions = _pack([*specs, *used.values()])
+        places = dict(zip(used, definitions.uses[len(specs) :], strict=True))
+        body: tuple[Any, ...] = (
             _compress(live),
-            [Image(image.others) for image in images],
-            tuple(partial(b"".join, cells[n : n + PIECE_ROUNDS]) for n in range(0, len(cells), PIECE_ROUNDS)),
-            tuple(tuple(piece.tobytes for piece in _pieces(image.accepted_runs)) for image in images),
-            queue_lengths,
-            tuple(partial(encode, some) for some in _batches(inputs)),
-            _pack(specs),
+            *([], [], []),
+            [len(queue) - 1 for queue in queues],
+            _in_pieces(((queued, len(queued.input)) for queue in queues for queued in queue), rest),
+            replace(definitions, uses=definitions.uses[: len(specs)]),
+            _in_pieces(_parts(frozen, places), rest),
+            _in_pieces(
+                (((at, *item), 0) for at, theirs in enumerate(labels) for item in theirs.items()), rest
+            ),
         )
-        return _mapped(_encoded((FORMAT, body)))
+        out = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)  # as freeing `bytes` would take 80 ms at 320 MiB
+        _write(out, (FORMAT, body))
+        return memoryview(out)[: out.tell()]
 
     return finish
 
 
-def _encoded(item: Any) -> Iterator[bytes]:
-    """A function stands for a piece to compress, and is called only when reached, so few are in memory."""
-    if isinstance(item, tuple):
-        yield _ARRAY + len(item).to_bytes(4)
-        for each in item:
-            yield from _encoded(each)
-    else:
-        yield encode(_compress(item()) if callable(item) else item)
+def _parts(frozen: Frozen, places: dict[int, int]) -> Iterator[tuple[Any, int]]:
+    """Each `_Part`, with its size."""
+    for round_, image, cells in frozen.read():
+        runs, size = image.accepted_runs, len(cells) + len(round_.asked.input)
+        first = runs[:PIECE_BYTES]
+        yield (first, replace(round_, spec=places[id(round_.spec)]), image.others, cells), size + len(first)
+        for at in range(PIECE_BYTES, len(runs), PIECE_BYTES):
+            yield (runs[at : at + PIECE_BYTES],), PIECE_BYTES
 
 
-def _mapped(parts: Iterable[bytes]) -> memoryview:
-    """Not as `bytes`, since freeing those holds the interpreter, for 80 ms at 320 MiB."""
-    out = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)
-    for part in parts:
-        if (needed := out.tell() + len(part)) > len(out):
-            out.resize(2 * needed)
-        out.write(part)
-    return memoryview(out)[: out.tell()]
+def _in_pieces(items: Iterable[tuple[Any, int]], rest: Callable[[], None]) -> Iterator[bytes]:
+    """Compressed lists of these items, each of which comes with its size."""
+    some, total = [], 0
+    for item, size in items:
+        some.append(item)
+        total += size
+        if total >= PIECE_BYTES // 4 or len(some) == PIECE_ITEMS:
+            yield _compress(encode(some))
+            if len(some) == PIECE_ITEMS:
+                rest()
+            some, total = [], 0
+    if some:
+        yield _compress(encode(some))
+
+
+def _items(pieces: list[bytes], kind: Any) -> Iterator[Any]:
+    decoder = Decoder(list[kind])
+    return (item for piece in pieces for item in decoder.decode(zstandard.decompress(piece)))
+
+
+def _write(out: mmap.mmap, item: Any) -> None:
+    """A tuple or an iterator is written an item at a time, so that few pieces are in memory."""
+    if not isinstance(item, tuple | Iterator):
+        _append(out, encode(item))
+        return
+    _append(out, _ARRAY + bytes(4))
+    at, count = out.tell(), 0
+    for each in item:
+        _write(out, each)
+        count += 1
+    out[at - 4 : at] = count.to_bytes(4)
+
+
+def _append(out: mmap.mmap, data: bytes) -> None:
+    if (needed := out.tell() + len(data)) > len(out):
+        out.resize(2 * needed)
+    out.write(data)
 
 
 def restore(data: bytes | memoryview) -> Machine:
@@ -140,7 +188,7 @@ def restore(data: bytes | memoryview) -> Machine:
     check_format(version)
     body = decode(raw, type=_Body)
     live = decode(zstandard.decompress(body.live), type=_Live)
-    jobs, rounds = _defined(live, body.definitions)
+    jobs, rounds, specs = _defined(live, body.definitions)
     if version > 1:
         _put_back(jobs, rounds, body)
     machine = Machine()
@@ -156,7 +204,8 @@ def restore(data: bytes | memoryview) -> Machine:
         if not round_.sealed:
             with_hash(round_.asked)
         machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
-    machine.jobs.recount(machine.open.values())
+    _admit_parts(machine, body.rounds, specs)
+    machine.jobs.recount()
     return machine
 
 
@@ -186,35 +235,32 @@ def _distinct(items: list[T], encoded: Callable[[T], bytes]) -> tuple[list[bytes
 def _unpack(stored: _Definitions) -> list[JobSpec]:
     aggregates = [decode(zstandard.decompress(data), type=Aggregate) for data in stored.aggregates]
     pairs = (decode(data, type=tuple[JobSpec, int]) for data in stored.specs)
-    specs = [replace(bare, aggregate=aggregates[place]) for bare, place in pairs]
-    return [specs[place] for place in stored.uses]
+    return [replace(bare, aggregate=aggregates[place]) for bare, place in pairs]
 
 
-def _defined(live: _Live, stored: _Definitions | None) -> tuple[list[Job], list[Round]]:
+def _defined(live: _Live, stored: _Definitions | None) -> tuple[list[Job], list[Round], list[JobSpec]]:
+    """With the distinct definitions, for the rounds in `_Body.rounds`."""
+    distinct = _unpack(stored) if stored else []
     if stored is None:
         read = cache(partial(decode, type=JobSpec))
         specs = iter([read(bytes(raw)) for raw in _specs_of(live.jobs, live.rounds)])
     else:
-        specs = iter(_unpack(stored))
+        specs = iter([distinct[place] for place in stored.uses])
     jobs = [replace(Job(*astuple(job)), spec=next(specs), first_spec=next(specs)) for job in live.jobs]
-    return jobs, [replace(Round(*astuple(each)), spec=next(specs)) for each in live.rounds]
+    return jobs, [replace(Round(*astuple(each)), spec=next(specs)) for each in live.rounds], distinct
 
 
-def _without_inputs(machine: Machine) -> _Live:
-    """And without definitions."""
+def _without_parts(machine: Machine) -> _Live:
+    """Those that grow with the rounds, and the definitions."""
     jobs: list[Any] = [
-        replace(job, spec=_APART, first_spec=_APART, input=job.input and b"", queue=[])
+        replace(job, spec=_APART, first_spec=_APART, input=job.input and b"", queue=[], labels={})
         for job in machine.jobs.values()
-    ]
-    rounds: list[Any] = [
-        replace(each, spec=_APART, asked=each.asked if each.sealed else _NO_INPUT)
-        for each in machine.rounds.values()
     ]
     return _Live(
         machine.clock,
         machine.seq,
         jobs,
-        rounds,
+        [],
         machine.names,
         machine.retiring,
         machine.stood_still,
@@ -227,29 +273,31 @@ def _without_inputs(machine: Machine) -> _Live:
 
 
 def _put_back(jobs: list[Job], rounds: list[Round], body: _Body) -> None:
-    inputs = (each for some in body.inputs for each in decode(zstandard.decompress(some), type=list[Queued]))
+    inputs = _items(body.inputs, Queued)
     for job, queue_length in zip(jobs, body.queue_lengths, strict=True):
         standing, *job.queue = islice(inputs, 1 + queue_length)
         if job.input is not None:
             job.input = standing.input
+    for place, label, latest in _items(body.labels, tuple[int, bytes, tuple[int, bytes]]):
+        jobs[place].labels[label] = latest
     for round_, image, pieces in zip(rounds, body.images, body.values, strict=True):
         if not round_.sealed:
             round_.asked = next(inputs)
         image.accepted_runs = memoryview(b"".join(map(zstandard.decompress, pieces)))
 
 
+def _admit_parts(machine: Machine, pieces: list[bytes], specs: list[JobSpec]) -> None:
+    whole: list[_Part] = []
+    for part in chain(_items(pieces, _Part), [None]):
+        if whole and (part is None or part.round):
+            first = whole[0]
+            assert first.round
+            round_ = replace(Round(*astuple(first.round)), spec=specs[decode(first.round.spec)])
+            runs = memoryview(b"".join([each.runs for each in whole]))
+            machine.admit(round_, Image(first.others, runs), first.cells)
+            whole = []
+        whole += [part] if part else []
+
+
 def _compress(data: bytes) -> bytes:
     return zstandard.compress(data, 1)
-
-
-def _pieces(data: memoryview) -> list[memoryview]:
-    return [data[at : at + PIECE_BYTES] for at in range(0, len(data), PIECE_BYTES)]
-
-
-def _batches(inputs: list[Queued]) -> Iterator[list[Queued]]:
-    start = size = 0
-    for end, queued in enumerate(inputs, 1):
-        size += len(queued.input)
-        if size >= PIECE_BYTES or end - start == PIECE_INPUTS or end == len(inputs):
-            yield inputs[start:end]
-            start, size = end, 0

@@ -21,6 +21,7 @@ from tallyhouse.wire.calls import ChangeJob, follows
 MOST_STAMPS = 16_384  # of one job
 SWEEP_S = 30.0  # a stamp lasts from one to two of these
 EVERY_INPUT = b"*"  # a label that any submit would overwrite, besides its own
+_EVERY_HASH = short_hash(EVERY_INPUT)
 
 
 class Stamps(Struct, array_like=True):
@@ -35,8 +36,9 @@ class Stamps(Struct, array_like=True):
             return False
         if not self.floor <= seen <= self.count:
             return True
-        stamps = map(self._of, labels) if seen < self.count else ()
-        return any(count > seen and not follows(request, by) for count, by in stamps)
+        if seen == self.count:
+            return False
+        return any(count > seen and not follows(request, by) for count, by in map(self._of, labels))
 
     def check(self, seen: int | None, labels: Iterable[bytes], request: bytes = b"") -> None:
         if self.is_stale(seen, labels, request):
@@ -65,7 +67,8 @@ class Stamps(Struct, array_like=True):
             self.swept = self.count
 
     def _of(self, label: bytes) -> tuple[int, bytes]:
-        return self.latest.get(short_hash(label), (0, b""))
+        hashed = _EVERY_HASH if label is EVERY_INPUT else short_hash(label)
+        return self.latest.get(hashed, (0, b""))
 
     def _drop(self, oldest: int) -> None:
         for hashed in list(islice(self.latest, oldest)):

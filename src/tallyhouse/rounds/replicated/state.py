@@ -1,7 +1,7 @@
 """The jobs and rounds that a shard keeps in memory."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 import numpy as np
@@ -22,7 +22,7 @@ OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its
 Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 
 
-class Queued(Struct, array_like=True):
+class Queued(Struct, array_like=True, gc=False):
     input: bytes
     key: str | None
     label: bytes  # what a repeated submit is recognised by: its key, or else its request id
@@ -98,7 +98,7 @@ class Job(Struct, array_like=True):
         return place < 0 or (place < len(self.early) and bool(self.early[int(place)]))
 
     def next_unsettled(self, after: int) -> int:
-        """For a round after `sealed`."""
+        """For `sealed` or a later round."""
         place = self.early.find(0, after - self.sealed)
         return self.sealed + 1 + place if place >= 0 else max(after, self.sealed + len(self.early)) + 1
 
@@ -218,7 +218,7 @@ class Job(Struct, array_like=True):
         )
 
 
-class SeatLog(Struct, array_like=True):
+class SeatLog(Struct, array_like=True, gc=False):
     """What a new leader must know of an open round's seats, even if their gateways are lost with the old one.
 
     Seats are wire.bitmaps. leading/attempts.py says what the sets mean.
@@ -238,7 +238,7 @@ class SeatLog(Struct, array_like=True):
     gone: bytes = b""  # seats whose workers had ended, hung up or outlasted the patience
 
 
-class Round(Struct, array_like=True):
+class Round(Struct, array_like=True, gc=False):
     """Kept from its opening until no late work can come from it. Its results are on its sheet.
 
     It counts as `sealed` here once its seal is logged, even if that only settles it.
@@ -263,15 +263,22 @@ class Round(Struct, array_like=True):
     has_twin: bool = True  # an earlier round with no key and the same input was in memory when it opened
     stopped_with: int = 0  # once a cancel or a delete has stopped it: the refusal for its further results
     place: int = 0  # among its job's rounds, in the order of settling
+    is_whole: bool = False  # its seats were all fresh at its seal, and its detail says so
 
     @property
     def number(self) -> int:
         return self.key & 0xFFFFFFFF
 
     @property
+    def input_bytes(self) -> int:
+        return self.shelved_bytes or len(self.asked.input)
+
+    @property
     def seat_log(self) -> SeatLog:
         if isinstance(self.seats, SeatLog):
             return self.seats
+        if not self.seats:
+            return SeatLog()
         offered = np.unpackbits(np.frombuffer(self.seats, "u1"))  # format 1 has the highest bit first
         return SeatLog({"": np.packbits(offered, bitorder="little").tobytes()})
 
@@ -316,3 +323,24 @@ class Round(Struct, array_like=True):
 def load_of(spec: JobSpec, extra: int = 0) -> float:
     """Seats a second, with some more for each round."""
     return (spec.fanout + extra) / (spec.every or math.inf)
+
+
+class OpenSpecs:
+    """The definitions of the open rounds, so that nobody need go through those."""
+
+    def __init__(self) -> None:
+        self._counts: dict[int, tuple[JobSpec, int]] = {}  # by identity
+
+    def __iter__(self) -> Iterator[JobSpec]:
+        return (spec for spec, _ in self._counts.values())
+
+    @property
+    def seats(self) -> int:
+        return sum(spec.fanout * count for spec, count in self._counts.values())
+
+    def add(self, spec: JobSpec, rounds: int) -> None:
+        """A negative number takes some away."""
+        if count := self._counts.get(id(spec), (spec, 0))[1] + rounds:
+            self._counts[id(spec)] = spec, count
+        else:
+            self._counts.pop(id(spec), None)

@@ -65,8 +65,8 @@ def snapshot_without_outcomes(restore, data):
 
 
 @bug(records, "recall", BRISK.but("worker_moves"), "promise 1")
-def old_resend_is_not_looked_up(recall, number, detail, ledger, rows):
-    return recall(number + 1, detail, ledger, rows)
+def old_resend_is_not_looked_up(recall, number, *rest):
+    return recall(number + 1, *rest)
 
 
 @bug(

@@ -102,7 +102,8 @@ def a_seats_second_worker_ends_the_wait_for_its_first(*_):
 def lagging_gateways_seats_are_silent(judge, sessions, *arguments):
     judge(sessions, *arguments)
     for session in sessions.outlook.lagging:
-        for key, open_round in sessions._rounds.by_key.items():
+        for key in sessions._rounds:
+            open_round = sessions._rounds[key]
             if share := open_round.seats.shares.get(session):
                 share.running, open_round.seats._union = 0, None
                 sessions._rounds.touch([key])

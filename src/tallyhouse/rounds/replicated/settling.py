@@ -1,0 +1,197 @@
+"""Records an entry's seals: writes each to history, and leaves its round in memory until it may retire.
+
+A job can seal thousands of rounds a second, so what its consecutive seals have in common is worked out once.
+"""
+
+import heapq
+import math
+from collections.abc import Callable
+from itertools import groupby
+from typing import TYPE_CHECKING
+
+from msgspec.msgpack import encode
+from msgspec.structs import astuple
+
+from tallyhouse.model.seal import VALUES_APART, Detail, KeptValues, SealRecord
+from tallyhouse.rounds.replicated import pages, records
+from tallyhouse.rounds.replicated._sheet import RoundResults
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.sheets import contributions
+from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
+from tallyhouse.wire.mesh import RETELL_S, round_key
+
+if TYPE_CHECKING:
+    from tallyhouse.rounds.replicated.machine import Machine
+
+RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
+MANY_ROUNDS = 4000  # sealed and in memory: more than any period gives with the default late_window
+REVIEW_S = 30.0  # after the seal of a round of such a job, by when its stragglers have answered
+
+Sealing = tuple[Round, SealRecord, bytes]  # the last is its contributors
+
+
+class Settling:
+    def __init__(
+        self,
+        machine: "Machine",
+        store: Callable[[bytes, bytes, float], None],
+        store_names: Callable[[list[tuple[int, str, float]]], None],
+    ) -> None:
+        self._machine, self._store, self._store_names = machine, store, store_names
+
+    def record(self, entry: Entry) -> None:
+        machine = self._machine
+        rounds = [machine.open.pop(round_key(seal.job_id, seal.round)) for seal in entry.seals]
+        sealing = zip(rounds, entry.seals, entry.contributors, strict=True)
+        runs = [list(run) for _, run in groupby(sealing, lambda each: (each[1].job_id, id(each[0].spec)))]
+        if entry.format > 3:
+            for run in runs:
+                self._keep_names(run)
+            if any(round_.due + RETELL_S < entry.clock for round_ in rounds):
+                self._store_names(machine.names.retell(entry.clock))
+        for run in runs:
+            self._seal(machine.jobs[run[0][1].job_id], run, entry)
+
+    def _keep_names(self, run: list[Sealing]) -> None:
+        """For as long as these rounds' contributor lists, whose time counts from the seal, however late."""
+        machine, spec = self._machine, run[0][0].spec
+        job, for_outcomes = machine.jobs[run[0][1].job_id], spec.late_window + records.OUTCOME_MEMORY_S
+        kept_s = max(for_outcomes, min(spec.contributors_kept_s, spec.keep or math.inf))
+        if (early_s := job.latest_due - machine.clock) > 0 and not _are_next(job, run):
+            kept_s += 2 ** math.ceil(math.log2(early_s))  # so that it seldom has to rise again
+        for held_s in dict.fromkeys([round_.held_s for round_, _, _ in run]):
+            self._store_names(machine.names.keep_for(max(spec.deadline, held_s) + kept_s, machine.clock))
+
+    def _seal(self, job: Job, run: list[Sealing], entry: Entry) -> None:
+        """Rounds of one definition. Their records are kept from when a reader in order can have them."""
+        machine, store, clock, version = self._machine, self._store, entry.clock, entry.format
+        spec, unretired = run[0][0].spec, machine.jobs.unretired[job.id]
+        keep_s, contributors_s = spec.keep or math.inf, spec.contributors_kept_s
+        latest_due, held, freed = max(clock, job.latest_due), machine.jobs.held, 0
+        for round_, seal, contributors in run:
+            sheet, asked, number, late_until = (
+                machine.sheets[round_.key],
+                round_.asked,
+                seal.round,
+                round_.expires,
+            )
+            sealed_by = latest_due if number > job.sealed + 1 else clock
+            detail = Detail(contributors)
+            if spec.keep_values or round_.pages or seal.is_stored_apart:
+                detail.values = self._store_values(round_, sheet, seal, sealed_by)
+            has_many = unretired >= MANY_ROUNDS
+            retire_at = max(clock, self._needed_until(job, round_, seal, has_many))
+            job.retire_at = max(job.retire_at, retire_at)
+            if version < 4:  # rounds retired in order
+                retire_at = job.retire_at
+            job.late_until = max(job.late_until, late_until)
+            if entry.reviews and has_many and spec.every and retire_at > clock + REVIEW_S:
+                round_.is_reviewed = True
+            heapq.heappush(
+                machine.retiring, (clock + REVIEW_S if round_.is_reviewed else retire_at, round_.key)
+            )
+            unretired += 1
+            expires, remembered = sealed_by + keep_s, max(retire_at, late_until) + records.OUTCOME_MEMORY_S
+            job.kept_until = max(job.kept_until, expires)
+            if version > 4 and seal.fresh == seal.fanout:
+                round_.is_whole, detail.refusal = True, (round_.late_refusal.value, remembered)
+            store(records.seal_key(job.id, number), encode(seal), expires)
+            store(
+                records.detail_key(job.id, number),
+                encode(detail if version > 4 else astuple(detail)[:3]),
+                max(remembered, min(expires, sealed_by + contributors_s)),
+            )
+            if asked.label and (not (asked.earlier or job.early_labels) or _leads_its_key(job, round_)):
+                until = sealed_by + records.REQUEST_MEMORY_S if seal.key is None else max(expires, remembered)
+                if version > 3 and asked.earlier:  # whose seals may be kept for longer
+                    until = max(until, job.kept_until)
+                store(records.label_key(job.id, asked.label), self._label(job, round_, seal, expires), until)
+                job.note_stored(asked.label)
+            freed += held.cost_of_asked(asked)
+            sheet.seal()
+            round_.sealed, round_.errors, round_.seats = True, [], b""
+            round_.asked = Queued(b"", seal.key, asked.label, b"", asked.input_hash)
+            self._settle(job, seal)
+            round_.place = job.settled if version > 4 else 0
+        held.add(job.id, -freed)
+        machine.jobs.unretired[job.id] = unretired
+        machine.open_specs.add(spec, -len(run))
+        _tally(job, [seal for _, seal, _ in run], version)
+
+    def _store_values(
+        self, round_: Round, sheet: RoundResults, seal: SealRecord, sealed_by: float
+    ) -> KeptValues | None:
+        """Stores or drops its pages, and returns what its detail is to hold."""
+        spec, version = round_.spec, self._machine.jobs.format
+        kept_apart = version > 1 and pages.keeps_values_apart(round_, sheet)
+        for page in pages.at_seal(round_, sheet, kept_apart or seal.is_stored_apart, sealed_by):
+            self._store(*page)
+        if version > 3 and kept_apart and not seal.is_stored_apart and spec.aggregate.grows:
+            self._store(*pages.drop_order(round_, sealed_by + spec.contributors_kept_s))
+        if kept_apart:
+            return VALUES_APART
+        return contributions(round_.key, sheet.accepted_runs).kept_values() if spec.keep_values else None
+
+    def _needed_until(self, job: Job, round_: Round, seal: SealRecord, has_many: bool) -> float:
+        """Rounds that can have no late work leave early."""
+        clock, version = self._machine.clock, self._machine.jobs.format
+        if version > 3 and (seal.cancelled or job.state == "deleted"):
+            return clock
+        is_spent = seal.fresh == seal.fanout or not round_.carries
+        if version > 1 and is_spent and (round_.spec.every is None or (has_many and version > 3)):
+            return min(round_.expires, clock + RESEND_S)
+        return round_.expires
+
+    def _label(self, job: Job, round_: Round, seal: SealRecord, expires: float) -> bytes:
+        """A `records.Asked`. By now `job.labels` may name the key's next round instead."""
+        asked, version = round_.asked, self._machine.jobs.format
+        if version == 1:
+            return encode(job.labels[asked.label])
+        if seal.key is None:
+            return encode((seal.round, asked.input_hash))
+        if version == 2:
+            return encode((seal.round, asked.input_hash, asked.request, round_.spec.version, seal.status))
+        record = records.asked_by(seal, asked.input_hash, round_.spec)
+        record.request, record.earlier, record.expires = asked.request, asked.earlier, expires
+        return encode(astuple(record)[:-1] if version == 3 else record)
+
+    def _settle(self, job: Job, seal: SealRecord) -> None:
+        machine = self._machine
+        job.settle(seal.round)
+        if job.sealed < seal.round:
+            return
+        if job.sealed > seal.round and job.early_labels:
+            job.early_labels = {label: n for label, n in job.early_labels.items() if n > job.sealed}
+        following = machine.rounds.get(round_key(job.id, job.sealed + 1))
+        if following is None or seal.deadline <= following.spec.deadline:
+            return
+        if machine.jobs.format == 4 or (machine.jobs.format > 4 and not following.may_settle):
+            machine.jobs.originals.keep([following.key])
+            following.held_s = following.held_by(seal, machine.clock)
+
+
+def _are_next(job: Job, run: list[Sealing]) -> bool:
+    return all(seal.round == number for number, (_, seal, _) in enumerate(run, job.sealed + 1))
+
+
+def _leads_its_key(job: Job, round_: Round) -> bool:
+    """History describes a key's latest settled round, not one that settles after a later one."""
+    label, earlier = round_.asked.label, round_.asked.earlier
+    if job.early_labels.get(label, 0) > round_.number:
+        return False
+    if label in job.early_labels or not all(job.has_settled(number) for number, _ in earlier):
+        job.early_labels[label] = round_.number
+    return True
+
+
+def _tally(job: Job, seals: list[SealRecord], version: int) -> None:
+    ran = [seal for seal in seals if not seal.cancelled]
+    statuses, latest = [seal.status for seal in ran], ran[-RECENT_ROUNDS:]
+    job.short += statuses.count("short")
+    job.partial += statuses.count("partial")
+    job.recent = (job.recent + [(seal.status, seal.elapsed) for seal in latest])[-RECENT_ROUNDS:]
+    if version > 2:
+        job.last_version = next((s.version for s in reversed(ran) if s.status != "short"), job.last_version)
+    if version > 3:
+        job.withdrawn += len(seals) - len(ran)
+        job.recent_deadlines = (job.recent_deadlines + [seal.deadline for seal in latest])[-RECENT_ROUNDS:]
