@@ -163,8 +163,9 @@ worker.handler("h", isolate=True)(lambda task: os.getpid() * (task.round == 2))
 """
     with script(profile, body, "slots=1") as process:
         gateway.accept()
+        first = [process.stderr.readline()] if kind == "hook" else []  # it loads ahead of any task
         gateway.send(tasks(1, input="#" * size))
-        loading = int(process.stderr.readline())
+        loading, *_younger_spare = map(int, [*first, process.stderr.readline()])
         gateway.send(outcomes(Code.CANCELLED, 1))
         eventually(lambda: gateway.frame()[1] == 1)
         go.touch()

@@ -2,9 +2,11 @@
 
 import asyncio
 import signal
+from bisect import insort
 from collections.abc import Callable
 from contextlib import suppress
 from enum import Enum, auto
+from math import inf
 from time import monotonic
 from typing import Protocol, TypeVar
 
@@ -224,9 +226,13 @@ class Child:
             return False
         if self._is_sent and not self._pipes.take_back():
             return False
-        family.idle.insert(0, self)  # those that are ready go first
+        insort(family.idle, self, key=Child._readiness)
         self._finish(_failure("was not ready in time"))
         return True
+
+    def _readiness(self) -> float:
+        """Tasks go first to those that have answered, and then to the one that has been loading longest."""
+        return inf if self._has_answered else -self._born_at
 
     async def _explain_exit(self, code: int, was_unread: bool) -> None:
         family = self._family
