@@ -37,9 +37,12 @@ class Proxy(NamedTuple):
             reply += more
         status = reply.partition(b"\r\n")[0].partition(b" ")[2].decode("latin-1")
         if not status.startswith("2"):
+            cure = f"have it allow CONNECT to {target}"
+            if status.startswith(("401", "407")):
+                cure = f"check the user and password in HTTPS_PROXY, {cure}"
             raise OSError(
                 f"the proxy at {self.host}:{self.port} answered {status[:80]!r}; "
-                f"have it allow CONNECT to {target}, or add that host to NO_PROXY"
+                f"{cure}, or add that host to NO_PROXY"
             )
 
 

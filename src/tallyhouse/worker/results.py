@@ -23,6 +23,7 @@ pack_row = struct.Struct("<22sH8s").pack
 
 _TRACEBACK_FRAMES = 20
 _PIECE_CHARS = 800  # of one message, so that a huge one leaves room for its type and its frames
+_HUGE_CHARS = 100_000
 _BLOB_HEADER_BYTES = 5
 _VALUES_ROOM_BYTES = limits.WORKER_FRAME_BYTES - 64
 _SECONDS = struct.Struct("<d")
@@ -68,7 +69,12 @@ def _traceback(error: BaseException) -> str:
     frames = error.__traceback__
     frames = frames and frames.tb_next  # the first is the library's
     try:
-        pieces = traceback.format_exception(type(error), error, frames, limit=-_TRACEBACK_FRAMES)
+        report = traceback.TracebackException(
+            type(error), error, frames, limit=-_TRACEBACK_FRAMES, compact=True
+        )
+        if len(message := str(report)) > _HUGE_CHARS:  # formatting would copy it three times, with the GIL
+            vars(report)["_str"] = _clipped(message, _PIECE_CHARS // 2).rstrip()
+        pieces = list(report.format())
     except BaseException:
         pieces = [_summary(error)]
         with suppress(BaseException):
@@ -82,10 +88,10 @@ def _summary(error: BaseException) -> str:
     return type(error).__name__
 
 
-def _clipped(piece: str) -> str:
-    if len(piece) <= _PIECE_CHARS:
+def _clipped(piece: str, most_chars: int = _PIECE_CHARS) -> str:
+    if len(piece) <= most_chars:
         return piece
-    return f"{redact(piece, end=_PIECE_CHARS)}... ({len(piece):,} characters)\n"
+    return f"{redact(piece, end=most_chars)}... ({len(piece):,} characters)\n"
 
 
 def of_text(kind: int, text: str) -> Result:
