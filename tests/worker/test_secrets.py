@@ -263,7 +263,8 @@ def test_a_profile_without_tls_is_not_led_to_another_machine(gateway, caplog):
         worker = th.Worker(gateway.profile)
         worker.handler("h")(print)
         with serving(worker):
-            gateway.accept(welcome({"b": f"127.1:{port}"}))  # it leads here, but is not known to
+            nodes = {**gateway.profile.nodes, "b": f"127.1:{port}"}  # it leads here, but is not known to
+            gateway.accept(welcome(nodes))
             gateway.send(frame(wire.MOVE, pack(["b"])))
             eventually(lambda: "does not set `tls`" in caplog.text)
 
